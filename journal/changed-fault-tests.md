@@ -48,4 +48,4 @@ These too were checked, by reading, by a model that didn't write the change.
 | The gateway's `LimitsTest`, of a stalled upload | As strict | The prompt client stays open. It must still get `+OK`, and the stalled one be evicted |
 | `ServerDiskIT` | As strict | East's gauge must still be 1, and is awaited, as two other regions are enough for the refusal |
 | `IngestPositionIT`, of a restored dataset | Stricter | Its first push is held, and a feed must be refused then too. All earlier assertions stay |
-| `LateChangesTest`, S58's former expected failure | Another case, and stricter in it | A minute now passes, as in the bug, and the answer must be 409. Before, no time passed. A wait under 3 s counts as no freeze, and has no test |
+| `LateChangesTest`, S58's former expected failure | Another case, and stricter in it | A minute now passes, as in the bug, and the answer must be 409. Before, no time passed. A wait under 3 s counts as no freeze, and has an expected failure of its own |

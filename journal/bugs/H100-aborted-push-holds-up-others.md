@@ -1,4 +1,4 @@
-# H100: the blocks of an aborted push or checkpoint held up other pushes for 3 minutes
+# H100: the blocks of an aborted push or checkpoint held up other pushes for 3 minutes (partly open)
 
 **Found by** a tester, a model: scripts core5-aborted-push-hangs.py and core5-aborted-checkpoint-blocks-pushes.py.
 
@@ -15,6 +15,7 @@ A push cancels its appends when it stops. A server cancels those of a checkpoint
 **Cost.** A push that follows an abort may connect anew.
 
 **Limits.** A task in another process, as in Spark, doesn't hear of the abort, and still fails only after 180 s. In Spark it has its own connection, and so holds up no other push's blocks.
+That was read in the code, and no fix was tried. It has no test, which would need a real Kafka and those 180 s.
 
 **Test.** `TaskWriterTest.anAbortEndsATaskThatWaitsForTheLogAndGivesUpItsBlocks`, `AppenderTest.cancelledAppendsLeaveThePacerTheLineAndTheProducer` and `BatchPartitionTest`, which all fail without it.
 

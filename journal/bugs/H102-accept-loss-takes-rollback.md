@@ -11,6 +11,7 @@ checkpoint needed later writes.
 
 **Options.** Keeping all would give wrong answers after a rollback, so two kinds still go. One of release 0.2.0 lacks keys whose later writes
 may be lost. One with writes from after the served cut may have a lost addition, which gets written back and would then count twice.
+A rollback to either is rightly refused, as the manual says.
 
 **Cost.** A field in the state of format 3, which no release has yet.
 

@@ -1,4 +1,4 @@
-# S58: a DELETE that a frozen gateway held deleted a later dataset of that name
+# S58: a DELETE that a frozen gateway held deleted a later dataset of that name (partly open)
 
 **Found by** a tester, a model.
 
@@ -38,5 +38,6 @@ closing on, sends the very bytes of a new request. A late `PUT` still creates an
 
 **Test.** `LateChangesTest.aCallerWhoseClosingNeverArrivesDeletesNoLaterDataset`, in place of the expected failure, in which no time had passed. It fails without the rule.
 `aRequestCountsAsOldUntilAWokenGatewayHasRunForAWhile` is of the new class.
+`aDeletionThatHasWaitedBrieflySparesALaterDataset` is expected to fail. What a proxy holds back has no test, as a gateway sees only a new request.
 
 **Rerun.** The late `DELETE` and `PUT` got 409 on both kinds of connection, and the saved row stayed. With no change during the freeze, they succeeded.

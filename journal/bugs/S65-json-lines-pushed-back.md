@@ -1,4 +1,4 @@
-# S65: a JSON Lines export that was pushed back lost or repeated additions
+# S65: a JSON Lines export that was pushed back lost or repeated additions (partly open)
 
 **Found by** a tester, a model.
 
@@ -15,10 +15,11 @@ goes by `--as-of` again (`AsOfTest.jsonLinesInADatasetWithoutRowsHaveTheEventsUp
 
 **Options.** Refusing JSON Lines wherever a dataset streams would stop the many that have no event times, and the control state doesn't say which those are.
 
-**Limits.** The rule is that of the exported version only if that is still served. JSON Lines that are pushed into another dataset, or over a later push, don't bring their own. Avro and a `.backup` do.
+**Limits.** The rule is that of the exported version only if that is still served. JSON Lines that are pushed into another dataset, or over a later push, don't bring their own. Avro and a `.backup` do. No fix is possible in that format.
 
 **Cost.** From a pipe or a folder such a push begins twice.
 
 **Test.** `BackupIT.jsonLinesThatArePushedBackKeepTheEventTimesOfTheVersionThatTheyReplace`, which fails without the fix, and `ExportFileTest`.
+`ExportedEventsTest.soDoJsonLines` is expected to fail: over a later push, a late event is dropped.
 
 **Rerun.** Its script no longer shows it.

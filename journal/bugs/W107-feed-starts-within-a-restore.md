@@ -1,4 +1,4 @@
-# W107: a feed that started before a restore's push was served counted its whole topic again
+# W107: a feed that started before a restore's push was served counted its whole topic again (partly open)
 
 **Found by** a tester, a model: script clients5-feed-starts-within-restore.py.
 
@@ -8,7 +8,8 @@
 
 **Fix.** It looks at running and held pushes too.
 
-**Limits.** It looks once, at the start. A push that begins after the feed's first write must say its time, but one that begins between the two passes.
+**Limits.** It looks once, at the start. A push that begins after the feed's first write must say its time, but one that begins between the two passes. That was read in the code, and no fix was tried.
+It has no test, as the guard needs a real Kafka and a cluster.
 
 **Cost.** A first `--add` feed beside a first push needs `--from-beginning`, as it does after it.
 

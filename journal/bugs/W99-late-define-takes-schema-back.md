@@ -1,4 +1,4 @@
-# W99: a late copy of a definition took the schema back
+# W99: a late copy of a definition took the schema back (partly open)
 
 **Found by** a tester, a model.
 
@@ -13,7 +13,7 @@ For a caller whose closing never arrives, a definition that has waited for over 
 
 **Options.** Python could raise an unknown outcome in place of asking the next gateway. The late copy would run all the same.
 
-**Cost.** As in S58, which also has the limits.
+**Cost.** As in S58, which also has the limits, and the test of what stays open.
 
 **Test.** `LateChangesTest`, which fails without the check, as its `norDoesItTakeALaterSchemaBack` does without the refusal, and `AdminAnswersTest.aDefinitionThatIsNoLongerWantedChangesNothing`, which is of a new call. No test holds a command
 up after the check. The tester's script no longer shows it.

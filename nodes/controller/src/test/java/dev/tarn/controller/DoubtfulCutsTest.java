@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClockError;
@@ -62,13 +63,17 @@ class DoubtfulCutsTest {
     }
 
     private void activate() {
+        activate(lastPush);
+    }
+
+    private void activate(long pushId) {
         cluster.run(command()
                 .setSealPush(SealPush.newBuilder()
-                        .setPushId(lastPush)
+                        .setPushId(pushId)
                         .setConfirmed(true)
                         .setManifest(Manifest.newBuilder().addPartitions(PartitionManifest.getDefaultInstance()))));
         cluster.loop.runUntil(
-                20_000, () -> States.currentVersion(cluster.dataset()).getPushId() == lastPush);
+                20_000, () -> States.currentVersion(cluster.dataset()).getPushId() == pushId);
     }
 
     private static BeginPush.Builder at(long timeMs) {
@@ -101,6 +106,34 @@ class DoubtfulCutsTest {
         activate();
         assertThatThrownBy(() -> begin(at(datedMs + 500))).hasMessageContaining("before the cut of version 1");
         assertThat(begin(at(cluster.wallMs())).getCut(0)).isGreaterThan(later);
+    }
+
+    @Test
+    @KnownBug(value = "S63", failsWith = "a running push that hides the later write")
+    void norByAVersionThatIsActivatedWhileThePushBegins() {
+        write(DELETE);
+        long datedMs = cluster.wallMs();
+        cluster.loop.runFor(3_000);
+        long later = write(DELETE);
+        begin(at(datedMs).setTaken(true).addCut(later + 1));
+
+        cluster.connections.get("west-c1").setDelayMs(() -> 100);
+        CompletableFuture<Reply> begun =
+                cluster.send("west-c1", command().setBeginPush(at(datedMs + 500).setPushId(2)));
+        // The controller makes the push's topic after it has checked the cut, and before it records the push.
+        while (!cluster.join(cluster.admin.topics()).contains(Topic.batch(DATASET_ID, 2))) {
+            assertThat(begun).isNotDone();
+            cluster.loop.runFor(1);
+        }
+        cluster.paused.add("west-c1");
+        activate(1);
+        cluster.paused.clear();
+        cluster.loop.runUntil(20_000, begun::isDone);
+        cluster.loop.runFor(1_000);
+
+        assertThat(cluster.dataset().getPushesList())
+                .as("a running push that hides the later write")
+                .noneMatch(push -> States.running(push) && push.getCut(0) > later);
     }
 
     @Test

@@ -59,6 +59,16 @@ class LateChangesTest {
     }
 
     @Test
+    @KnownBug(value = "S58", failsWith = "the dataset that was made during a short wait")
+    void aDeletionThatHasWaitedBrieflySparesALaterDataset() throws IOException {
+        Dataset later = members().setId(9).build();
+        afterAFreeze(DELETE, "members", () -> gateway.datasets.changeAfter(2_000, later));
+        assertThat(gateway.datasets.known("members"))
+                .as("the dataset that was made during a short wait")
+                .isEqualTo(later);
+    }
+
+    @Test
     @KnownBug(value = "W113", failsWith = "the dataset that was deleted")
     void aLateDefinitionBringsNoDeletedDatasetBack() throws IOException {
         Dataset.Builder meanwhile = members();

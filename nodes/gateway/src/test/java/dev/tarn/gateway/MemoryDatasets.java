@@ -135,8 +135,12 @@ final class MemoryDatasets implements Datasets, Catalog {
     }
 
     /** As a gateway that was frozen for a minute finds it, without a moment in between. */
-    synchronized void changeInAMinute(Dataset later) {
-        nowMs += 60_000;
+    void changeInAMinute(Dataset later) {
+        changeAfter(60_000, later);
+    }
+
+    synchronized void changeAfter(long ms, Dataset later) {
+        nowMs += ms;
         datasets.put(later.getSpec().getName(), later);
     }
 
