@@ -11,4 +11,4 @@ A restart inspects the files first.
 **Options.** None was built. The node could have the scrubber mend all below the cut, shorten the file itself, and call `followAgain`. That cuts the log's files beside Kafka, where a mistake
 loses data, and the bug costs only a spare copy. It needs runs under faults that it hasn't had.
 
-**Test.** `DamagedTailIT` is expected to fail.
+**Test.** `DamagedTailIT` is expected to fail, and did in 4 runs of 4. It zeroes the unsaved batch of a leader that is then deposed.
