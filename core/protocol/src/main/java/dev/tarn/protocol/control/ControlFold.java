@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The control state as a pure function of the control log. Every node runs it, and all get the same result. */
 public final class ControlFold {
     /** The newest format of control records. Only the record that starts a format, and later snapshots, bear it. */
-    public static final int FORMAT = 3;
+    public static final int FORMAT = 4;
 
     /** Of all other records, and of the state, which an older release can route by though it can't fold it. */
     private static final int FIRST_FORMAT = 1;
