@@ -56,7 +56,7 @@ command's start until every region serves the rows. Each is a dataset's first pu
 | JSON Lines | 695 MB | 7.6 s | 32 s |
 | JSON Lines with `TARN_JAVA_OPTS=-Xmx64m`, a tenth of the file | 695 MB | 13.4 s | 46 s |
 | CSV | 589 MB | 10.1 s | 40 s |
-| The Parquet file through [Spark](../docs/loading.md#spark) in `local[*]`: a session's first `save`, and its second | 550 MB | 10.0 and 4.4 s | |
+| The Parquet file through [Spark](../docs/guides/spark.md) in `local[*]`: a session's first `save`, and its second | 550 MB | 10.0 and 4.4 s | |
 
 All cores decode and encode rows. One thread splits each CSV file into cells, so many files go faster than one.
 
@@ -92,7 +92,7 @@ One window of 10 s at each rate, on a cluster from `tarn local up` with 24 vCPUs
 The disk doesn't keep up 1.4 GB/s for long. The log syncs each partition apart, so many active partitions on few disks lower the peak.
 
 For 200 B it is `stream.toml` with `seconds=30`, and the cluster and the load share 10 vCPUs on a busy machine. Each range
-is over three windows. There the peak is about 250,000, and past it the client [refuses the excess](../docs/java.md#too-many-writes).
+is over three windows. There the peak is about 250,000, and past it the client [refuses the excess](../docs/clients/java.md#too-many-writes).
 
 | Offered, a second | Saved, a second | Failed | p99 until saved | Reads' p99 |
 |---|--:|--:|--:|--:|
@@ -129,8 +129,8 @@ Pushes yield to the stream in three places, none of which needs a setting:
 | Where | How |
 |---|---|
 | The pusher | It keeps only as many bytes in flight as leave its appends' delay under 250 ms plus four times the lowest that it has seen. That bounds the queues that it builds on links, in brokers and on their disks |
-| The log | Pushes have connections of their own, and with three or more log nodes a region, [other pairs of brokers](../docs/architecture.md#the-log) |
-| The servers | Copies run under a [budget](../docs/architecture.md#budgets) that falls while reads or the stream suffer |
+| The log | Pushes have connections of their own, and with three or more log nodes a region, [other pairs of brokers](../docs/internals/log.md) |
+| The servers | Copies run under a [budget](../docs/internals/servers.md#budgets) that falls while reads or the stream suffer |
 
     ./tarn bench bench/workloads/stream-push.toml --round-trip 70 --servers 3 --set keys=600000 \
         --set warmup_seconds=2 --set seconds=20 --set 'events=[{at_second=3,action="push"}]'
@@ -152,7 +152,7 @@ In this run the push had one producer, and its log was led from all three region
 
     ./tarn bench savings compression --seed 7
 
-One server core serves 60,000 keys a second, 10 a request, of 50,000 [compressed](../docs/loading.md#compression) or plain 15 KB records.
+One server core serves 60,000 keys a second, 10 a request, of 50,000 [compressed](../docs/guides/compression.md) or plain 15 KB records.
 Each is an embedding and named features. Reads and updates have Zipf 0.99, and every answer's checksum is checked. The run had
 24 cores. The client's CPU includes the load generator's.
 
@@ -167,7 +167,7 @@ The data takes a quarter of the memory, disk and network, and a key half the ser
 
     ./tarn bench savings cache --seed 7
 
-Two clients, each with a [cache](../docs/java.md#caching) of 256 MiB and 3 s, read from one server core. There are a million 1 KB
+Two clients, each with a [cache](../docs/clients/java.md#caching) of 256 MiB and 3 s, read from one server core. There are a million 1 KB
 values, with Zipf 0.99, 1,000 updates a second, and sessions of 100 reads. Two runs: on 8 cores with seed 1, and on 24.
 
 | Read | Cache | Keys from the server | Messages a read | Thousand keys a server CPU-second | Client µs a key | p99 ms |
@@ -205,7 +205,7 @@ one 256.
 
 The second hop about doubles a get's time. The widest gap is printing floats as JSON, at 44 ns each: score on the server, or project
 the embedding away, where the caller doesn't need it. A view of a compressed record costs the server about 20 µs. Partly
-updated records [cost more](../docs/loading.md#streamed-writes).
+updated records [cost more](../docs/guides/streamed-writes.md).
 
 ## Scoring
 
@@ -253,8 +253,8 @@ A stream store of 5 million keys with 200 B values, then 15 million uniformly ra
 
 ## A mass rebuild
 
-The controller [admits rebuilds](../docs/architecture.md#placement), most endangered partition first, and each server
-[paces its copies](../docs/architecture.md#budgets) by its reads' latency and its stream's lag.
+The controller [admits rebuilds](../docs/internals/controllers.md#placement), most endangered partition first, and each server
+[paces its copies](../docs/internals/servers.md#budgets) by its reads' latency and its stream's lag.
 
     tarn chaos rebuild-storm
     TARN_UNLIMITED_BUDGETS=true tarn chaos rebuild-storm
@@ -316,7 +316,7 @@ only on a simulated clock.
 
 ## A sick server
 
-The client [hedges a late part, and avoids its server](../docs/java.md#how-a-read-finds-its-replicas) until a probe is answered in time.
+The client [hedges a late part, and avoids its server](../docs/clients/java.md#how-a-read-finds-its-replicas) until a probe is answered in time.
 
     tarn chaos sick-server
 
@@ -364,7 +364,7 @@ With `./tarn chaos NAME --seed 2`, on a heavily loaded machine. Every run kept a
 423,147 reads answered and 106,198 writes saved, and recovered from each round within 28 s.
 
 After everything went down during a burst that overloaded one partition, that partition answered again within 18 s. Its
-other replicas then copy under their [budgets](../docs/architecture.md#budgets), and took up to 93 s to be ready.
+other replicas then copy under their [budgets](../docs/internals/servers.md#budgets), and took up to 93 s to be ready.
 
 Measured for release 0.1.0 and not since, that worst case stalled writes for 4.4 to 6.6 s in 30 rounds of `RegionLossIT`, 5.4 s at the median, and none failed. It has
 three log nodes a region on loopback, and about 500 writes a second. [`tarn chaos region-loss`](../docs/performance.md#under-faults)
@@ -388,7 +388,7 @@ quarter every 10 s. Each row is one run, on [these machines](#the-measured-clust
 | 200 | 20 | 0.114 | None | 25,000 | 32,000 | None | 40,000 |
 
 A plus marks the last step tried. No answer was wrong, and reads failed in one step only: 160,000 keys/s with 10 replicas on 40
-servers. The build had no [admission in the client](../docs/architecture.md#overload).
+servers. The build had no [admission in the client](../docs/internals/servers.md#overload).
 
 **From 40 to 200 servers, a server keeps 78% of its peak if the replicas grow with the cluster,** which keeps its share of
 the data the same. That is at 15 ms, and just short of the 80% aimed for; at 50 ms it keeps about half. **With three
@@ -460,7 +460,7 @@ window at that load. Of the large values 40 of 41 are; the one in which the regi
 | Active controller's machine, busy | 8 to 26% of one core | Under 15% of two |
 
 The 11.5 s exceeds the 8 s aimed for. That region led Kafka's quorum, and the build had a slower
-[failover](../docs/architecture.md#the-log) than today's.
+[failover](../docs/internals/log.md) than today's.
 
 A [history with slices](scale.md#one-history-with-slices-at-3--12) at 3 × 12 kept every promise too, while the dataset's
 number of replicas changed and a region was lost.

@@ -187,7 +187,7 @@ three times each with a fresh seed. The default local cluster of 3 × 4 servers 
 | Baseline | 6.08, 4.54, 5.76 | 4,851, 4,376, 4,669 | 2,739, 2,507, 2,717 | 47 to 66 |
 | `0fb2bc4` | 3.49, 2.59, 2.82 | 2,759, 2,660, 2,833 | 2,449, 2,404, 2,590 | 75 to 108 |
 
-No read failed or was wrong. Writes take longer to be readable because leaders [let them gather](../docs/architecture.md#one-write).
+No read failed or was wrong. Writes take longer to be readable because leaders [let them gather](../docs/internals/architecture.md#one-write).
 At this rate a server's CPU goes mostly to waking threads and to compiling, so its cost per key is far above that at its peak.
 
 TLS was measured once, at commit `37dd2e0`: with `--secure`, 2,862 server ns a key, where plain runs took 2,260 to 3,748.

@@ -29,7 +29,8 @@ final class ExpectedFailure implements InvocationInterceptor {
         if (bug.racy()) {
             throw new TestAbortedException(name + " did not show in this run");
         }
-        throw new AssertionError(name + " no longer shows. If it is fixed, remove @KnownBug and the README's line.");
+        throw new AssertionError(
+                name + " no longer shows. If it is fixed, remove @KnownBug and its line in docs/known-issues.md.");
     }
 
     @Override

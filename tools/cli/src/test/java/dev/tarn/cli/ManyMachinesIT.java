@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The commands of docs/performance.md and docs/testing.md, with two processes in place of two machines. */
+/** The commands of the pages on benchmarks and testing, with two processes in place of two machines. */
 @Tag("long")
 class ManyMachinesIT {
     private final TestCluster cluster = TestCluster.shared();

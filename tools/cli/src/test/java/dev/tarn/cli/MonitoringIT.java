@@ -42,7 +42,8 @@ class MonitoringIT {
             scraped.addAll(
                     metrics(fetch(URI.create("http://" + target.at("/targets/0").asText() + "/metrics"))));
         }
-        for (String file : List.of("deploy/prometheus/alerts.yml", "deploy/grafana/tarn.json", "docs/operations.md")) {
+        for (String file :
+                List.of("deploy/prometheus/alerts.yml", "deploy/grafana/tarn.json", "docs/operating/monitoring.md")) {
             assertThat(metrics(Files.readString(Path.of("../..", file))))
                     .as(file)
                     .isNotEmpty()

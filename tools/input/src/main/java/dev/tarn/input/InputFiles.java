@@ -229,7 +229,7 @@ public final class InputFiles implements AutoCloseable {
                 url.group(1).equals("file")
                         ? "Give a local path without file://, as /" + url.group(2)
                         : url.group(1) + "://" + url.group(2) + " is not a local path. To push from S3, GCS, Azure or"
-                                + " HDFS, or an Iceberg or Delta table, use Spark or PySpark (docs/loading.md). Or copy"
+                                + " HDFS, or an Iceberg or Delta table, use Spark or PySpark (docs/guides/spark.md). Or copy"
                                 + " the files here, or pipe one to -");
     }
 
