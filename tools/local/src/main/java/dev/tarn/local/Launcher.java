@@ -12,9 +12,10 @@ import java.util.Map;
 /**
  * Starts nodes through the {@code tarn} script, which chooses their JVM flags.
  *
+ * @param lean whether the nodes give up peak speed for a quick start and little memory, on any machine
  * @param tied whether the nodes exit when this process does
  */
-record Launcher(int nodeCount, boolean tied) {
+record Launcher(int nodeCount, boolean lean, boolean tied) {
     private static final int CROWDED_NODES_PER_CORE = 3;
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
@@ -37,7 +38,7 @@ record Launcher(int nodeCount, boolean tied) {
     private void setEnvironment(Map<String, String> environment, NodeOptions options) {
         environment.merge("TARN_JAVA_OPTS", String.join(" ", options.jvmFlags()), (ours, added) -> ours + " " + added);
         environment.put("TARN_NODES_HERE", String.valueOf(nodeCount));
-        if (nodeCount > CROWDED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()) {
+        if (lean || nodeCount > CROWDED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()) {
             environment.putIfAbsent("TARN_CROWDED", "1");
         }
         if (tied) {

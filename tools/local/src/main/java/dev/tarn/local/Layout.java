@@ -13,40 +13,51 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The shape of a new local cluster. Each region has a log node, two controllers, a gateway and some servers, named
- * like {@code east-server-1}.
+ * like {@code east-server-1}. A cluster of one region is for development, and has no standby controller.
  */
-public record Layout(int serversPerRegion, int firstPort) {
+public record Layout(int regions, int serversPerRegion, int firstPort) {
     public static final List<String> REGIONS = List.of("east", "central", "west");
     public static final int DEFAULT_SERVERS = 4;
     public static final int DEFAULT_PORT = 7400;
 
     static final String HOST = "127.0.0.1";
 
-    private static final int CONTROLLERS = 2;
     private static final int MAX_SERVERS = 128;
     // Below the ports that the kernel gives to outgoing connections, even where those start at 16,384.
     private static final int SEARCH_FROM = 9_000;
     private static final int SEARCH_TO = 14_000;
 
     public Layout {
+        if (regions != 1 && regions != REGIONS.size()) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "A local cluster has 1 or 3 regions. Two would stop saving when either is lost");
+        }
         if (serversPerRegion < 1 || serversPerRegion > MAX_SERVERS) {
             throw new TarnException(
                     ErrorCode.INVALID, "A local cluster has 1 to " + MAX_SERVERS + " servers in each region");
         }
-        int highest = 65_536 - portCount(serversPerRegion);
+        int highest = 65_536 - portCount(regions, serversPerRegion);
         if (firstPort < 1 || firstPort > highest) {
             throw new TarnException(ErrorCode.INVALID, "The first port must be from 1 to " + highest);
         }
     }
 
-    /** A layout on ports that are free at the moment, and that no other caller gets while this process lives. */
+    public Layout(int serversPerRegion, int firstPort) {
+        this(REGIONS.size(), serversPerRegion, firstPort);
+    }
+
     public static Layout onFreePorts(int serversPerRegion) {
+        return onFreePorts(REGIONS.size(), serversPerRegion);
+    }
+
+    /** A layout on ports that are free at the moment, and that no other caller gets while this process lives. */
+    public static Layout onFreePorts(int regions, int serversPerRegion) {
         for (int attempt = 0; attempt < 100; attempt++) {
             int first = SEARCH_FROM
                     + Ports.BLOCK * ThreadLocalRandom.current().nextInt((SEARCH_TO - SEARCH_FROM) / Ports.BLOCK);
-            int count = portCount(serversPerRegion);
+            int count = portCount(regions, serversPerRegion);
             if (Ports.firstBusy(HOST, first, count).isEmpty() && Ports.reserve(HOST, first, count)) {
-                return new Layout(serversPerRegion, first);
+                return new Layout(regions, serversPerRegion, first);
             }
         }
         throw new TarnException(ErrorCode.UNAVAILABLE, "Found no free ports from " + SEARCH_FROM + " to " + SEARCH_TO);
@@ -55,7 +66,7 @@ public record Layout(int serversPerRegion, int firstPort) {
     /** A cluster with a new id, whose nodes keep their data under {@code dir/data}. */
     public ClusterConfig toConfig(Path dir) {
         List<NodeConfig> nodes = new ArrayList<>();
-        for (String region : REGIONS) {
+        for (String region : REGIONS.subList(0, regions)) {
             for (Role role : Role.values()) {
                 for (int number = 1; number <= count(role); number++) {
                     String name = region + "-" + role + "-" + number;
@@ -73,12 +84,16 @@ public record Layout(int serversPerRegion, int firstPort) {
     private int count(Role role) {
         return switch (role) {
             case LOG, GATEWAY -> 1;
-            case CONTROLLER -> CONTROLLERS;
+            case CONTROLLER -> controllers(regions);
             case SERVER -> serversPerRegion;
         };
     }
 
-    private static int portCount(int serversPerRegion) {
-        return REGIONS.size() * (serversPerRegion + CONTROLLERS + 2) * NodeConfig.PORTS;
+    private static int controllers(int regions) {
+        return regions == 1 ? 1 : 2;
+    }
+
+    private static int portCount(int regions, int serversPerRegion) {
+        return regions * (serversPerRegion + controllers(regions) + 2) * NodeConfig.PORTS;
     }
 }

@@ -116,6 +116,11 @@ public final class LocalCluster {
         return nodes.get(config.nodes().indexOf(config.node(name)));
     }
 
+    /** Whether it has one region, and so one copy of its log. */
+    public boolean isForDevelopment() {
+        return config.regions().size() == 1;
+    }
+
     /** Nodes started from now on exit soon after this process does, even if it is killed. */
     public void tieToThisProcess() {
         tied = true;
@@ -212,7 +217,7 @@ public final class LocalCluster {
             whileLocked(dir(), () -> {
                 wanted.stream().distinct().filter(node -> !node.isUp()).forEach(down::add);
                 down.forEach(node -> checkPorts(node.config()));
-                down.forEach(node -> node.launch(new Launcher(nodes.size(), tied)));
+                down.forEach(node -> node.launch(new Launcher(nodes.size(), isForDevelopment(), tied)));
             });
         }
         return down;

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "local",
-        description = "Run a three-region cluster on this machine.",
+        description = "Run a cluster on this machine.",
         subcommands = {
             LocalCommand.Up.class,
             LocalCommand.Status.class,
@@ -52,7 +52,17 @@ public final class LocalCommand {
 
     @Command(name = "up", description = "Start the cluster, or what is down of it, and wait until it is ready.")
     static final class Up extends InFolder {
-        @Option(names = "--servers", paramLabel = "N", description = "Servers in each region. Default: 4.")
+        @Option(
+                names = "--regions",
+                paramLabel = "N",
+                description = "3, or 1 for a small development cluster that can't survive a lost region. Default: 3.")
+        @Nullable
+        Integer regions;
+
+        @Option(
+                names = "--servers",
+                paramLabel = "N",
+                description = "Servers in each region. Default: 4, or 1 with --regions 1.")
         @Nullable
         Integer servers;
 
@@ -65,13 +75,19 @@ public final class LocalCommand {
 
         @Override
         protected void run() throws IOException {
+            int regionCount = Objects.requireNonNullElse(regions, Layout.REGIONS.size());
             Layout layout = checkUsage(() -> new Layout(
-                    Objects.requireNonNullElse(servers, Layout.DEFAULT_SERVERS),
+                    regionCount,
+                    Objects.requireNonNullElse(servers, regionCount == 1 ? 1 : Layout.DEFAULT_SERVERS),
                     Objects.requireNonNullElse(port, Layout.DEFAULT_PORT)));
             LocalCluster cluster = LocalCluster.existsIn(dir()) ? reopen() : create(dir(), layout, secure);
             note("Starting "
                     + cluster.nodes().stream().filter(node -> !node.isUp()).count() + " nodes...");
             cluster.up();
+            if (cluster.isForDevelopment()) {
+                note("This cluster is for development. It has one region and one copy of its log, "
+                        + "so it can't survive a lost region or disk.");
+            }
             print(list(cluster).document(), welcome(cluster));
         }
 
@@ -79,6 +95,11 @@ public final class LocalCommand {
             LocalCluster cluster = LocalCluster.open(dir());
             if (secure && cluster.config().security() == null) {
                 throw wrongUsage("The cluster exists, and is plain. Stop it, and run `tarn security init` first");
+            }
+            int actualRegions = cluster.config().regions().size();
+            if (regions != null && regions != actualRegions) {
+                throw wrongUsage("The cluster in " + dir() + " exists, and has " + Output.count(actualRegions, "region")
+                        + ". Leave out --regions to start it, or name a new folder with --dir");
             }
             NodeConfig first = cluster.config().nodes().getFirst();
             int actualServers =
