@@ -14,6 +14,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
+import dev.tarn.protocol.migrate.OldPushes;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
@@ -233,7 +234,7 @@ final class Writer {
         TarnException refusal = WriteRefusals.of(
                         control.state(), writes.dataset.getSpec().getName())
                 .or(() -> writes.earliestEventMs()
-                        .flatMap(ms -> WriteRefusals.ofEvent(control.state(), request.name(), ms)))
+                        .flatMap(ms -> OldPushes.refusalOfEvent(control.state(), request.name(), ms)))
                 .or(control::logLost)
                 .or(() -> request.inTurn().getAsBoolean() ? Optional.empty() : Optional.of(WriteSequence.halted()))
                 .orElse(null);

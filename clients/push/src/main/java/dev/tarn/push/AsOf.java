@@ -11,7 +11,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.control.WriteRefusals;
+import dev.tarn.protocol.migrate.OldPushes;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -84,7 +84,7 @@ public final class AsOf {
                 .filter(Push::hasEventsFromMs)
                 .map(Push::getEventsFromMs)
                 .ifPresent(events::setEventsFromMs);
-        WriteRefusals.eventsUnknownBeforeMs(state, dataset, pushId).ifPresent(events::setEventsUnknownBeforeMs);
+        OldPushes.eventsUnknownBeforeMs(state, dataset, pushId).ifPresent(events::setEventsUnknownBeforeMs);
         return events;
     }
 

@@ -83,7 +83,7 @@ public final class FeedChunkBuilder {
         return finish(new StreamState(to, NO_EPOCH, NO_FINGERPRINT, LogClock.at(0), 0, completeAt));
     }
 
-    FeedChunk finish(StreamState end) {
+    public FeedChunk finish(StreamState end) {
         long to = end.position();
         Preconditions.checkArgument(to > from && to > lastOffset, "A chunk from %s can't end at %s", from, to);
         if (trailEnd != to) {
@@ -104,7 +104,7 @@ public final class FeedChunkBuilder {
     }
 
     /** Adds an encoded entry, with the checksum that it has had since the leader made it. */
-    void copy(byte[] source, int entry, int entrySize) {
+    public void copy(byte[] source, int entry, int entrySize) {
         int start = reserve(StreamLayout.offset(source, entry), entrySize);
         System.arraycopy(source, entry, bytes, start, entrySize);
     }

@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import dev.tarn.store.migrate.Format1Upgrade;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -11,8 +11,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A stream entry's bytes: an {@link EntryLayout} with the further header fields {@code kind:1 offset:8}. */
-final class StreamLayout {
-    static final EntryLayout ENTRY = EntryLayout.STREAM;
+public final class StreamLayout {
+    public static final EntryLayout ENTRY = EntryLayout.STREAM;
 
     private static final @Nullable Kind[] KINDS = new Kind[1 << Byte.SIZE];
 
@@ -40,7 +40,7 @@ final class StreamLayout {
         return kinds.stream().mapToInt(kind -> 1 << kind.code).sum();
     }
 
-    static long offset(byte[] bytes, int entry) {
+    public static long offset(byte[] bytes, int entry) {
         return EntryLayout.streamOffset(bytes, entry);
     }
 
@@ -62,11 +62,11 @@ final class StreamLayout {
         return new StreamEntry(key(bytes, entry), offset(bytes, entry), kind(bytes, entry), value(bytes, entry));
     }
 
-    static byte[] key(byte[] bytes, int entry) {
+    public static byte[] key(byte[] bytes, int entry) {
         return Arrays.copyOfRange(bytes, keyStart(entry), valueStart(bytes, entry));
     }
 
-    static byte[] value(byte[] bytes, int entry) {
+    public static byte[] value(byte[] bytes, int entry) {
         int start = valueStart(bytes, entry);
         return Arrays.copyOfRange(bytes, start, start + EntryLayout.valueLength(bytes, entry));
     }

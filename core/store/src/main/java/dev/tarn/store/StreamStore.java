@@ -7,6 +7,7 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.store.StreamEntry.Identity;
 import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.migrate.Format1Upgrade;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,6 +10,8 @@ import dev.tarn.proto.Found;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.migrate.DurationKeys;
+import dev.tarn.protocol.migrate.OldPushes;
 import org.jspecify.annotations.Nullable;
 
 /** The control state as a pure function of the control log. Every node runs it, and all get the same result. */
@@ -66,7 +68,7 @@ public final class ControlFold {
                         MemberRules.found(next, offset, record.getFound());
                         raise(next, record.getFormat());
                         DurationKeys.settle(next, record.getFound());
-                        PushRules.markRunningAsOfFirstFormat(next, record.getFound());
+                        OldPushes.markRunningAsOfFirstFormat(next, record.getFound());
                     }
                 }
                 case PADDING -> next.setRewound(state.getRewound() || record.getPadding() >= state.getResumedOffset());
@@ -173,7 +175,7 @@ public final class ControlFold {
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
             case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());
             case SEAL_PUSH -> {
-                PushSchemas.adoptUnshown(dataset, command);
+                OldPushes.adoptUnshown(dataset, command);
                 PushRules.seal(state, dataset, command.getSealPush());
             }
             case RELEASE_PUSH -> PushRules.release(dataset, command.getReleasePush());

@@ -3,6 +3,7 @@ package dev.tarn.protocol.control;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
+import dev.tarn.protocol.migrate.DurationKeys;
 
 /** The state for a client that knows only format 1, without what it would misread. */
 final class FormatOneView {

@@ -6,7 +6,6 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
-import dev.tarn.proto.Found;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
@@ -172,21 +171,6 @@ final class PushRules {
                     + "). Give a later --as-of; only a rollback brings older data back");
         }
         return begin.getResolvedAsOfMs();
-    }
-
-    /** For the record that ends format 1. A push that has ended is known by its last touch, but these may be touched again. */
-    static void markRunningAsOfFirstFormat(ClusterState.Builder state, Found found) {
-        // Release 0.2.0 has folded its own record, and marked nothing.
-        if (found.getKnownFormat() < 3) {
-            return;
-        }
-        state.build().getDatasetsMap().forEach((name, dataset) -> {
-            Dataset.Builder marked = dataset.toBuilder();
-            marked.getPushesBuilderList().stream()
-                    .filter(push -> States.running(push.build()))
-                    .forEach(push -> push.setEventsUnknownBeforeMs(push.getAsOfMs()));
-            state.putDatasets(name, marked.build());
-        });
     }
 
     static void touch(Dataset.Builder dataset, long offset, long pushId) {

@@ -98,23 +98,6 @@ public final class PushSchemas {
         return Rejections.conflict("The dataset got another schema while the rows were read; try again");
     }
 
-    /**
-     * A pusher of an earlier release takes the last schema for a shown one, and so brings none for its columns. What that
-     * schema was derived from is not known.
-     */
-    static void adoptUnshown(Dataset.Builder dataset, Command seal) {
-        int last = dataset.getSchemasCount();
-        if (seal.getSeen().getKnownFormat() < 3
-                && dataset.getUnshownSchemasList().contains(last)) {
-            States.push(dataset, seal.getSealPush().getPushId())
-                    .filter(push -> push.getStage() == Push.Stage.WRITING
-                            && !push.hasCheckpointOf()
-                            && push.getSchemasCount() == 0)
-                    .ifPresent(
-                            push -> PushRules.replace(dataset, push.toBuilder().addSchemas(last)));
-        }
-    }
-
     /** A writer of an earlier release may use a schema that isn't shown, and later ones must then fit it. */
     static void openStream(Dataset.Builder dataset) {
         if (newestShown(dataset) == 0) {

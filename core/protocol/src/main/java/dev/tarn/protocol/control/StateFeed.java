@@ -10,6 +10,7 @@ import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.protocol.runtime.Loop;
 import java.io.IOException;

@@ -5,7 +5,6 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.RegionProgress;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -28,32 +27,6 @@ public final class WriteRefusals {
                 refuse(ErrorCode.CONFLICT, name, dataset.getLogFault().getMessage());
             default -> byServers(state, name, dataset.getId());
         };
-    }
-
-    /**
-     * The same for an add or an append of an event at this time. Format 1 didn't record whether a push was as of a time,
-     * and so has the earlier events, or as of now. Either guess could give a wrong sum, in any push that may yet be served.
-     */
-    public static Optional<TarnException> ofEvent(ClusterState state, String name, long eventMs) {
-        return States.dataset(state, name).stream()
-                .flatMap(dataset -> States.neededPushes(dataset).stream()
-                        .flatMap(push -> eventsUnknownBeforeMs(state, dataset, push.getId()).stream()))
-                .max(Long::compare)
-                .filter(ms -> eventMs < ms)
-                .map(ms -> TarnException.remote(
-                        ErrorCode.CONFLICT,
-                        "Dataset " + name + " was pushed by release 0.1.0, which didn't record whether the push has the"
-                                + " events before " + Instant.ofEpochMilli(ms)
-                                + ". Push it again until no such version is kept, or"
-                                + " leave the event time out of a write that should count"));
-    }
-
-    /** Set if the rows beneath a push or a checkpoint come from a push of format 1, be it through a backup. */
-    public static Optional<Long> eventsUnknownBeforeMs(ClusterState state, Dataset dataset, long pushId) {
-        return States.pushBeneath(dataset, pushId)
-                .flatMap(push -> push.getTouchedOffset() < state.getFoundedOffset()
-                        ? Optional.of(push.getAsOfMs())
-                        : Optional.of(push.getEventsUnknownBeforeMs()).filter(ms -> push.hasEventsUnknownBeforeMs()));
     }
 
     /** One region that is out of room falls behind alone. Writes stop once most would. */

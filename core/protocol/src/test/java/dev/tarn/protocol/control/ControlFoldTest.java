@@ -26,6 +26,7 @@ import dev.tarn.proto.SetDrained;
 import dev.tarn.proto.TryPush;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.migrate.OldPushes;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -82,27 +83,27 @@ class ControlFoldTest {
         found.getMembersBuilder().addAllServingRegions(REGIONS);
         fold(ControlFold.record(found.build()));
 
-        assertThat(WriteRefusals.ofEvent(state, "people", 99).orElseThrow()).hasMessageContaining("Push it again");
-        assertThat(WriteRefusals.ofEvent(state, "people", 100)).isEmpty();
+        assertThat(OldPushes.refusalOfEvent(state, "people", 99).orElseThrow()).hasMessageContaining("Push it again");
+        assertThat(OldPushes.refusalOfEvent(state, "people", 100)).isEmpty();
 
         run(begin(2, 200, 20));
         finish(2);
-        assertThat(WriteRefusals.ofEvent(state, "people", 99))
+        assertThat(OldPushes.refusalOfEvent(state, "people", 99))
                 .as("while a rollback could serve it")
                 .isPresent();
         run(begin(4, 250, 25));
         finish(4);
-        assertThat(WriteRefusals.ofEvent(state, "people", 99)).isEmpty();
+        assertThat(OldPushes.refusalOfEvent(state, "people", 99)).isEmpty();
 
         state = state.toBuilder().setRaisedFormat(3).build();
         Command.Builder restore = begin(3, 300, 30);
         restore.getBeginPushBuilder().getExportedBuilder().setAsOfMs(300).setEventsUnknownBeforeMs(100);
         run(restore);
         finish(3);
-        assertThat(WriteRefusals.ofEvent(state, "people", 99))
+        assertThat(OldPushes.refusalOfEvent(state, "people", 99))
                 .as("after a restore of such a push")
                 .isPresent();
-        assertThat(WriteRefusals.ofEvent(state, "people", 100)).isEmpty();
+        assertThat(OldPushes.refusalOfEvent(state, "people", 100)).isEmpty();
     }
 
     @ParameterizedTest
@@ -200,12 +201,12 @@ class ControlFoldTest {
         run(command().setTouchPush(1));
         fold(ControlFold.RAISE_FORMAT);
 
-        assertThat(WriteRefusals.ofEvent(state, "people", 99))
+        assertThat(OldPushes.refusalOfEvent(state, "people", 99))
                 .as("the refusal of an event that the push may have")
                 .isPresent();
         finish(1);
-        assertThat(WriteRefusals.ofEvent(state, "people", 99)).isPresent();
-        assertThat(WriteRefusals.ofEvent(state, "people", 100)).isEmpty();
+        assertThat(OldPushes.refusalOfEvent(state, "people", 99)).isPresent();
+        assertThat(OldPushes.refusalOfEvent(state, "people", 100)).isEmpty();
     }
 
     @Test

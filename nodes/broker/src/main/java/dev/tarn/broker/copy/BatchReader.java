@@ -35,7 +35,7 @@ public final class BatchReader implements Closeable {
     private boolean epochFell;
 
     /** Below {@code checksumsFrom} records are trimmed, and may be in the middle of being erased. */
-    BatchReader(Segment segment, long position, long offset, long checksumsFrom) throws IOException {
+    public BatchReader(Segment segment, long position, long offset, long checksumsFrom) throws IOException {
         this.segment = segment;
         this.position = position;
         this.checksumsFrom = checksumsFrom;
@@ -79,7 +79,7 @@ public final class BatchReader implements Closeable {
 
     /** As {@link #next}, whatever the batch's offset and epoch. */
     @Nullable
-    RecordBatch nextAtAnyOffset() throws IOException {
+    public RecordBatch nextAtAnyOffset() throws IOException {
         long expected = nextOffset;
         nextOffset = ANY_OFFSET;
         epoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
@@ -100,7 +100,7 @@ public final class BatchReader implements Closeable {
     }
 
     /** Of the byte after the last good batch. */
-    long position() {
+    public long position() {
         return position;
     }
 

@@ -1,6 +1,7 @@
 package dev.tarn.broker.copy;
 
 import dev.tarn.broker.copy.Inventory.Held;
+import dev.tarn.broker.migrate.TrimmedGap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -44,7 +44,7 @@ public record Segment(Path file, long base) {
         }
     }
 
-    Path dir() {
+    public Path dir() {
         return Objects.requireNonNull(file.getParent());
     }
 

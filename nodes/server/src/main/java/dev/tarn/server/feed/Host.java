@@ -1,6 +1,7 @@
 package dev.tarn.server.feed;
 
 import dev.tarn.proto.ClusterState;
+import dev.tarn.protocol.control.States;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
@@ -38,5 +39,10 @@ public record Host(
 
     void count(Count count, long amount) {
         count.in(resources.meters()).increment((double) amount);
+    }
+
+    /** An embedded reader can't turn to the log, so it takes any feed until the cluster is in format 3. */
+    boolean needsExactFeed() {
+        return !embedded() || States.inFormat(state().get(), 3);
     }
 }

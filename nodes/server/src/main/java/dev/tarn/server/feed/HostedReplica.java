@@ -10,6 +10,7 @@ import dev.tarn.protocol.get.GetReply;
 import dev.tarn.server.feed.ReplicaState.Choosing;
 import dev.tarn.server.feed.ReplicaState.Halted;
 import dev.tarn.server.feed.ReplicaState.Opening;
+import dev.tarn.server.migrate.Refetch;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Activity;
@@ -75,7 +76,7 @@ final class HostedReplica {
             Path directory = host.disk().claimStream(id);
             lossesAccepted = host.disk().lossesAccepted(id, dataset);
             store = StreamStore.open(directory, host.resources().sizes().segment());
-            exact = Refetch.opensExact(this, store);
+            exact = Refetch.opensExact(host.disk().streamDir(id), store, host.needsExactFeed());
             return noted;
         };
         life.when(
@@ -100,8 +101,13 @@ final class HostedReplica {
             enter(new Choosing());
         }
         update(dataset);
-        if (!halted()) {
-            new Refetch(this, stream.feeding).start();
+        if (halted()) {
+            return;
+        }
+        if (exact) {
+            new StreamPuller(this, stream.feeding).start();
+        } else {
+            new Refetch(new OldStream(this, stream.feeding), stream.feeding).start();
         }
     }
 
@@ -282,6 +288,11 @@ final class HostedReplica {
     /** See {@link Refetch}. */
     boolean exact() {
         return exact;
+    }
+
+    /** Whether it may yet drop its stream store, so that a rolling upgrade must not go on. */
+    boolean mayRefetch() {
+        return !exact && host.needsExactFeed() && host.logLost().get().isEmpty();
     }
 
     void becomeExact() {

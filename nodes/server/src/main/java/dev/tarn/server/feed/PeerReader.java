@@ -108,7 +108,7 @@ final class PeerReader {
     }
 
     private CompletableFuture<Step> store(Answer answer, Lane lane) {
-        if (!answer.feed().getExact() && Refetch.needsExactFeed(host)) {
+        if (!answer.feed().getExact() && host.needsExactFeed()) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "Its stream was stored by an earlier release");
         }
         if (answer.feed().getChunk().isEmpty()) {

@@ -262,7 +262,7 @@ public final class Replicas {
                 && hosted.size() == assigned.size()
                 && hosted.values().stream()
                         .allMatch(replica ->
-                                replica.halted() || (replica.servesCurrentVersion() && !Refetch.isPending(replica)));
+                                replica.halted() || (replica.servesCurrentVersion() && !replica.mayRefetch()));
     }
 
     /** Whether a replica that serves is falling behind its live stream. */

@@ -27,10 +27,9 @@ final class Survey {
     record Answer(String address, StreamFeed feed, long freshAsOfMs) {
         static Answer of(Host host, String address, StreamFeed feed, long sentMs) {
             // The stream of an earlier release is of no use, though its bases are.
-            StreamFeed usable =
-                    feed.getFormat() == FeedChunk.FORMAT && (feed.getExact() || !Refetch.needsExactFeed(host))
-                            ? feed
-                            : feed.toBuilder().setIncomplete(true).build();
+            StreamFeed usable = feed.getFormat() == FeedChunk.FORMAT && (feed.getExact() || !host.needsExactFeed())
+                    ? feed
+                    : feed.toBuilder().setIncomplete(true).build();
             return new Answer(address, usable, feed.hasFreshMs() ? sentMs + feed.getFreshMs() : Freshness.NEVER);
         }
 

@@ -1,9 +1,6 @@
-package dev.tarn.server.feed;
-
-import static java.util.concurrent.CompletableFuture.completedFuture;
+package dev.tarn.server.migrate;
 
 import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.control.States;
 import dev.tarn.server.work.Activity;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry.Kind;
@@ -13,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,42 +22,56 @@ import org.slf4j.LoggerFactory;
  * <p>A store that is known to lack neither is <em>exact</em>, and has a note that says so. Any other is fetched again from
  * the log or an exact peer. It is fed, and so served, only if that can't be done, as when it may be the only copy.
  */
-final class Refetch {
+public final class Refetch {
     private static final Logger LOG = LoggerFactory.getLogger(Refetch.class);
     private static final String NOTE = "exact";
     private static final long WAIT_MS = 100;
     private static final long RETRY_MS = 1_000;
 
-    private final HostedReplica replica;
-    private final Host host;
+    private final Subject replica;
     private final Activity activity;
     private boolean fed;
 
-    Refetch(HostedReplica replica, Activity activity) {
+    /** The replica whose store isn't known to be exact. */
+    public interface Subject {
+        StreamStore store();
+
+        Dataset dataset();
+
+        /** The cluster's format when this process first had a current state. Empty until then. */
+        OptionalInt firstFormat();
+
+        /** False while there is nowhere to fetch from. */
+        boolean mayRefetch();
+
+        CompletableFuture<Boolean> logHoldsAll();
+
+        /** Calls {@link #noteExact} off the loop. */
+        CompletableFuture<?> saveNote();
+
+        void becomeExact();
+
+        void startFeed();
+
+        /** Deletes the store, and opens an empty one. */
+        void rebuild();
+
+        void warn(String what, String cause);
+    }
+
+    public Refetch(Subject replica, Activity activity) {
         this.replica = replica;
         this.activity = activity;
-        host = replica.host();
     }
 
-    /** An embedded reader can't turn to the log, so it takes any feed until all servers are upgraded. */
-    static boolean needsExactFeed(Host host) {
-        return !host.embedded() || States.inFormat(host.state().get(), 3);
-    }
-
-    /** Whether the replica may yet drop its stream store, so that a rolling upgrade must not go on. */
-    static boolean isPending(HostedReplica replica) {
-        Host host = replica.host();
-        return !replica.exact() && needsExactFeed(host) && host.logLost().get().isEmpty();
-    }
-
-    /** Blocks. */
-    static boolean opensExact(HostedReplica replica, StreamStore store) {
-        if (Files.exists(note(replica))) {
+    /** Blocks. An empty store is exact if it will take only exact feeds. */
+    public static boolean opensExact(Path directory, StreamStore store, boolean needsExactFeed) {
+        if (Files.exists(directory.resolve(NOTE))) {
             return true;
         }
-        boolean exact = needsExactFeed(replica.host()) && isEmpty(store);
+        boolean exact = needsExactFeed && isEmpty(store);
         if (exact) {
-            writeNote(replica);
+            noteExact(directory);
         }
         return exact;
     }
@@ -80,25 +92,19 @@ final class Refetch {
     }
 
     /** Starts the store's feed when that is safe. Runs until it is exact, or the replica has halted or dropped it. */
-    void start() {
-        if (!isPending(replica)) {
+    public void start() {
+        if (!replica.mayRefetch()) {
             feed();
         }
-        if (replica.exact()) {
-            return;
-        }
         // A saved state may lack a format or a schema that the store has met.
-        OptionalInt firstFormat = replica.owner().firstFormat();
-        if (!isPending(replica) || firstFormat.isEmpty()) {
+        OptionalInt firstFormat = replica.firstFormat();
+        if (!replica.mayRefetch() || firstFormat.isEmpty()) {
             activity.after(WAIT_MS, this::start);
         } else if (mayLackWrites(firstFormat.getAsInt())) {
-            activity.when(
-                    host.embedded() ? completedFuture(true) : new LossCheck(replica).logHoldsAll(),
-                    this::checked,
-                    failure -> retry(failure.getMessage()));
+            activity.when(replica.logHoldsAll(), this::checked, failure -> retry(failure.getMessage()));
         } else {
             activity.when(
-                    activity.run(host.resources().live().work(), () -> writeNote(replica)),
+                    replica.saveNote(),
                     done -> {
                         replica.becomeExact();
                         feed();
@@ -109,11 +115,11 @@ final class Refetch {
 
     private boolean mayLackWrites(int firstFormat) {
         Dataset dataset = replica.dataset();
-        return !isEmpty(replica.stream())
+        return !isEmpty(replica.store())
                 && (firstFormat >= 3
-                        || replica.stream().wasRewrittenInexactly()
+                        || replica.store().wasRewrittenInexactly()
                         || ((dataset.getSchemasCount() > 1 || mayCopyExpiringSets(dataset))
-                                && hasSets(replica.stream(), dataset)));
+                                && hasSets(replica.store(), dataset)));
     }
 
     /** A checkpoint of format 1 does, and only the set that it copied shows that the copy expires. */
@@ -125,14 +131,14 @@ final class Refetch {
     private void feed() {
         if (!fed) {
             fed = true;
-            new StreamPuller(replica, activity).start();
+            replica.startFeed();
         }
     }
 
     private void checked(boolean logHoldsAll) {
         if (logHoldsAll) {
             LOG.info("{} fetches its stream again, as an earlier release may have left writes out", replica);
-            replica.hostedStream().ifPresent(replica::rebuildStream);
+            replica.rebuild();
         } else {
             feed();
             retry("the log lacks some of it");
@@ -145,15 +151,11 @@ final class Refetch {
     }
 
     /** Without its note, as on a full disk, a store is still exact until it is closed. */
-    private static void writeNote(HostedReplica replica) {
+    public static void noteExact(Path directory) {
         try {
-            Files.write(note(replica), new byte[0]);
+            Files.write(directory.resolve(NOTE), new byte[0]);
         } catch (IOException e) {
-            LOG.warn("{} may fetch its stream again at its next start: {}", replica, e.toString());
+            LOG.warn("{} may be fetched again at the next start: {}", directory, e.toString());
         }
-    }
-
-    private static Path note(HostedReplica replica) {
-        return replica.host().disk().streamDir(replica.id()).resolve(NOTE);
     }
 }

@@ -1,4 +1,4 @@
-package dev.tarn.protocol.control;
+package dev.tarn.protocol.migrate;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -6,18 +6,20 @@ import com.google.common.collect.Streams;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Found;
+import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.protocol.control.States;
 
 /**
  * Release 0.1.0 spelled a duration in a key as its count, and 0.2.0 as ISO-8601. The spelling decides a key's hash and
  * partition, so a dataset keeps the one that it has. The state of 0.1.0 doesn't say so, and is marked wherever it turns up.
  */
-final class DurationKeys {
+public final class DurationKeys {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private DurationKeys() {}
 
     /** Whether a client of 0.1.0 would spell its keys otherwise than they are stored. */
-    static boolean speltAsText(Dataset dataset) {
+    public static boolean speltAsText(Dataset dataset) {
         int shown = PushSchemas.newestShown(dataset);
         int id = shown > 0 ? shown : dataset.getSchemasCount();
         if (dataset.getSpec().getCountsDurations() || id == 0 || !mentionsOne(dataset.getSchemas(id - 1))) {
@@ -35,7 +37,7 @@ final class DurationKeys {
     }
 
     /** The state itself, unless it is in format 1 and lacks a mark. */
-    static ClusterState marked(ClusterState state) {
+    public static ClusterState marked(ClusterState state) {
         if (States.upgraded(state)
                 || state.getDatasetsMap().values().stream()
                         .allMatch(dataset -> dataset.getSpec().getCountsDurations() || !mayHaveOne(dataset))) {
@@ -47,7 +49,7 @@ final class DurationKeys {
     }
 
     /** For the record that ends format 1. If release 0.2.0 wrote it, that release's spelling has taken over. */
-    static void settle(ClusterState.Builder state, Found found) {
+    public static void settle(ClusterState.Builder state, Found found) {
         mark(state, found.getKnownFormat() >= 3);
     }
 

@@ -1,8 +1,10 @@
-package dev.tarn.store;
+package dev.tarn.store.migrate;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.store.FeedChunk;
+import dev.tarn.store.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,8 @@
-package dev.tarn.broker.copy;
+package dev.tarn.broker.migrate;
 
+import dev.tarn.broker.copy.BatchReader;
+import dev.tarn.broker.copy.Inventory;
+import dev.tarn.broker.copy.Segment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -9,11 +12,11 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 
 /** Gets round a jump in the offsets of trimmed records. Nothing needs them, and no other copy has them to mend it with. */
-final class TrimmedGap {
+public final class TrimmedGap {
     private TrimmedGap() {}
 
     /** If the segment has one, puts what follows the trim in a new segment, which leaves the old one wholly trimmed. */
-    static void skip(Segment segment, Inventory.Held held) throws IOException {
+    public static void skip(Segment segment, Inventory.Held held) throws IOException {
         long start = held.start();
         if (start <= segment.base()) {
             return;
