@@ -6,6 +6,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.NativeLibraries;
 import dev.tarn.protocol.runtime.Transport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -39,6 +40,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     private NettyTransport(ClusterConfig cluster, int threads, HostNames.Lookup lookup, String name) {
+        NativeLibraries.load();
         this.cluster = cluster;
         this.hostNames = new HostNames(lookup);
         this.tls = Tls.of(cluster);

@@ -8,6 +8,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
+import dev.tarn.protocol.runtime.NativeLibraries;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -28,8 +29,15 @@ public abstract class Subcommand implements Callable<Integer> {
 
     protected abstract void run() throws Exception;
 
+    /** Where native libraries may be unpacked if the temporary folder is unusable. */
+    protected String[] ownFolders() {
+        return new String[0];
+    }
+
     @Override
     public final Integer call() throws Exception {
+        // Brotli's library takes its folder from nowhere else.
+        System.setProperty("java.io.tmpdir", NativeLibraries.load(ownFolders()).toString());
         run();
         return exitCode;
     }

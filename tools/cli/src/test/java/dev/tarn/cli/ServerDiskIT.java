@@ -282,6 +282,8 @@ class ServerDiskIT {
 
         soon().until(() -> writeKeys("lossy", 1, 1).outcome() == WriteResult.Outcome.REFUSED);
         soon().until(() -> cluster.run("status").stdout().contains("so it seemed"));
+        assertThat(cluster.tarn("status", "lossy").path("troubles").toString())
+                .contains("west-server-1", "so it seemed");
         assertThat(cluster.run("verify", "lossy").exitCode()).isOne();
         assertThat(cluster.run("dataset", "accept-loss", "lossy").stderr()).contains("--confirm");
         assertThat(note).exists();

@@ -21,6 +21,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.NativeLibraries;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.HeldVersion;
@@ -92,7 +93,7 @@ public final class Rehearsal {
     }
 
     static void runWhile(Loop loop, String secret, Lender lender, IntPredicate goesOn) throws IOException {
-        Path dir = Files.createTempDirectory("tarn-rehearsal");
+        Path dir = Files.createTempDirectory(NativeLibraries.load(), "tarn-rehearsal");
         try (Base base = Base.open(dir.resolve("base"));
                 StreamStore stream = StreamStore.open(dir.resolve("stream"), StreamStore.DEFAULT_SEGMENT_BYTES)) {
             Rehearsal rehearsal = new Rehearsal();

@@ -4,6 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.Listing;
 import dev.tarn.cli.Output;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "status",
-        description = "Show regions, nodes, datasets, pushes and rebuilds, or one dataset's leaders and replicas.")
+        description = "Show regions, nodes, datasets, pushes and rebuilds, or one dataset's troubles and replicas.")
 public final class StatusCommand extends Subcommand {
     private static final int LISTED_NODES = 20;
 
@@ -42,12 +43,13 @@ public final class StatusCommand extends Subcommand {
                 showDataset(
                         name,
                         status,
+                        await(Overview.gather(client)).toJson().path("troubles"),
                         WriteRefusals.of(client.admin().state(), name).map(TarnException::getMessage));
             }
         }
     }
 
-    private void showDataset(String dataset, DatasetStatus status, Optional<String> refusal) {
+    private void showDataset(String dataset, DatasetStatus status, JsonNode allTroubles, Optional<String> refusal) {
         Listing replicas = new Listing("replicas", "partition", "region", "leader", "replicas");
         for (DatasetStatus.Partition partition : status.partitions()) {
             partition.regions().forEach((region, line) -> {
@@ -60,11 +62,18 @@ public final class StatusCommand extends Subcommand {
             });
         }
         ObjectNode document = new ObjectMapper().valueToTree(status);
+        ArrayNode own = document.putArray("troubles");
+        allTroubles
+                .valueStream()
+                .filter(trouble -> trouble.path("dataset").asText().equals(dataset))
+                .forEach(own::add);
+        Listing troubles = new Listing("troubles", "server", "partition", "halted", "cause").addAll(own);
         refusal.ifPresent(cause -> document.put("writes_refused", cause));
         print(
                 document,
                 dataset + " is at version " + status.version() + "."
-                        + refusal.map(cause -> "\n" + cause).orElse("") + "\n\n" + replicas);
+                        + refusal.map(cause -> "\n" + cause).orElse("") + "\n\n"
+                        + (troubles.isEmpty() ? "" : troubles + "\n\n") + replicas);
     }
 
     private void showOverview(JsonNode overview) {

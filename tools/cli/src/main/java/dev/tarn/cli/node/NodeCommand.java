@@ -72,6 +72,13 @@ public abstract class NodeCommand extends Subcommand {
         }
     }
 
+    /** At its first start, a node has yet to make its folder. */
+    @Override
+    protected final String[] ownFolders() {
+        Path dir = Path.of(findNode().dir());
+        return new String[] {String.valueOf(Files.isDirectory(dir) ? dir : dir.getParent())};
+    }
+
     private NodeConfig findNode() {
         if (name == null) {
             throw wrongUsage("Missing required parameter: 'NODE'");
