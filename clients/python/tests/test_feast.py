@@ -1,6 +1,8 @@
-"""The online store, through real Feast and a real cluster."""
+"""The online store, through real Feast and, where it needs one, a real cluster."""
 
 import asyncio
+import json
+import threading
 import uuid
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
@@ -35,11 +37,41 @@ def driver() -> Any:
 @pytest.fixture
 def project(gateway: str, tmp_path: Path) -> str:
     name = f"p{uuid.uuid4().hex}"
-    (tmp_path / "feature_store.yaml").write_text(
+    configure(tmp_path, name, gateway)
+    return name
+
+
+def configure(folder: Path, name: str, gateway: str) -> None:
+    (folder / "feature_store.yaml").write_text(
         f"project: {name}\nprovider: local\nregistry: registry.db\nentity_key_serialization_version: 3\n"
         f"online_store:\n  type: tarn.feast.TarnOnlineStore\n  gateways: [{gateway}]\n  partitions: 2\n"
     )
-    return name
+
+
+def test_a_blocking_request_starts_no_loop_and_no_thread(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Under gevent all callers share a thread, so each would meet the loops of the others."""
+    requests: list[tuple[str, object, object]] = []
+
+    def answer(connections: Connections, address: Address, message: Message) -> Response:
+        requests.append((message.path, asyncio._get_running_loop(), threading.current_thread()))
+        absent = {"version": 1, "lag_ms": 7, "session": "", "values": [None]}
+        return Response(200, json.dumps({"results": [absent, absent]}).encode())
+
+    async def in_a_loop() -> object:
+        assert store.get_online_features(features, [{"driver": 1}]).lag_ms == 7
+        return asyncio.get_running_loop()
+
+    configure(tmp_path, "mocked", "http://east.invalid")
+    path, features = tmp_path / "drivers.parquet", ["stats:trips", "profile:name"]
+    pd.DataFrame([(1, NOON, 1, "a", [0.5])], columns=COLUMNS).to_parquet(path)
+    monkeypatch.setattr("tarn.feast.TarnOnlineStore.update", lambda *_, **__: None)
+    monkeypatch.setattr(Connections, "send", answer)
+    store = feast.FeatureStore(str(tmp_path))
+    store.apply([driver(), view("stats", path, "trips"), view("profile", path, "name")])
+
+    assert store.get_online_features(features, [{"driver": 1}]).to_dict()["name"] == [None]
+    loop = asyncio.run(in_a_loop())
+    assert requests == [("/v1/get", None, threading.current_thread()), ("/v1/get", loop, threading.current_thread())]
 
 
 def test_a_late_row_does_not_replace_its_correction(project: str, client: tarn.Client, tmp_path: Path) -> None:

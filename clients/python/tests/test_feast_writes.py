@@ -14,6 +14,7 @@ from feast.protos.feast.types.EntityKey_pb2 import EntityKey
 from feast.protos.feast.types.Value_pb2 import Value
 
 import tarn
+from tarn._owners import Owned, this_process
 from tarn.feast import TarnOnlineStore
 
 NOON = datetime(2030, 1, 1, 12, tzinfo=timezone.utc)
@@ -73,7 +74,7 @@ def gateway(monkeypatch: pytest.MonkeyPatch) -> LaggingGateway:
     lagging = LaggingGateway(concurrent_writes=1)
     http = httpx.Client(transport=httpx.MockTransport(lagging))
     monkeypatch.setattr("tarn.feast._FRESH_S", 3600)
-    monkeypatch.setattr("tarn.feast._links", {}, raising=False)
+    monkeypatch.setattr("tarn.feast._links", Owned(this_process, dict))
     monkeypatch.setattr("tarn.feast.Client", lambda urls, credentials: tarn.Client(urls, http=http))
     return lagging
 

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Sequence
+import asyncio
+from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from contextlib import AsyncExitStack, ExitStack
 from typing import Any
 
@@ -12,18 +13,20 @@ from ._calls import Calls, raw_calls, record_calls
 from ._credentials import Credentials
 from ._datasets import AsyncDataset, Dataset, Exchange, Read, gets
 from ._gateways import Gateways
-from ._http import AsyncConnections, Connections
-from ._httpx import AsyncHttpxConnections, HttpxConnections
+from ._http import Address, AsyncConnections, Connections, Message, Response
+from ._httpx import AsyncHttpxConnections, HttpxConnections, source
+from ._owners import Owned, this_loop, this_process
 from ._types import Arrays, Batch, Record
 
 _TIMEOUT_S = 40.0
 
 
 class Client:
-    """Connections to one or more gateways, nearest first. Threads may share it.
+    """Connections to one or more gateways, nearest first. Threads may share it, and a forked process opens its own.
 
-    A secure cluster needs `credentials`. `timeout` is how many seconds a gateway may stay silent. For a proxy, pass an
-    `http` client in place of both. It is slower, and is closed with this client.
+    A secure cluster needs `credentials`. `timeout` is how many seconds a gateway may stay silent. For a proxy, pass as
+    `http`, in place of both, a function that makes an httpx client. That is slower. A ready-made httpx client serves
+    only the first process that uses it. Either is closed with this client.
     """
 
     def __init__(
@@ -32,11 +35,15 @@ class Client:
         *,
         credentials: Credentials | None = None,
         timeout: float = _TIMEOUT_S,
-        http: httpx.Client | None = None,
+        http: httpx.Client | Callable[[], httpx.Client] | None = None,
     ) -> None:
         _check(credentials, timeout, http)
         self._gateways = Gateways(gateways)
-        self._http = HttpxConnections(http) if http else Connections(credentials, timeout)
+        self._closed = False
+        take = source(http, this_process) if http else None
+        self._http: Owned[Connections | HttpxConnections] = Owned(
+            this_process, lambda: HttpxConnections(take()) if take else Connections(credentials, timeout)
+        )
 
     def records(self, name: str) -> Dataset[Record]:
         """A dataset of records."""
@@ -59,7 +66,9 @@ class Client:
         return self._run(gets(reads, Calls.get_table))
 
     def close(self) -> None:
-        self._http.close()
+        self._closed = True
+        for http in self._http.in_this_process().values():
+            http.close()
 
     def __enter__(self) -> Client:
         return self
@@ -70,17 +79,17 @@ class Client:
     def _run(self, exchange: Exchange[Any]) -> list[Any]:
         with ExitStack() as turns:
             for session in exchange.sessions():
-                turns.enter_context(session._turn)
+                turns.enter_context(session._turn.get())
             for attempt in self._gateways.attempts(exchange.request()):
+                _check_open(self._closed)
                 with attempt:
-                    return exchange.finish(
-                        attempt.read(self._http.send(attempt.gateway.address, attempt.request.message()))
-                    )
+                    response = self._http.get().send(attempt.gateway.address, attempt.request.message())
+                    return exchange.finish(attempt.read(response))
         raise AssertionError("The last attempt raises")
 
 
 class AsyncClient:
-    """A `Client` for the tasks of one event loop."""
+    """A `Client` for tasks. Each event loop has its own connections, which end with it."""
 
     def __init__(
         self,
@@ -88,11 +97,19 @@ class AsyncClient:
         *,
         credentials: Credentials | None = None,
         timeout: float = _TIMEOUT_S,
-        http: httpx.AsyncClient | None = None,
+        http: httpx.AsyncClient | Callable[[], httpx.AsyncClient] | None = None,
     ) -> None:
         _check(credentials, timeout, http)
         self._gateways = Gateways(gateways)
-        self._http = AsyncHttpxConnections(http) if http else AsyncConnections(credentials, timeout)
+        self._closed = False
+        take = source(http, this_loop) if http else None
+        self._http = Owned(
+            this_loop,
+            lambda: _InLoop(
+                AsyncHttpxConnections(take()) if take else AsyncConnections(credentials, timeout),
+                ends_with_loop=not isinstance(http, httpx.AsyncClient),
+            ),
+        )
 
     def records(self, name: str) -> AsyncDataset[Record]:
         return AsyncDataset(self, record_calls(name))
@@ -110,7 +127,12 @@ class AsyncClient:
         return await self._run(gets(reads, Calls.get_table))
 
     async def close(self) -> None:
-        await self._http.close()
+        self._closed = True
+        for owner, http in self._http.in_this_process().items():
+            if owner == this_loop():
+                await http.connections.close()
+            elif owner.loop and owner.loop.is_running():
+                asyncio.run_coroutine_threadsafe(http.connections.close(), owner.loop)
 
     async def __aenter__(self) -> AsyncClient:
         return self
@@ -121,13 +143,43 @@ class AsyncClient:
     async def _run(self, exchange: Exchange[Any]) -> list[Any]:
         async with AsyncExitStack() as turns:
             for session in exchange.sessions():
-                await turns.enter_async_context(session._turn)
+                await turns.enter_async_context(session._turn())
             for attempt in self._gateways.attempts(exchange.request()):
+                _check_open(self._closed)
                 with attempt:
-                    return exchange.finish(
-                        attempt.read(await self._http.send(attempt.gateway.address, attempt.request.message()))
-                    )
+                    response = await self._http.get().send(attempt.gateway.address, attempt.request.message())
+                    return exchange.finish(attempt.read(response))
         raise AssertionError("The last attempt raises")
+
+
+class _InLoop:
+    """One event loop's connections. A job for each `asyncio.run` would otherwise leave sockets open."""
+
+    def __init__(self, connections: AsyncConnections | AsyncHttpxConnections, ends_with_loop: bool) -> None:
+        self.connections = connections
+        self._closer = _close_at_the_end(connections) if ends_with_loop else None
+        self._armed = False
+
+    async def send(self, address: Address, message: Message) -> Response:
+        if self._closer and not self._armed:
+            self._armed = True
+            await anext(self._closer)
+        return await self.connections.send(address, message)
+
+
+async def _close_at_the_end(connections: AsyncConnections | AsyncHttpxConnections) -> AsyncGenerator[None, None]:
+    """A loop tells nothing of its end but to unfinished async generators, which it closes."""
+    owner = this_loop()
+    try:
+        yield
+    finally:
+        if not owner.has_ended():
+            await connections.close()
+
+
+def _check_open(closed: bool) -> None:
+    if closed:
+        raise RuntimeError("The client is closed")
 
 
 def _check(credentials: Credentials | None, timeout: float, http: object) -> None:

@@ -5,11 +5,13 @@ from __future__ import annotations
 import asyncio
 import functools
 import threading
-from collections.abc import Callable, Coroutine, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sequence
+from contextlib import asynccontextmanager
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._calls import Call, Calls, Document, Request, T
+from ._owners import Owned, this_loop, this_process
 from ._types import Key, V
 
 if TYPE_CHECKING:
@@ -19,6 +21,7 @@ P = ParamSpec("P")
 D = TypeVar("D", bound="_Handle[Any]")
 
 _NEW_SESSION = ""
+_OTHER_LOOP_S = 0.001
 
 
 class _Handle(Generic[V]):
@@ -128,7 +131,7 @@ class Session(Dataset[V], _InSession):
     def __init__(self, client: Client, calls: Calls[V], token: str | None) -> None:
         super().__init__(client, calls)
         self._token = token
-        self._turn = threading.Lock()
+        self._turn = Owned(this_process, threading.Lock)
 
 
 class AsyncDataset(_Handle[V]):
@@ -169,4 +172,16 @@ class AsyncSession(AsyncDataset[V], _InSession):
     def __init__(self, client: AsyncClient, calls: Calls[V], token: str | None) -> None:
         super().__init__(client, calls)
         self._token = token
-        self._turn = asyncio.Lock()
+        self._among_tasks = Owned(this_loop, asyncio.Lock)
+        self._among_loops = Owned(this_process, threading.Lock)
+
+    @asynccontextmanager
+    async def _turn(self) -> AsyncIterator[None]:
+        async with self._among_tasks.get():
+            lock = self._among_loops.get()
+            while not lock.acquire(blocking=False):
+                await asyncio.sleep(_OTHER_LOOP_S)
+            try:
+                yield
+            finally:
+                lock.release()

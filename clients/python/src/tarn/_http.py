@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import base64
 import functools
-import os
 import select
 import socket
 import ssl
@@ -106,6 +105,12 @@ class _Answer:
         return Response(self._status, content)
 
 
+def _hang_up(connected: socket.socket) -> None:
+    """A close alone tells the gateway nothing while a forked process has a copy of the socket."""
+    with suppress(OSError):
+        connected.shutdown(socket.SHUT_RDWR)
+
+
 class _Socket:
     def __init__(self, connected: socket.socket) -> None:
         self._socket = connected
@@ -128,6 +133,7 @@ class _Socket:
         return not poll.poll(0)
 
     def close(self) -> None:
+        _hang_up(self._socket)
         self._socket.close()
 
 
@@ -166,6 +172,9 @@ class _Stream(asyncio.Protocol):
         return not self._transport.is_closing()
 
     def close(self) -> None:
+        if self.is_open():
+            with suppress(OSError), self._transport.get_extra_info("socket").dup() as connected:
+                _hang_up(connected)
         # Its loop may have been closed first.
         with suppress(RuntimeError):
             self._transport.abort()
@@ -179,13 +188,12 @@ C = TypeVar("C", _Socket, _Stream)
 
 
 class _Pool(Generic[C]):
-    """All that doesn't depend on how one waits."""
+    """One owner's connections, and all that doesn't depend on how one waits."""
 
     def __init__(self, credentials: Credentials | None, timeout_s: float) -> None:
         self._credentials = credentials
         self._timeout_s = timeout_s
         self._lock = threading.Lock()
-        self._process = os.getpid()
         self._closed = False
         # Each with the time of its last answer, oldest first.
         self._idle: dict[Address, deque[tuple[float, C]]] = defaultdict(deque)
@@ -203,11 +211,6 @@ class _Pool(Generic[C]):
         return self._credentials.tls if self._credentials else _public_tls()
 
     def _take(self, address: Address) -> C | None:
-        if self._closed:
-            raise RuntimeError("The client is closed")
-        if self._process != os.getpid():
-            # A forked process must not share its parent's connections.
-            self._process, self._lock, self._idle = os.getpid(), threading.Lock(), defaultdict(deque)
         with self._lock:
             idle = self._idle[address]
             while idle and time.monotonic() - idle[0][0] > _KEEP_S:

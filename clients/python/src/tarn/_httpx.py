@@ -1,13 +1,38 @@
 """Requests through the caller's own httpx client, as for a proxy."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
 
 import httpx
 
 from ._http import Address, Message, NoAnswerError, Response
+from ._owners import Owner, this_process
+
+H = TypeVar("H", httpx.Client, httpx.AsyncClient)
+
+# Several of Tarn's clients may be given the same one.
+_users: WeakKeyDictionary[httpx.Client | httpx.AsyncClient, Owner] = WeakKeyDictionary()
+
+
+def source(given: H | Callable[[], H], owner: Callable[[], Owner]) -> Callable[[], H]:
+    """Gives each owner its httpx client. One that was passed ready-made can't be renewed, so only one owner gets it."""
+    giver = this_process()
+
+    def take() -> H:
+        http = given() if callable(given) else given
+        # The caller may have sent requests of its own through it, before a fork.
+        inherited = http is given and not giver.is_in_this_process() and http._state.name != "UNOPENED"
+        if _users.setdefault(http, giver if inherited else owner()) != owner():
+            raise RuntimeError(
+                "This httpx client has been used by another process or event loop, and its connections can't be shared."
+                f" Pass a function that makes a new one: http=lambda: httpx.{type(http).__name__}(...)"
+            )
+        return http
+
+    return take
 
 
 @dataclass

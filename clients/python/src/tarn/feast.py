@@ -5,17 +5,16 @@ that holds Feast's own encoding of its value, so every type comes back exactly.
 """
 
 import asyncio
-import os
 import threading
 import time
 from binascii import a2b_base64
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from functools import partial
+from types import FunctionType, SimpleNamespace
 from typing import Any, Literal, TypeVar
 
 from feast.infra.key_encoding_utils import serialize_entity_key
@@ -26,6 +25,7 @@ from feast.repo_config import FeastConfigBaseModel, RepoConfig
 from pandas import isna
 
 from . import Batch, Client, Credentials, Put, Record, Session, TarnError
+from ._owners import Owned, this_process
 
 T = TypeVar("T")
 Row = tuple[datetime | None, dict[str, Value] | None]
@@ -71,6 +71,10 @@ class _Gathering:
     may_block: bool
     reads: list[_Read] = field(default_factory=list)
     fetched: "asyncio.Future[None] | None" = None
+
+    def take(self) -> list[_Read]:
+        reads, self.reads, self.fetched = self.reads, [], None
+        return reads
 
 
 class _RequestRegistry:
@@ -152,13 +156,10 @@ class _Link:
         return writes if writes and (writes.running or time.monotonic() - writes.ended < _FRESH_S) else None
 
 
-_links: dict[tuple[object, ...], _Link] = {}
+_links: Owned[dict[tuple[object, ...], _Link]] = Owned(this_process, dict)
 
 
 class TarnOnlineStore(OnlineStore):
-    def __init__(self) -> None:
-        self._stored_views: set[tuple[str, str]] = set()
-
     @property
     def async_supported(self) -> SupportedAsyncMethods:
         return SupportedAsyncMethods(read=True, write=False)
@@ -200,52 +201,35 @@ class TarnOnlineStore(OnlineStore):
         gathering = _gathering.get() or _Gathering(may_block=False)
         read = _read(config, table, entity_keys, requested_features)
         gathering.reads.append(read)
-        if gathering.fetched is None:
-            # It starts after the tasks of the other views, which were made before it.
-            gathering.fetched = asyncio.ensure_future(self._fetch_gathered(config, gathering))
-        await gathering.fetched
+        if gathering.may_block:
+            # The other views add their reads meanwhile.
+            await asyncio.sleep(0)
+            self._fetch(config, gathering.take())
+        else:
+            if gathering.fetched is None:
+                # It starts after the tasks of the other views, which were made before it.
+                gathering.fetched = asyncio.ensure_future(self._fetch_gathered(config, gathering))
+            await gathering.fetched
         return read.rows
 
     def get_online_features(
         self, config: RepoConfig, features: Any, entity_rows: Any, registry: Any, *args: Any, **kwargs: Any
     ) -> Any:
-        """Several views go through Feast's async path, which alone asks for all before it needs the first answer."""
-        request = config, features, entity_rows, _RequestRegistry(registry), *args
-        if self._is_one_stored_view(config, features):
-            with _noting_lags() as lags_ms:
-                return _with_lag(super().get_online_features(*request, **kwargs), lags_ms)
-        return _finish(self._gather(True, *request, **kwargs))
+        """It goes through Feast's async path, which alone asks for all views before it needs the first answer."""
+        request = self, config, features, entity_rows, _RequestRegistry(registry), *args
+        return _in_turns(_gather(True, _get_without_a_loop(*request, **kwargs)))[0]
 
     async def get_online_features_async(
         self, config: RepoConfig, features: Any, entity_rows: Any, registry: Any, *args: Any, **kwargs: Any
     ) -> Any:
-        return await self._gather(False, config, features, entity_rows, _RequestRegistry(registry), *args, **kwargs)
-
-    def _is_one_stored_view(self, config: RepoConfig, features: Any) -> bool:
-        """A view that is computed on demand may draw on many, and is never read itself."""
-        if not isinstance(features, list):
-            return False
-        views = {feature.partition(":")[0] for feature in features}
-        return len(views) == 1 and (config.project, *views) in self._stored_views
-
-    async def _gather(self, may_block: bool, /, *args: Any, **kwargs: Any) -> Any:
-        outer = _gathering.set(_Gathering(may_block))
-        try:
-            with _noting_lags() as lags_ms:
-                return _with_lag(await super().get_online_features_async(*args, **kwargs), lags_ms)
-        finally:
-            _gathering.reset(outer)
+        request = config, features, entity_rows, _RequestRegistry(registry), *args
+        return await _gather(False, super().get_online_features_async(*request, **kwargs))
 
     async def _fetch_gathered(self, config: RepoConfig, gathering: _Gathering) -> None:
-        reads, gathering.reads, gathering.fetched = gathering.reads, [], None
-        if gathering.may_block:
-            self._fetch(config, reads)
-        else:
-            await asyncio.to_thread(self._fetch, config, reads)
+        await asyncio.to_thread(self._fetch, config, gathering.take())
 
     def _fetch(self, config: RepoConfig, reads: list[_Read]) -> None:
         link = self._link(config)
-        self._stored_views.update((config.project, read.view.name) for read in reads)
         for call in _calls(reads):
             gets = [(_dataset(config, read.view), keys, [_TIME, *read.features]) for read, keys in call]
             batches = link.in_sessions([name for name, _, _ in gets], partial(link.get_many, gets))
@@ -278,46 +262,59 @@ class TarnOnlineStore(OnlineStore):
             list(pool.map(lambda view: step(config, view), views))
 
     def _link(self, config: RepoConfig) -> _Link:
-        """A forked process, such as a worker of the feature server, must not share its parent's connections."""
-        options = config.online_store
-        key = os.getpid(), options.password_file, options.ca_file, *options.gateways
-        if key not in _links:
+        options, links = config.online_store, _links.get()
+        key = options.password_file, options.ca_file, *options.gateways
+        if key not in links:
             if (options.password_file is None) != (options.ca_file is None):
                 raise ValueError("Give both password_file and ca_file, or neither")
             credentials = options.password_file and Credentials(options.password_file, options.ca_file)
-            _links.setdefault(key, _Link(Client(options.gateways, credentials=credentials)))
-        return _links[key]
+            links.setdefault(key, _Link(Client(options.gateways, credentials=credentials)))
+        return links[key]
 
 
-@contextmanager
-def _noting_lags() -> Iterator[list[int]]:
+async def _gather(may_block: bool, request: Coroutine[Any, Any, Any]) -> Any:
     lags_ms: list[int] = []
-    outer = _lags_ms.set(lags_ms)
+    outer, outer_lags = _gathering.set(_Gathering(may_block)), _lags_ms.set(lags_ms)
     try:
-        yield lags_ms
+        response = await request
     finally:
-        _lags_ms.reset(outer)
-
-
-def _with_lag(response: Any, lags_ms: list[int]) -> Any:
+        _gathering.reset(outer)
+        _lags_ms.reset(outer_lags)
     response.lag_ms = max(lags_ms, default=0)
     return response
 
 
-def _finish(work: Coroutine[Any, Any, T]) -> T:
+def _in_turns(*coroutines: Coroutine[Any, Any, T]) -> list[T]:
+    """Runs coroutines that wait for nothing but their next turn."""
+    results: dict[int, T] = {}
     try:
-        asyncio.get_running_loop()
-    except RuntimeError:
-        pass
-    else:
-        # As in a notebook. A thread can run only one loop.
-        with ThreadPoolExecutor(1) as thread:
-            return thread.submit(lambda: _finish(work)).result()
-    loop = asyncio.new_event_loop()
-    try:
-        return loop.run_until_complete(work)
+        while len(results) < len(coroutines):
+            for place, coroutine in enumerate(coroutines):
+                if place not in results:
+                    try:
+                        coroutine.send(None)
+                    except StopIteration as end:
+                        results[place] = end.value
     finally:
-        loop.close()
+        for coroutine in coroutines:
+            coroutine.close()
+    return [results[place] for place in range(len(coroutines))]
+
+
+def _without_a_loop(function: Any) -> Callable[..., Coroutine[Any, Any, Any]]:
+    """A copy of one of Feast's functions, in which `asyncio.gather` needs no event loop.
+
+    A blocking call can't start one: a notebook's thread has its own, and under gevent all callers share a thread.
+    """
+
+    async def gather(*coroutines: Coroutine[Any, Any, T]) -> list[T]:
+        return _in_turns(*coroutines)
+
+    names = {**function.__globals__, "asyncio": SimpleNamespace(gather=gather)}
+    return FunctionType(function.__code__, names, argdefs=function.__defaults__, closure=function.__closure__)
+
+
+_get_without_a_loop = _without_a_loop(OnlineStore.get_online_features_async)
 
 
 def _dataset(config: RepoConfig, view: Any) -> str:
