@@ -9,7 +9,10 @@
 **Fix.** A file is refused, with both lines' numbers, once two rows differ in how many such cells they have. The first fix only compared some with none, and a tester, a model,
 shifted a row in a file whose rows all end in a delimiter.
 
-**Limits.** If the very first row is the shifted one, `tarn write` may have saved it before it reads the second. A push saves nothing. A file whose rows are all shifted alike, as one of one row may be, is also a sound one.
+From a pipe, `tarn write` still saved a shifted first row before it read the second. A first row with spare cells now waits for the second, and other rows don't
+(`JoinedFilesTest.handsOnNoFirstRowOfAPipeThatTheSecondShowsToBeShifted`, which failed before).
+
+**Limits.** A pipe whose first two rows are shifted alike looks sound until the third. A file whose rows are all shifted alike, as one of one row may be, is also a sound one.
 
 **Cost.** A file in which only some rows end in a spare delimiter is refused.
 

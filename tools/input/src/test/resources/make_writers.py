@@ -25,6 +25,17 @@ for unit in ("ns", "ms"):
     frame.to_parquet(OUT / f"wait-fastparquet-{unit}.parquet", engine="fastparquet")
 frame = pd.DataFrame({"id": [1], "wait": pd.Series([WAIT], dtype="timedelta64[ns]").astype("category")})
 frame.to_parquet(OUT / "wait-fastparquet-category.parquet", engine="fastparquet")
+for name, kind, times in (
+    ("seconds", "datetime64[s]", "int64"),
+    ("millis", "datetime64[ms]", "int64"),
+    ("int96", "datetime64[us]", "int96"),
+    ("int96-nanos", "datetime64[ns]", "int96"),
+):
+    frame = pd.DataFrame({"id": [1], "seen": pd.Series(["2027-01-06 12:00:01"], dtype=kind)})
+    frame.to_parquet(OUT / f"seen-{name}.parquet", engine="fastparquet", times=times)
+frame = pd.DataFrame({"id": [1], "seen": pd.Series(["2027-01-06 12:00:01"], dtype="datetime64[s]")})
+frame.to_parquet(OUT / "seen-seconds-pyarrow.parquet")
+frame.astype({"seen": "category"}).to_parquet(OUT / "seen-category.parquet", engine="fastparquet")
 pl.DataFrame({"id": [1], "wait": [WAIT]}).write_parquet(OUT / "wait-polars.parquet")
 duckdb.sql(f"copy (select 1::bigint id, interval 90 second wait) to '{OUT}/wait-duckdb.parquet'")
 arrow("wait-seconds", wait=pa.array([WAIT], pa.duration("s")))

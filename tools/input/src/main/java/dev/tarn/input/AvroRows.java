@@ -54,7 +54,8 @@ final class AvroRows implements ChunkReader<GenericRecord> {
                 throw new TarnException(ErrorCode.INVALID, "it holds " + schema + " values, not records");
             }
             if (!reader.endsBlock(Files.size(path))) {
-                throw new TarnException(ErrorCode.INVALID, "the file is cut short");
+                throw new TarnException(
+                        ErrorCode.INVALID, "the file is cut short, or is several Avro files that were joined");
             }
             return schema;
         }

@@ -65,7 +65,7 @@ final class CsvHeader {
         return names.getFirst().isEmpty();
     }
 
-    /** Whether the line is this header again, as in files that were joined. Refuses it in another order. */
+    /** Whether the line is this header again, as in files that were joined. Refuses another header that is like it. */
     boolean isRepeatedIn(Line line, Warnings warnings) {
         int probe = keyPositions.isEmpty() ? 0 : keyPositions.getFirst();
         if (probe >= line.cells().length || !foldedNames.contains(fold(line.cells()[probe]))) {
@@ -80,6 +80,16 @@ final class CsvHeader {
                                 + " joined, each by itself");
             }
             return true;
+        }
+        if (cells.contains(folded.get(probe))
+                && cells.stream()
+                                .filter(cell -> !cell.isEmpty() && foldedNames.contains(cell))
+                                .distinct()
+                                .count()
+                        > 1) {
+            throw line.place()
+                    .refuse("this looks like a second header, with other columns. Push the files that were joined, each"
+                            + " by itself. If it is a row, use another format than CSV");
         }
         if (cells.get(probe).equals(folded.get(probe)) && !cells.get(probe).isEmpty()) {
             warnings.once(

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV or TSV with a header, as objects of text. */
@@ -25,6 +24,8 @@ final class CsvRows implements ChunkReader<ObjectNode> {
     private final Warnings warnings;
     /** The first row that fits the header, perhaps with empty cells past it. */
     private @Nullable Line firstFitting;
+    /** That row has such cells, and no other has shown yet whether all do, or whether it is shifted. */
+    private boolean firstInDoubt;
     /** Thrown after the rows before it. */
     private @Nullable TarnException failure;
 
@@ -52,7 +53,7 @@ final class CsvRows implements ChunkReader<ObjectNode> {
         List<Line> rows = new ArrayList<>();
         long bytes = 0;
         try {
-            while (failure == null && bytes < CHUNK_BYTES) {
+            while (failure == null && (bytes < CHUNK_BYTES || (firstInDoubt && rows.size() == 1))) {
                 Line line = nextRow(names);
                 if (line == null) {
                     break;
@@ -62,12 +63,15 @@ final class CsvRows implements ChunkReader<ObjectNode> {
                     bytes += Strings.nullToEmpty(cell).length() + CELL_OVERHEAD_BYTES;
                 }
                 // A slow pipe's rows aren't held back.
-                if (in.isPipe() && !lines.ready()) {
+                if (in.isPipe() && !firstInDoubt && !lines.ready()) {
                     break;
                 }
             }
         } catch (TarnException e) {
             failure = e;
+            if (firstInDoubt) {
+                rows.clear();
+            }
         }
         if (rows.isEmpty() && failure != null) {
             throw failure;
@@ -101,8 +105,12 @@ final class CsvRows implements ChunkReader<ObjectNode> {
                 || !Arrays.stream(cells, columns, cells.length).allMatch(cell -> cell == null || cell.isBlank())) {
             return;
         }
-        Line first = Objects.requireNonNullElse(firstFitting, line);
-        firstFitting = first;
+        Line first = firstFitting;
+        if (first == null) {
+            firstFitting = line;
+            firstInDoubt = cells.length > columns;
+            return;
+        }
         if (cells.length != first.cells().length) {
             boolean longer = cells.length > first.cells().length;
             throw (longer ? line : first)
@@ -111,6 +119,7 @@ final class CsvRows implements ChunkReader<ObjectNode> {
                             + (longer ? first : line).place().number()
                             + ". Quote a cell that holds the delimiter, or end all rows alike");
         }
+        firstInDoubt = false;
     }
 
     private ObjectNode row(CsvHeader header, Line line) {

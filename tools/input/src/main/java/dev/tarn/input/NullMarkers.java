@@ -1,5 +1,7 @@
 package dev.tarn.input;
 
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -35,17 +37,17 @@ final class NullMarkers {
         }
         boolean isNull = markers.contains(cell);
         if (!chosen) {
-            warnOfDoubt(column, cell, isNull, place);
+            checkDoubt(column, cell, isNull, place);
         }
         return isNull ? null : cell;
     }
 
-    private void warnOfDoubt(String column, String cell, boolean isNull, Place place) {
+    private void checkDoubt(String column, String cell, boolean isNull, Place place) {
         if (DOUBTFUL.contains(cell)) {
-            warnings.once(
-                    "null " + cell,
-                    () -> place + ": " + cell + " in '" + column + "' is read as text, if the column takes text."
-                            + " If it stands for null, add --null '" + cell + "'; if it is text, --null ''");
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    cell + " in '" + column + "' may stand for null, or be text. If it is null, add --null '" + cell
+                            + "'. If such words are all text, add --null ''");
         } else if (isNull && !hasMarker) {
             hasMarker = true;
             warnOfEscapes();

@@ -57,7 +57,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
         this.name = name;
         fileBytes = Files.size(path);
         InputFile content = InputFile.of(path);
-        file = ParquetFileReader.open(content, DECODERS);
+        file = open(name, content);
         root = ParquetField.root(file);
         rows = rows(file);
         index = index(file, root, known);
@@ -68,6 +68,17 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
                 : file.buildColumnReaders(ColumnProjection.all())
                         .batchSize(batchRows)
                         .build();
+    }
+
+    private static ParquetFileReader open(String name, InputFile content) throws IOException {
+        ParquetFileReader file = ParquetFileReader.open(content, DECODERS);
+        try {
+            JoinedParquet.refuse(name, content, file.getFileMetaData());
+            return file;
+        } catch (IOException | RuntimeException e) {
+            file.close();
+            throw e;
+        }
     }
 
     private static boolean hasBareRepeatedField(SchemaNode node) {
@@ -93,7 +104,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     }
 
     static long count(Path path) {
-        try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path), DECODERS)) {
+        try (ParquetFileReader file = open(path.toString(), InputFile.of(path))) {
             return rows(file);
         } catch (IOException | RuntimeException e) {
             throw Source.unreadable(path.toString(), e);
@@ -101,7 +112,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     }
 
     static Schema schema(Path path, Columns known) throws IOException {
-        try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path), DECODERS)) {
+        try (ParquetFileReader file = open("it", InputFile.of(path))) {
             return index(file, ParquetField.root(file), known).schema();
         }
     }

@@ -2,6 +2,7 @@ package dev.tarn.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
@@ -51,7 +52,10 @@ final class ParquetUnits {
             units.addSpark(Json.parse(spark));
         } else if (metadata.containsKey(PANDAS_SCHEMA)) {
             JsonNode pandas = Json.parse(metadata.get(PANDAS_SCHEMA));
-            file.getFileSchema().getColumns().forEach(column -> units.leaves.add(pandasUnit(pandas, column)));
+            for (ColumnSchema column : file.getFileSchema().getColumns()) {
+                refuseMisscaledTimes(pandas, column);
+                units.leaves.add(pandasUnit(pandas, column));
+            }
         }
         if (units.leaves.size() != units.columns && units.leaves.stream().anyMatch(unit -> unit != null)) {
             throw new TarnException(
@@ -115,6 +119,33 @@ final class ParquetUnits {
         }
     }
 
+    /**
+     * fastparquet divides seconds where it should multiply them, and takes any unit for nanoseconds in INT96. Such times
+     * land in 1970. A category doesn't say which unit it had.
+     */
+    private static void refuseMisscaledTimes(JsonNode pandas, ColumnSchema column) {
+        boolean int96 = column.type() == PhysicalType.INT96;
+        boolean millis = column.logicalType() instanceof LogicalType.TimestampType time
+                && time.unit() == LogicalType.TimeUnit.MILLIS;
+        if (!isFastparquet(pandas) || !(int96 || millis)) {
+            return;
+        }
+        for (JsonNode described : pandas.path("columns")) {
+            if (described.path("field_name").asText().equals(column.name())
+                    && !described.path("numpy_type").asText().startsWith(int96 ? "datetime64[ns" : "datetime64[ms")) {
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        "the column " + column.name() + " has times that fastparquet can store in the wrong unit: in"
+                                + " seconds, as INT96 or as a category. Make it a plain column of datetime64[ns], or"
+                                + " write the file with PyArrow");
+            }
+        }
+    }
+
+    private static boolean isFastparquet(JsonNode pandas) {
+        return pandas.path("creator").path("library").asText().equals("fastparquet");
+    }
+
     /** fastparquet marks durations as times of day in microseconds, and scales only those in nanoseconds to that. */
     private static @Nullable ChronoUnit pandasUnit(JsonNode pandas, ColumnSchema column) {
         for (JsonNode described : pandas.path("columns")) {
@@ -123,8 +154,7 @@ final class ParquetUnits {
                     || !(column.logicalType() instanceof LogicalType.TimeType)) {
                 continue;
             }
-            if (described.path("pandas_type").asText().equals("categorical")
-                    && pandas.path("creator").path("library").asText().equals("fastparquet")) {
+            if (described.path("pandas_type").asText().equals("categorical") && isFastparquet(pandas)) {
                 throw new TarnException(
                         ErrorCode.INVALID,
                         "the column " + column.name() + " holds durations as a category or a level of a MultiIndex,"

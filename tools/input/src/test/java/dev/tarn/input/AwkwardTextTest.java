@@ -71,6 +71,10 @@ class AwkwardTextTest {
     @Test
     void doesntGuessAtALineThatIsNearlyTheHeader() throws IOException {
         assertThatThrownBy(() -> load("id,v\na,b\nv,id\nd,c\n")).hasMessageContainingAll("line 3", "another order");
+        for (String other : List.of("id,city,rank", "city,rank,id", "id,rank,city")) {
+            assertThatThrownBy(() -> load("id,city,tier\na,b,c\n" + other + "\nd,e,f\n"))
+                    .hasMessageContainingAll("line 3", "second header");
+        }
         Loaded renamed = load("id,city\na,b\nid,town\n");
         assertThat(renamed.rows()).containsEntry("id", "{'city':'town'}");
         assertThat(renamed.warnings()).singleElement().asString().contains("line 3", "second header");
@@ -90,9 +94,9 @@ class AwkwardTextTest {
     @Test
     void takesAWordForNullOnlyWhenTold() throws IOException {
         String text = "id,country\n1,NA\n2,NULL\n3,\\N\n";
-        assertThat(load(text).rows().values())
-                .containsExactly("{'country':'NA'}", "{'country':'NULL'}", "{'country':null}");
-        assertThat(load(text).warnings()).hasSize(2).allMatch(warning -> warning.contains("--null"));
+        assertThatThrownBy(() -> load(text)).hasMessageContainingAll("line 2", "'country'", "--null 'NA'", "--null ''");
+        assertThat(load(text, null, List.of("")).rows().values())
+                .containsExactly("{'country':'NA'}", "{'country':'NULL'}", "{'country':'\\\\N'}");
 
         Loaded told = load(text, null, List.of("NULL"));
         assertThat(told.rows().values()).containsExactly("{'country':'NA'}", "{'country':null}", "{'country':'\\\\N'}");

@@ -52,6 +52,18 @@ class ParquetWritersTest {
         assertThatThrownBy(() -> load("wait-fastparquet-category")).hasMessageContainingAll("column wait", "category");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"seen-seconds", "seen-int96", "seen-category"})
+    void refusesTimesThatFastparquetHasScaledWrongly(String name) {
+        assertThatThrownBy(() -> load(name)).hasMessageContainingAll("column seen", "fastparquet", "datetime64[ns]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"seen-millis", "seen-int96-nanos", "seen-seconds-pyarrow"})
+    void readsTheOtherTimesOfPandas(String name) {
+        assertThat(load(name).rows().get("1")).contains("2027-01-06T12:00:01");
+    }
+
     @Test
     void refusesCountsOfMonths() {
         assertThatThrownBy(() -> load("months")).hasMessageContainingAll("column wait", "months");

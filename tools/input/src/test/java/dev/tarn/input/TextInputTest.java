@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -61,7 +62,9 @@ class TextInputTest {
     void aStandInDoesntTurnNumbersIntoTextForGood(String cell) throws IOException {
         assertThatThrownBy(() -> load(keyedBy("id"), "id,x\n1,1.5\n2," + cell))
                 .hasMessageContainingAll("line 3", "'x'");
-        assertThat(load(keyedBy("id"), "id,x\n1,word\n2," + cell).rows()).hasSize(2);
+        Path words = Files.writeString(dir.resolve("words.csv"), "id,x\n1,word\n2," + cell);
+        assertThat(Loaded.from(keyedBy("id"), List.of(words), null, List.of("")).rows())
+                .hasSize(2);
     }
 
     @Test

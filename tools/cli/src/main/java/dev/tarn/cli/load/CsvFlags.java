@@ -13,8 +13,8 @@ final class CsvFlags {
     @Option(
             names = "--null",
             paramLabel = "TEXT",
-            description =
-                    "A cell of CSV that stands for null, besides the empty one. Repeat it for more. Default: \\N.")
+            description = "A cell of CSV that stands for null, besides the empty one. Repeat it for more. Default: \\N,"
+                    + " and refuse words such as NULL and NA. With '' those are text.")
     @Nullable
     List<String> nulls;
 
