@@ -48,14 +48,18 @@
     <module>lab/verify</module>
     <module>lab/simulation</module>
     <module>lab/commands</module>
+    <module>lab/runner</module>
   </modules>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
-    <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <!-- For `mvn test`. Tarn's own command, ./tarn test, uses lab/runner. -->
+    <argLine>@${maven.multiModuleProjectDirectory}/scripts/test.options</argLine>
     <!-- Unchanged sources then give identical jars. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
+    <!-- scripts/lint.sh compiles into another folder, while the tests run from this one. -->
+    <tarn.target>target</tarn.target>
     <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
   </properties>
@@ -193,6 +197,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${tarn.target}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -229,50 +234,11 @@
           <groupId>org.apache.maven.plugins</groupId>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.11.0</version>
-          <executions>
-            <execution>
-              <phase>package</phase>
-              <goals><goal>copy-dependencies</goal></goals>
-              <configuration>
-                <includeScope>runtime</includeScope>
-                <outputDirectory>${project.build.directory}/lib</outputDirectory>
-              </configuration>
-            </execution>
-          </executions>
-        </plugin>
-        <plugin>
-          <groupId>org.apache.maven.plugins</groupId>
-          <artifactId>maven-failsafe-plugin</artifactId>
-          <version>3.6.1</version>
-          <configuration>
-            <!-- Each JVM has a cluster of its own. -->
-            <forkCount>0.125C</forkCount>
-            <runOrder>alphabetical</runOrder>
-            <environmentVariables>
-              <!-- Test clusters are too short-lived to repay the optimising compiler. -->
-              <TARN_CROWDED>1</TARN_CROWDED>
-            </environmentVariables>
-            <systemPropertyVariables>
-              <tarn.home>${maven.multiModuleProjectDirectory}/build</tarn.home>
-            </systemPropertyVariables>
-          </configuration>
-          <executions>
-            <execution>
-              <goals>
-                <goal>integration-test</goal>
-                <goal>verify</goal>
-              </goals>
-            </execution>
-          </executions>
         </plugin>
         <plugin>
           <groupId>org.apache.maven.plugins</groupId>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
-          <configuration>
-            <!-- A module's tests hold up all modules that come after it. -->
-            <forkCount>0.1C</forkCount>
-          </configuration>
         </plugin>
         <plugin>
           <groupId>com.diffplug.spotless</groupId>
@@ -288,11 +254,6 @@
         </plugin>
       </plugins>
     </pluginManagement>
-    <plugins>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-      </plugin>
-    </plugins>
   </build>
 
   <profiles>
@@ -310,6 +271,27 @@
           <scope>test</scope>
         </dependency>
       </dependencies>
+    </profile>
+    <profile>
+      <!-- Tells lab/runner each module's class path. -->
+      <id>tests</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>class-path</id>
+                <phase>package</phase>
+                <goals><goal>build-classpath</goal></goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/${project.build.finalName}.classpath</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <profile>
       <id>lint</id>

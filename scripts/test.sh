@@ -1,86 +1,43 @@
 #!/usr/bin/env bash
-# What `./tarn test [--json] [CLASS...]` runs, once build/ is up to date for the end-to-end tests.
+# What `./tarn test [--json] [CLASS...]` runs, once build/ is up to date. It compiles the tests, and starts lab/runner.
 set -euo pipefail
-shopt -s nullglob
 cd "$(dirname "$0")/.."
 
-readonly LOG=build/test.log
-
-json=false
-exec 3>&1
+format=text
 if [[ ${1:-} == --json ]]; then
-  json=true
+  format=json
   shift
-  exec >&2
 fi
 
-# A module's tests may start a cluster, so modules run side by side only on a large machine.
-maven=(mvn --batch-mode --no-transfer-progress --fail-at-end --threads $((1 + $(nproc 2>/dev/null || echo 1) / 8)))
-# Classes tagged "long" run in CI, and when they are named.
-scope=-DexcludedGroups=long
-[[ -z ${TARN_LONG_TESTS:-} ]] || scope=-Dtarn.rounds=4
-status=0
-
-lint_scripts() {
-  if command -v shellcheck >/dev/null; then
-    shellcheck tarn .ci/run scripts/*.sh clients/python/check
-  else
-    echo "Skipping the check of shell scripts: shellcheck is not installed."
-  fi
+fail() {
+  echo "tarn: $*" >&2
+  [[ $format == text ]] || echo '{"ok":false,"passed":0,"failed":0,"skipped":0}'
+  exit 1
 }
 
-check_alerts() {
-  if command -v promtool >/dev/null; then
-    promtool check rules deploy/prometheus/alerts.yml && promtool test rules deploy/prometheus/alerts-test.yml
-  else
-    echo "Skipping the check of alert rules: promtool is not installed."
-  fi
-}
-
-test_everything() {
-  check_alerts || status=1
-  lint_scripts || status=1
-  clients/python/check || status=1
-  "${maven[@]}" --quiet spotless:check || status=1
-  # Error Prone sees only what is compiled again.
-  rm -rf ./*/*/target/classes ./*/*/target/test-classes
-  "${maven[@]}" -Plint $scope -Dmaven.test.failure.ignore verify | tee $LOG || status=1
-  # Warnings, failed tests and crashed test JVMs fail the run here, as Maven would skip the modules that come after.
-  if grep -E '^\[(WARNING\] .*\.java:|ERROR\])' $LOG; then status=1; fi
-  [[ -n ${TARN_LONG_TESTS:-} ]] || echo "The long scenarios were left out. TARN_LONG_TESTS=1 adds them."
-}
-
-test_classes() {
-  local class file modules='' unit=None end_to_end=None
-  for class; do
-    file=$(find ./*/*/src/test -name "${class%%#*}.java" -print -quit)
-    [[ -n $file ]] || { echo "tarn: there is no test class named $class" >&2 && exit 1; }
-    modules+=,${file%%/src/test/*}
-    if [[ $file == *IT.java ]]; then end_to_end+=,$class; else unit+=,$class; fi
+projects=lab/runner
+for class; do
+  files=$(find ./*/*/src/test/java -name "${class%%#*}.java" \( -name '*Test.java' -o -name '*IT.java' \))
+  [[ -n $files ]] || fail "there is no test class named $class"
+  for file in $files; do
+    projects+=,${file%%/src/test/*}
   done
-  "${maven[@]}" --quiet --projects "${modules#,}" --also-make "-Dtest=$unit" "-Dit.test=$end_to_end" \
-    -Dsurefire.failIfNoSpecifiedTests=false -Dfailsafe.failIfNoSpecifiedTests=false verify || status=1
-}
+done
 
-# How often a pattern occurs in the JUnit reports.
-count() {
-  cat /dev/null ./*/*/target/{surefire,failsafe}-reports/TEST-*.xml | grep -cE "^ *<$1[ />]" || true
-}
-
-rm -rf ./*/*/target/{surefire-reports,failsafe-reports,clusters}
-if (($# == 0)); then test_everything; else test_classes "$@"; fi
-
-failed=$(count '(failure|error)')
-skipped=$(count skipped)
-passed=$(($(count testcase) - failed - skipped))
-known=$(cat /dev/null ./*/*/target/{surefire,failsafe}-reports/TEST-*.xml | grep -c 'Known bug ' || true)
-((passed + known > 0 && failed == 0)) || status=1
-((status == 0 || failed > 0)) || echo "No test failed, but a linter or the build did, or no test ran: see above."
-if $json; then
-  ok=false
-  ((status != 0)) || ok=true
-  echo "{\"ok\":$ok,\"passed\":$passed,\"failed\":$failed,\"skipped\":$skipped}" >&3
+maven=(mvn --quiet --batch-mode --threads 1C -Ptests -DskipTests)
+if (($# > 0)); then
+  maven+=(--projects "$projects" --also-make)
 else
-  echo "$passed passed, $failed failed, $skipped skipped"
+  rm -rf build/tests
+  scope=-Dsimulation.schedules=250
+  [[ -z ${TARN_LONG_TESTS:-} ]] || scope=-Dtarn.rounds=4
+  export TARN_TEST_OPTS="$scope ${TARN_TEST_OPTS:-}"
 fi
-exit $status
+rm -rf ./*/*/target/{clusters,*.classpath}
+MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" "${maven[@]}" package >&2 ||
+  fail "the tests did not compile; Maven's messages are above."
+
+mkdir -p build/tests
+output=$(mktemp -d "build/tests/$(date +%H%M%S)-XXX")
+exec "$JAVA_HOME/bin/java" -Xmx256m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC \
+  -cp "$PWD/lab/runner/target/classes:$(cat lab/runner/target/*.classpath)" dev.tarn.runner.Runner "$output" $format "$@"

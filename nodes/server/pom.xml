@@ -54,7 +54,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>${argLine} --add-modules=jdk.incubator.vector</argLine>
+          <argLine>${argLine} @src/test/jvm.options</argLine>
         </configuration>
       </plugin>
     </plugins>

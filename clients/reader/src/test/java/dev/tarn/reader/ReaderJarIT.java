@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The shaded jar, in a process of its own, against a secure cluster. */
 class ReaderJarIT {
-    private static final String JAR = System.getProperty("reader.jar");
+    private static final String JAR = System.getProperty("tarn.jar");
     private static final Path LIB = Path.of(System.getProperty("tarn.home"), "lib");
     private static final String DEPENDENCIES = "(avro|jackson-(core|databind|annotations)|slf4j-api|zstd-jni)-[0-9].*";
 

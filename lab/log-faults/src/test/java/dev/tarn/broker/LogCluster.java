@@ -48,8 +48,9 @@ final class LogCluster implements AutoCloseable {
 
     static final int DESCRIPTORS = 2048;
 
-    private static final int FIRST_PORT = 12400;
-    private static final int LAST_PORT = 12950;
+    // Above the ports that local clusters choose from, which know nothing of this lock.
+    private static final int FIRST_PORT = 15_400;
+    private static final int LAST_PORT = 16_320;
     private static final int PORTS_PER_CLUSTER = 40;
 
     final ClusterConfig config;

@@ -25,7 +25,7 @@ public record Layout(int regions, int serversPerRegion, int firstPort) {
     private static final int MAX_SERVERS = 128;
     // Below the ports that the kernel gives to outgoing connections, even where those start at 16,384.
     private static final int SEARCH_FROM = 9_000;
-    private static final int SEARCH_TO = 14_000;
+    private static final int SEARCH_TO = 15_400;
 
     public Layout {
         if (regions != 1 && regions != REGIONS.size()) {

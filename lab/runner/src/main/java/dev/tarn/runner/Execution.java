@@ -1,0 +1,125 @@
+package dev.tarn.runner;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tarn.runner.Result.Status;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Runs a job's process to its end. A crash or a hang becomes one more failure among its results. */
+final class Execution {
+    private static final Duration TIME_TO_EXIT = Duration.ofSeconds(20);
+    private static final int LOG_TAIL_LINES = 60;
+    /** Only a shell can tell the CPU time of a process's finished children. */
+    private static final String TIMED = "\"$@\"; status=$?; times >\"$0\"; exit $status";
+
+    private static final Pattern MINUTES_AND_SECONDS = Pattern.compile("(\\d+)m(\\d+)[.,]");
+
+    record Outcome(Job job, Path log, double seconds, long cpuSeconds, List<Result> results) {
+        long count(Status status) {
+            return results.stream().filter(result -> result.status() == status).count();
+        }
+    }
+
+    private final Job job;
+    private final Duration patience;
+    private final Path log;
+    private final Path resultsFile;
+    private final Path cpuFile;
+
+    /** The job counts as hung once none of its tests has ended for as long as {@code patience}. */
+    Execution(Job job, Path dir, Duration patience) {
+        this.job = job;
+        this.patience = patience;
+        this.log = dir.resolve(job.name() + ".log");
+        this.resultsFile = dir.resolve(job.name() + ".tsv");
+        this.cpuFile = dir.resolve(job.name() + ".cpu");
+    }
+
+    Outcome run(List<String> pinning) throws IOException, InterruptedException {
+        long start = System.nanoTime();
+        Process process = start(pinning);
+        boolean ended = awaitEnd(process);
+        if (!ended) {
+            stop(process.toHandle());
+        }
+        double seconds = (System.nanoTime() - start) / 1e9;
+        List<String> lines = Files.readAllLines(resultsFile);
+        List<Result> results = new ArrayList<>();
+        lines.stream()
+                .filter(line -> !line.equals(Result.END))
+                .map(Result::parse)
+                .forEach(results::add);
+        if (!ended) {
+            results.add(failure("It hung: no test ended for " + patience.toSeconds() + " s"));
+        } else if (process.exitValue() != 0) {
+            results.add(failure("It exited with status " + process.exitValue()));
+        } else if (job.hasTests() && !lines.contains(Result.END)) {
+            results.add(failure("It exited before its last test"));
+        }
+        return new Outcome(job, log, seconds, takeCpuSeconds(), results);
+    }
+
+    /** Ends all that a process has started, and gives the JVMs among them time to show their threads. */
+    static void stop(ProcessHandle parent) throws InterruptedException {
+        List<ProcessHandle> all = parent.descendants().toList();
+        all.forEach(ProcessHandle::destroy);
+        long start = System.nanoTime();
+        while (all.stream().anyMatch(ProcessHandle::isAlive) && System.nanoTime() - start < TIME_TO_EXIT.toNanos()) {
+            Thread.sleep(100);
+        }
+        all.forEach(ProcessHandle::destroyForcibly);
+    }
+
+    private Process start(List<String> pinning) throws IOException {
+        Files.createFile(resultsFile);
+        Files.createFile(cpuFile);
+        ProcessBuilder builder = new ProcessBuilder("bash", "-c", TIMED, cpuFile.toString())
+                .directory(job.workingDir().toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile());
+        builder.command().addAll(pinning);
+        builder.command().addAll(job.command());
+        builder.environment().put(TestJvm.RESULTS_FILE, resultsFile.toString());
+        builder.environment()
+                .put(TestJvm.RUNNER_PID, String.valueOf(ProcessHandle.current().pid()));
+        return builder.start();
+    }
+
+    private boolean awaitEnd(Process process) throws IOException, InterruptedException {
+        long size = 0;
+        long lastProgress = System.nanoTime();
+        while (!process.waitFor(Duration.ofSeconds(1))) {
+            if (Files.size(resultsFile) > size) {
+                size = Files.size(resultsFile);
+                lastProgress = System.nanoTime();
+            } else if (System.nanoTime() - lastProgress > patience.toNanos()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Result failure(String cause) throws IOException {
+        List<String> lines = new String(Files.readAllBytes(log), UTF_8).lines().toList();
+        List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
+        return new Result(Status.FAILED, 0, job.name(), cause + ". Its log ends with:\n" + String.join("\n", tail));
+    }
+
+    private long takeCpuSeconds() throws IOException {
+        String times = Files.readString(cpuFile);
+        Files.delete(cpuFile);
+        return MINUTES_AND_SECONDS
+                .matcher(times)
+                .results()
+                .mapToLong(time -> 60 * Long.parseLong(time.group(1)) + Long.parseLong(time.group(2)))
+                .sum();
+    }
+}
