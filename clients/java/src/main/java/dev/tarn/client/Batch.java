@@ -28,9 +28,6 @@ final class Batch {
     /** For each of the caller's keys, its index among the distinct ones. Null if none repeats. */
     final int @Nullable [] order;
 
-    /** For a session with a {@link Session#controlFloor}: answers must lack nothing that was saved before this time. */
-    long freshFromMs = Long.MIN_VALUE;
-
     /** Throws if a key is past a limit, or the session is another dataset's. */
     Batch(Dataset dataset, List<byte[]> named, @Nullable Session session) {
         Limits.check("The number of keys in a request", named.size(), Limits.KEYS_PER_REQUEST);

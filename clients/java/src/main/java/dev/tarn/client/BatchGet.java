@@ -116,7 +116,6 @@ final class BatchGet {
                 && deadlineMs <= later.deadlineMs
                 && read.version() == later.read.version()
                 && batch.versionFloor >= later.batch.versionFloor
-                && batch.freshFromMs >= later.batch.freshFromMs
                 && batch.minPositions[0] >= later.batch.minPositions[0]
                 && Arrays.equals(batch.keys[0], later.batch.keys[0]);
     }
@@ -253,9 +252,6 @@ final class BatchGet {
                 && deadlineMs - nowMs < HURRY_MS
                 && mayFallBack()) {
             moveTo(route.fallbackFrom(read.version()), nowMs);
-        } else if (origin == read && part.sentMs - reply.lagMs() < batch.freshFromMs) {
-            sessionAhead = true;
-            read.release(part);
         } else if (origin == read && reply.lagMs() > BAD_LAG_MS && mayFindFresher(part, nowMs)) {
             setAside.put(part, reply);
             read.release(part);

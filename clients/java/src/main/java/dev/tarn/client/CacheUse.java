@@ -27,8 +27,7 @@ final class CacheUse {
         }
         if (cache.answersAlone()) {
             long freshAsOfMs = entry.freshAsOfMs;
-            if (entry.reached >= batch.minPositions[key]
-                    && freshAsOfMs > Math.max(batch.freshFromMs, nowMs - cache.maxLagMs)) {
+            if (entry.reached >= batch.minPositions[key] && freshAsOfMs > nowMs - cache.maxLagMs) {
                 answers.set(key, entry);
                 answers.freshAsOfMs = Math.min(answers.freshAsOfMs, freshAsOfMs);
                 answers.streamFreshAsOfMs = Math.min(answers.streamFreshAsOfMs, freshAsOfMs);

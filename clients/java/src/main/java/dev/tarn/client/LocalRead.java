@@ -60,10 +60,6 @@ public final class LocalRead {
      * @param codings of the version's base, by partition
      */
     public @Nullable ValueViews result(GetReply reply, long version, long lagMs, IntFunction<Coding> codings) {
-        if (session != null && session.controlFloor != 0) {
-            // Only a client checks an answer's lag against the session.
-            return null;
-        }
         Answers answers = new Answers(version, batch.keys.length);
         for (int key = 0; key < batch.keys.length; key++) {
             Outcome outcome = reply.outcomes()[key];

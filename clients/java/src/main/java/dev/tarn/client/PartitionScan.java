@@ -175,15 +175,10 @@ public final class PartitionScan {
                 .thenComparingLong(source -> -source.standing().getPosition()));
         for (Source source : sources) {
             try {
-                RowPage page = await(ask(
+                return await(ask(
                         source.server(),
                         probe.toBuilder().setOriginOf(ByteString.copyFrom(key)).build(),
                         PAGE_TIMEOUT_MS));
-                if (page.hasOrigin()) {
-                    return page;
-                }
-                failure =
-                        new TarnException(ErrorCode.UNAVAILABLE, source.server().getName() + " runs an older release");
             } catch (TarnException e) {
                 failure = e;
             }

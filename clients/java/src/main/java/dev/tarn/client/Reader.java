@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * the {@link Read} until it ends.
  */
 final class Reader implements ReadSource {
-    /** Release 0.2.0 left only writes of at least this age out of a token. */
-    private static final long OLD_TOKEN_MARGIN_MS = 15_000;
-
     private static final long HORIZON_WAIT_MS = 5_000;
 
     final Router router;
@@ -202,14 +199,9 @@ final class Reader implements ReadSource {
         Dataset dataset = held == 0 ? route.dataset : PushSchemas.preview(route.dataset, held);
         Batch batch = new Batch(
                 dataset, request.keys().apply(dataset), request.options().session());
-        batch.freshFromMs = freshFromMs(request.options().session(), nowMs);
         ReadCache cache = cacheFor(request);
         CacheUse use = cache == null ? null : new CacheUse(cache, batch, request.view(), route.versions);
         return new BatchGet(request, batch, use, route, nowMs, salts.getAndIncrement());
-    }
-
-    private static long freshFromMs(@Nullable Session session, long nowMs) {
-        return session == null || session.controlFloor == 0 ? Long.MIN_VALUE : nowMs - OLD_TOKEN_MARGIN_MS;
     }
 
     private @Nullable ReadCache cacheFor(ReadRequest<?> request) {

@@ -119,13 +119,6 @@ public final class RecordDataset {
         return new ValueResult<>(one.get(0), one.version(), one.lagMs());
     }
 
-    /** @deprecated It reports no version and no lag. Give {@link ReadOptions#DEFAULT} as a third argument. */
-    @Deprecated
-    @SuppressWarnings("InlineMeSuggester")
-    public float @Nullable [] getVector(Object key, String field) {
-        return getVectors(Collections.singletonList(key), field).get(0);
-    }
-
     /** Has the servers score each key's vector field against the query. See {@link Scores#top}. */
     public Scores score(List<?> keys, String field, View.Metric metric, float[] query) {
         return await(scoreAsync(keys, field, metric, query, ReadOptions.DEFAULT));

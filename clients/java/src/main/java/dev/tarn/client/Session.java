@@ -13,9 +13,6 @@ import java.util.Arrays;
  * may use it, and {@link #token} carries it to another process or region.
  */
 public final class Session {
-    /** Not 0 if release 0.2.0 shortened its token, which then lacks writes that are only known to be old. */
-    final long controlFloor;
-
     /** The session has seen writes that it no longer names, all below the {@link Horizon} with this offset. Or 0. */
     private final long horizonFloor;
 
@@ -37,7 +34,6 @@ public final class Session {
         datasetId = token.datasetId();
         versionFloor = token.versionFloor();
         positions = token.positions();
-        controlFloor = token.controlFloor();
         horizonFloor = token.horizonFloor();
     }
 
@@ -60,16 +56,14 @@ public final class Session {
                 || horizonsDatasetId != datasetId
                 || Arrays.stream(positions).filter(position -> position > 0).count()
                         <= HorizonRules.POSITIONS_ALWAYS_NAMED) {
-            return new SessionToken(datasetId, versionFloor, controlFloor, horizonFloor, positions).encode();
+            return new SessionToken(datasetId, versionFloor, horizonFloor, positions).encode();
         }
         long[] recent = new long[positions.length];
         Arrays.setAll(
                 recent,
                 partition ->
                         positions[partition] > HorizonRules.position(horizon, partition) ? positions[partition] : 0);
-        return new SessionToken(
-                        datasetId, versionFloor, controlFloor, Math.max(horizonFloor, horizon.getOffset()), recent)
-                .encode();
+        return new SessionToken(datasetId, versionFloor, Math.max(horizonFloor, horizon.getOffset()), recent).encode();
     }
 
     /** Lets the next token leave out the positions that are behind the dataset's horizon. */

@@ -15,18 +15,16 @@ import java.util.zip.CRC32C;
 /**
  * A session as text: base64url of a format byte, the dataset id, the version floor, a pair of varints (partitions
  * skipped, position) for each partition that has a position, and a CRC32C of all that. After the version floor,
- * format 2 has the {@link Session#controlFloor}, and format 3 has that and the offset of a horizon. The lowest that will do
- * is written.
+ * format 3 has a zero and the offset of a horizon. The lowest format that will do is written.
  */
-record SessionToken(long datasetId, long versionFloor, long controlFloor, long horizonFloor, long[] positions) {
+record SessionToken(long datasetId, long versionFloor, long horizonFloor, long[] positions) {
     private static final byte PLAIN = 1;
-    private static final byte WITH_CONTROL_FLOOR = 2;
     private static final byte WITH_HORIZON = 3;
     private static final int MAX_HEADER_BYTES = 1 + 8 + 9 + 9 + 9;
     private static final int MAX_PAIR_BYTES = 2 + 9;
 
     SessionToken(long datasetId, long versionFloor, long[] positions) {
-        this(datasetId, versionFloor, 0, 0, positions);
+        this(datasetId, versionFloor, 0, positions);
     }
 
     String encode() {
@@ -45,14 +43,12 @@ record SessionToken(long datasetId, long versionFloor, long controlFloor, long h
     }
 
     private void writeFields(CodedOutputStream out) throws IOException {
-        byte format = horizonFloor != 0 ? WITH_HORIZON : controlFloor != 0 ? WITH_CONTROL_FLOOR : PLAIN;
+        byte format = horizonFloor != 0 ? WITH_HORIZON : PLAIN;
         out.write(format);
         out.writeFixed64NoTag(datasetId);
         out.writeInt64NoTag(versionFloor);
-        if (format >= WITH_CONTROL_FLOOR) {
-            out.writeInt64NoTag(controlFloor);
-        }
         if (format >= WITH_HORIZON) {
+            out.writeInt64NoTag(0);
             out.writeInt64NoTag(horizonFloor);
         }
         int next = 0;
@@ -87,7 +83,11 @@ record SessionToken(long datasetId, long versionFloor, long controlFloor, long h
     private static SessionToken readFields(CodedInputStream in, byte format) throws IOException {
         long datasetId = in.readFixed64();
         long versionFloor = in.readInt64();
-        long controlFloor = format >= WITH_CONTROL_FLOOR ? in.readInt64() : 0;
+        if (format > PLAIN && in.readInt64() != 0) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "Release 0.2.0 shortened the session token, so it no longer names its writes. Start a new session");
+        }
         long horizonFloor = format >= WITH_HORIZON ? in.readInt64() : 0;
         long[] positions = new long[0];
         int next = 0;
@@ -104,12 +104,11 @@ record SessionToken(long datasetId, long versionFloor, long controlFloor, long h
             positions[next - 1] = position;
         }
         if (versionFloor < 0
-                || controlFloor < 0
                 || horizonFloor < 0
-                || (datasetId == 0 && (versionFloor > 0 || controlFloor > 0 || horizonFloor > 0 || next > 0))) {
+                || (datasetId == 0 && (versionFloor > 0 || horizonFloor > 0 || next > 0))) {
             throw malformed();
         }
-        return new SessionToken(datasetId, versionFloor, controlFloor, horizonFloor, Arrays.copyOf(positions, next));
+        return new SessionToken(datasetId, versionFloor, horizonFloor, Arrays.copyOf(positions, next));
     }
 
     private static int checksum(byte[] bytes, int length) {

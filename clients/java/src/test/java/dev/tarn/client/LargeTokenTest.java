@@ -147,7 +147,7 @@ class LargeTokenTest {
 
     @Test
     void aTokenWaitsForAHorizonThatTheClientDoesntKnowYet() {
-        token = new SessionToken(2, 1, 0, gateways.get(0).admin().state().getNextOffset(), new long[0]).encode();
+        token = new SessionToken(2, 1, gateways.get(0).admin().state().getNextOffset(), new long[0]).encode();
         cluster.assertFails(start(gateways.get(0), keys(1), ReadOptions.DEFAULT), ErrorCode.SESSION_AHEAD);
 
         cluster.loop.schedule(300, () -> moveHorizon(POSITION));
@@ -176,15 +176,6 @@ class LargeTokenTest {
         set("", node -> node.position = POSITION);
         cluster.await(start(client, keys(1), cached));
         assertThat(cache.hits()).isZero();
-    }
-
-    @Test
-    void aTokenThatTheLastReleaseShortenedTakesOnlyFreshAnswers() {
-        token = new SessionToken(2, 1, 7, 0, new long[0]).encode();
-        set("", node -> node.lagMs = 10_000);
-        read(gateways.get(0));
-        set("", node -> node.lagMs = 18_000);
-        cluster.assertFails(start(gateways.get(0), keys(1), ReadOptions.DEFAULT), ErrorCode.SESSION_AHEAD);
     }
 
     private CompletableFuture<?> start(TarnClient client, List<byte[]> keys, ReadOptions base) {

@@ -20,12 +20,7 @@ class SessionTokenTest {
         long[] positions = random.longs(random.nextInt(300))
                 .map(bits -> bits < 0 ? 0 : bits >>> random.nextInt(63))
                 .toArray();
-        return new SessionToken(
-                random.nextLong() | 1,
-                random.nextInt(1000),
-                Math.max(0, random.nextLong()),
-                Math.max(0, random.nextLong()),
-                positions);
+        return new SessionToken(random.nextLong() | 1, random.nextInt(1000), Math.max(0, random.nextLong()), positions);
     }
 
     private static String encode(byte[] bytes) {
@@ -47,7 +42,6 @@ class SessionTokenTest {
             SessionToken parsed = SessionToken.parse(token.encode());
             assertThat(token.encode()).matches("[A-Za-z0-9_-]+");
             assertThat(parsed.datasetId()).isEqualTo(token.datasetId());
-            assertThat(parsed.controlFloor()).isEqualTo(token.controlFloor());
             assertThat(parsed.horizonFloor()).isEqualTo(token.horizonFloor());
             assertThat(parsed.versionFloor()).isEqualTo(token.versionFloor());
             assertThat(Arrays.copyOf(parsed.positions(), token.positions().length))
@@ -60,8 +54,7 @@ class SessionTokenTest {
     void theLargestSessionFitsTheLimit() {
         long[] positions = new long[Limits.PARTITIONS];
         Arrays.fill(positions, Long.MAX_VALUE);
-        assertThat(SessionToken.parse(new SessionToken(-1, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, positions)
-                                .encode())
+        assertThat(SessionToken.parse(new SessionToken(-1, Long.MAX_VALUE, Long.MAX_VALUE, positions).encode())
                         .positions())
                 .isEqualTo(positions);
     }
@@ -89,7 +82,6 @@ class SessionTokenTest {
             try {
                 SessionToken token = SessionToken.parse(withValidChecksum(bytes));
                 assertThat(token.versionFloor()).isNotNegative();
-                assertThat(token.controlFloor()).isNotNegative();
                 assertThat(token.horizonFloor()).isNotNegative();
                 assertThat(token.positions().length).isLessThanOrEqualTo(Limits.PARTITIONS);
                 assertThat(Arrays.stream(token.positions()).min().orElse(0)).isNotNegative();
@@ -97,6 +89,13 @@ class SessionTokenTest {
                 assertThat(e.code()).isEqualTo(ErrorCode.INVALID);
             }
         }
+    }
+
+    @Test
+    void refusesOneThatTheSecondReleaseShortened() {
+        byte[] bytes = {2, 2, 0, 0, 0, 0, 0, 0, 0, 1, 7, 0, 0, 0, 0};
+        assertThatThrownBy(() -> Session.fromToken(withValidChecksum(bytes)))
+                .hasMessageContaining("Start a new session");
     }
 
     @Test

@@ -6,10 +6,12 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ExistingKafka;
 import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.control.ControlFold;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -28,6 +30,7 @@ public final class KafkaClients {
     private static final int ADMIN_TIMEOUT_MS = 15_000;
     private static final long BULK_SILENCE_MS = 3_000;
     private static final int MIN_BUFFER_BYTES = KafkaLayout.MAX_BATCH_BYTES + (1 << 20);
+    private static final AtomicInteger MADE = new AtomicInteger();
 
     private final ClusterConfig cluster;
     private final LogNodes logNodes;
@@ -156,6 +159,8 @@ public final class KafkaClients {
         settings.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, KafkaLayout.SOCKET_BUFFER_BYTES);
         settings.put(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
         settings.put(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
+        // Names the release's format, by which a later log can refuse it. Kafka wants each id once in a process.
+        settings.put(CommonClientConfigs.CLIENT_ID_CONFIG, "tarn-" + ControlFold.FORMAT + "-" + MADE.incrementAndGet());
         settings.putAll(connection());
         return settings;
     }

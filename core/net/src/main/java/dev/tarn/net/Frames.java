@@ -11,6 +11,7 @@ import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.ControlFold;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
@@ -32,7 +33,7 @@ final class Frames {
     static final int MAX_BODY_BYTES = Limits.REQUEST_BYTES + (1 << 20);
     static final int MAX_HELLO_BYTES = 1024;
 
-    /** The format number and the cluster's id. */
+    /** The format number and the cluster's id. Its id is the newest control format that the caller knows, or 0 before release 0.4.0. */
     static final byte HELLO = 1;
     /** A Call, or its Reply. A get that fails is answered with one too. */
     static final byte CALL = 2;
@@ -42,7 +43,7 @@ final class Frames {
     /** Has no body, and its id is a number of {@link Loans}. */
     static final byte RECEIPT = 4;
 
-    /** Offers to return receipts. Release 0.1.0 refuses it under this id, which is no request's. */
+    /** Offers to return receipts, under an id that is no request's. */
     static final int FIRST_RECEIPT = -1;
 
     private static final int LARGE_BODY_BYTES = 64 << 10;
@@ -61,7 +62,7 @@ final class Frames {
     }
 
     static void writeHello(ByteBuf out, String clusterId) {
-        int start = begin(out, HELLO, 0);
+        int start = begin(out, HELLO, ControlFold.FORMAT);
         out.writeInt(FORMAT).writeCharSequence(clusterId, StandardCharsets.UTF_8);
         end(out, start);
     }

@@ -88,13 +88,6 @@ public final class StoredWrites {
         return KeyHash.of(shape.toString().getBytes(UTF_8));
     }
 
-    /** Whether a chunk has a write from a stream record of format 3, which release 0.2.0 would take for a plain one. */
-    public static boolean hasFormat3(FeedChunk chunk) {
-        return chunk.entries(FOLDED).stream()
-                .map(StoredWrites::write)
-                .anyMatch(write -> write.getIfPresent() || write.hasRestoredBy());
-    }
-
     /** Of an entry of a {@link #FOLDED} kind. */
     public static StoredWrite write(StreamEntry entry) {
         return parse(StoredWrite.parser(), entry.kind() == Kind.SET ? afterNumber(entry) : unsafeWrap(entry.value()));

@@ -18,6 +18,8 @@ import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Lineage;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,6 +62,7 @@ class LateWitnessIT {
     private static RpcServer serve(LogCluster cluster, NodeConfig node, long datasetId, long position) {
         Reply report = Reply.newBuilder()
                 .setServerReport(ServerReport.newBuilder()
+                        .setPosition(Lineage.position(ControlFold.EMPTY))
                         .addReplicas(ReplicaReport.newBuilder()
                                 .setDatasetId(datasetId)
                                 .setPosition(position)))

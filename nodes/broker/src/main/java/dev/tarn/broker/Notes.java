@@ -5,9 +5,7 @@ import com.google.common.collect.Sets;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.LogNote;
 import dev.tarn.proto.Server;
-import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.LogNotes;
-import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Transport;
 import java.io.IOException;
 import java.util.Comparator;
@@ -199,8 +197,7 @@ final class Notes implements AutoCloseable {
         Call call = Call.newBuilder().setKeepNote(note).build();
         for (Server server : local) {
             transport.call(server.getAddress(), call, TIMEOUT_MS).whenComplete((_, failure) -> {
-                // A server of an earlier release doesn't know the call, and must not stop the log in an upgrade.
-                boolean kept = failure == null || TarnException.from(failure).code() == ErrorCode.INVALID;
+                boolean kept = failure == null;
                 if (kept ? needed.decrementAndGet() == 0 : spare.decrementAndGet() < 0) {
                     outcome.complete(kept);
                 }

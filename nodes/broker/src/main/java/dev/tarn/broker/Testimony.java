@@ -14,6 +14,7 @@ import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.LogNotes;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,7 +58,9 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
         Map<Server, ServerReport> reports = new LinkedHashMap<>();
         replies.forEach((server, reply) -> {
             Reply answer = reply.exceptionally(_ -> Reply.getDefaultInstance()).join();
-            if (answer.hasServerReport()) {
+            // An old server has kept no note.
+            if (answer.hasServerReport()
+                    && !OldPrograms.isOne(answer.getServerReport().getPosition())) {
                 reports.put(server, answer.getServerReport());
             }
         });

@@ -25,8 +25,19 @@ final class CheckIns {
         if (!States.upgraded(state)) {
             return Optional.empty();
         }
-        return Memberships.refusal(state.getMembers(), node.getMembers())
+        return refusalOfRelease(state, node)
+                .or(() -> Memberships.refusal(state.getMembers(), node.getMembers()))
                 .or(() -> node.hasServer() ? refusal(state, node.getServer()) : Optional.empty());
+    }
+
+    /** A gateway is a client, and may stay on the last release. Check-ins name their format from 4 on. */
+    private static Optional<String> refusalOfRelease(ClusterState state, CheckIn node) {
+        boolean stores = node.hasServer()
+                || state.getMembers().getLogNodesList().stream()
+                        .anyMatch(member -> member.getName().equals(node.getNode()));
+        return stores && States.format(state) > Math.max(3, node.getKnownFormat())
+                ? Optional.of("The cluster is in format " + States.format(state) + ". Upgrade " + node.getNode())
+                : Optional.empty();
     }
 
     private static Optional<String> refusal(ClusterState state, Server server) {

@@ -25,6 +25,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.CallHandler;
 import dev.tarn.protocol.runtime.Loop;
@@ -204,6 +205,9 @@ public final class Controller implements CallHandler, AutoCloseable {
     }
 
     private CompletableFuture<Reply> execute(Command command) {
+        if (command.hasSeen() && OldPrograms.isOne(command.getSeen())) {
+            return CompletableFuture.failedFuture(OldPrograms.refusal());
+        }
         return CompletableFuture.completedFuture(command)
                 .thenComposeAsync(commands::execute, loop)
                 .whenComplete((offset, failure) ->
@@ -216,6 +220,9 @@ public final class Controller implements CallHandler, AutoCloseable {
         if (server.getName().isEmpty() || !server.getRegion().equals(node.region())) {
             throw new TarnException(
                     ErrorCode.INVALID, node.name() + " takes reports from the servers of " + node.region() + " only");
+        }
+        if (OldPrograms.isOne(report.getPosition())) {
+            throw OldPrograms.refusal();
         }
         log.feed().checkLineage(report.getPosition());
         if (state().getRaisedFormat() > report.getPosition().getKnownFormat()) {

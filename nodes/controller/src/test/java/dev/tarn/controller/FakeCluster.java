@@ -39,6 +39,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -75,11 +76,8 @@ final class FakeCluster implements Transport {
     /** Nodes that neither run nor answer. */
     final Set<String> paused = new HashSet<>();
 
-    /** Servers that report as those do that know only format 1. */
-    final Set<String> oldServers = new HashSet<>();
-
-    /** Those that know up to format 2. */
-    final Set<String> formatTwoServers = new HashSet<>();
+    /** By name, the newest format that a server of an earlier release says it knows. */
+    final Map<String, Integer> oldServers = new HashMap<>();
 
     /** What a controller finds noted when it starts. */
     LogPosition lastSeen = LogPosition.getDefaultInstance();
@@ -118,12 +116,8 @@ final class FakeCluster implements Transport {
                     .setControlOffset(state.getNextOffset())
                     .setFreeDiskBytes(1 << 30);
             state.getDatasetsMap().values().forEach(dataset -> addReplicas(dataset, report));
-            if (!oldServers.contains(node.name())) {
-                report.setPosition(Lineage.position(state));
-            }
-            if (formatTwoServers.contains(node.name())) {
-                report.getPositionBuilder().clearKnownFormat();
-            }
+            report.setPosition(Lineage.position(state).toBuilder()
+                    .setKnownFormat(oldServers.getOrDefault(node.name(), ControlFold.FORMAT)));
             if (failure != null) {
                 report.addFailedPushes(failure);
             }

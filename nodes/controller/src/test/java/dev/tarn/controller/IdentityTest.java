@@ -9,26 +9,19 @@ import com.google.common.reflect.Reflection;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
-import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Found;
 import dev.tarn.proto.LogFault;
-import dev.tarn.proto.LogPosition;
-import dev.tarn.proto.Members;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.SetDrained;
-import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
-import dev.tarn.protocol.control.Snapshots;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Transport;
-import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -100,9 +93,9 @@ class IdentityTest {
     }
 
     @Test
-    void aLogInFormatOneGetsItsIdentityOnceEveryServerKnowsFormatTwo() throws IOException {
+    void aLogInFormatOneGetsItsIdentityOnceEveryServerKnowsTheNewestFormat() {
         FakeCluster cluster = new FakeCluster(before -> {
-            before.oldServers.add("west-s3");
+            before.oldServers.put("west-s3", 3);
             before.join(before.admin.create(Topic.CONTROL, 1));
             before.join(before.admin.create(STREAM, 2));
             before.join(before.admin.append(
@@ -121,15 +114,6 @@ class IdentityTest {
         assertThat(cluster.servers.values())
                 .allMatch(server -> States.upgraded(server.follower.state())
                         && server.follower.logLost().isEmpty());
-
-        Call oldPoll = Call.newBuilder()
-                .setSyncState(SyncState.newBuilder().setNextOffset(1))
-                .build();
-        StateUpdate update =
-                cluster.join(cluster.call("east-c0:1", oldPoll, 1_000)).getStateUpdate();
-        assertThat(update.getRecordsList()).isEmpty();
-        assertThat(update.hasFreshMs()).isFalse();
-        assertThat(ClusterState.parseFrom(update.getSnapshot()).getFormat()).isOne();
     }
 
     @Test
@@ -146,64 +130,6 @@ class IdentityTest {
         });
         cluster.loop.runUntil(60_000, () -> States.inFormat(cluster.state(), ControlFold.FORMAT));
         assertThat(cluster.dataset().getSpec().getCountsDurations()).isTrue();
-    }
-
-    @Test
-    void aLogInFormatTwoGoesOnOnceEveryServerKnowsFormatThree() throws IOException {
-        FakeCluster cluster = new FakeCluster(before -> {
-            before.formatTwoServers.add("west-s3");
-            Found found = Found.newBuilder()
-                    .setLogId(before.join(before.admin.create(Topic.CONTROL, 1)))
-                    .setMembers(Members.newBuilder().addAllServingRegions(List.of("central", "east", "west")))
-                    .build();
-            before.join(before.admin.append(
-                    Topic.CONTROL, 0, ControlFold.record(found, 2).toByteArray()));
-        });
-        cluster.loop.runFor(60_000);
-        assertThat(States.format(cluster.state())).isEqualTo(2);
-        assertThat(Snapshots.records(cluster.state())).allMatch(part -> part.getFormat() == 2);
-        LogPosition old =
-                Lineage.position(cluster.state()).toBuilder().clearKnownFormat().build();
-
-        cluster.formatTwoServers.clear();
-        cluster.loop.runUntil(
-                5_000,
-                () -> States.inFormat(cluster.servers.get("east-s0").follower.state(), 3));
-        Call oldPoll = Call.newBuilder()
-                .setSyncState(SyncState.newBuilder()
-                        .setNextOffset(old.getNextOffset())
-                        .setPosition(old))
-                .build();
-        StateUpdate update =
-                cluster.join(cluster.call("east-c0:1", oldPoll, 1_000)).getStateUpdate();
-        assertThat(update.getRecordsList()).isEmpty();
-        assertThat(update.hasFreshMs()).isTrue();
-        assertThat(States.format(ClusterState.parseFrom(update.getSnapshot()))).isEqualTo(3);
-
-        cluster.formatTwoServers.add("west-s3");
-        cluster.loop.runUntil(
-                30_000, () -> !cluster.state().getServersOrThrow("west-s3").getUp());
-    }
-
-    @Test
-    void aClientOfFormatOneGetsEveryDatasetThatItCanRead() throws IOException {
-        FakeCluster cluster = new FakeCluster();
-        cluster.run(CREATE);
-        Command.Builder ordered = CREATE.clone().setDataset("ordered").setDatasetId(5);
-        ordered.getCreateDatasetBuilder().getSpecBuilder().addKeyColumns("id").setOrderBy("time");
-        cluster.run(ordered);
-        cluster.loop.runFor(1_000);
-        Call oldPoll =
-                Call.newBuilder().setSyncState(SyncState.getDefaultInstance()).build();
-        ClusterState partial = ClusterState.parseFrom(cluster.join(cluster.call("east-c0:1", oldPoll, 1_000))
-                .getStateUpdate()
-                .getSnapshot());
-        assertThat(partial.getDatasetsMap()).containsOnlyKeys(FakeCluster.DATASET);
-
-        // As a server that saved it finds it after its upgrade.
-        StateFollower upgraded = new StateFollower(cluster.loop, cluster, () -> List.of("east-c0:1"), partial);
-        upgraded.start();
-        cluster.loop.runUntil(5_000, () -> upgraded.state().containsDatasets("ordered"));
     }
 
     @Test

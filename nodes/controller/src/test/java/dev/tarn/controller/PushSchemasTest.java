@@ -4,16 +4,17 @@ import static dev.tarn.controller.FakeCluster.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.log.Topic;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
+import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
@@ -93,14 +94,14 @@ class PushSchemasTest {
     }
 
     private void load(long push, boolean hold) {
-        load(push, hold, Lineage.position(cluster.state()));
+        cluster.run(seal(push, hold).setSeen(Lineage.position(cluster.state())));
+        cluster.loop.runFor(5_000);
     }
 
-    private void load(long push, boolean hold, LogPosition seen) {
+    private static Command.Builder seal(long push, boolean hold) {
         SealPush.Builder seal = SealPush.newBuilder().setPushId(push).setHold(hold);
         seal.getManifestBuilder().addPartitions(PartitionManifest.newBuilder().setKeys(1));
-        cluster.run(command().setSealPush(seal).setSeen(seen));
-        cluster.loop.runFor(5_000);
+        return command().setSealPush(seal);
     }
 
     @Test
@@ -283,14 +284,16 @@ class PushSchemasTest {
     }
 
     @Test
-    void anEarlierReleasesRetryShowsTheColumnsThatItTookForShown() {
+    void inAnOldLogAnEarlierReleasesRetryShowsTheColumnsThatItTookForShown() {
         begin(1, "new");
         cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(1)));
         cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(2)));
-        load(
-                2,
-                false,
-                Lineage.position(cluster.state()).toBuilder().clearKnownFormat().build());
+        Command seal = seal(2, false)
+                .setSeen(Lineage.position(cluster.state()).toBuilder().clearKnownFormat())
+                .build();
+        cluster.join(
+                cluster.admin.append(Topic.CONTROL, 0, ControlFold.record(seal).toByteArray()));
+        cluster.loop.runFor(5_000);
         assertThat(shown()).containsExactly("n", "new");
     }
 }

@@ -61,7 +61,7 @@ class FeedTest {
     }
 
     @Test
-    void aPackedPutStaysPackedUnlessTheCallerCannotUnpackIt() {
+    void aPackedPutStaysPacked() {
         byte[] value = new byte[5000];
         byte[] packed = PackedValues.tryPack(value).orElseThrow();
         rig.append(Rig.record(KEY).setFormat(2).setPacked(true).setPut(ByteString.copyFrom(packed)));
@@ -69,10 +69,13 @@ class FeedTest {
         rig.loop.runFor(500);
         assertThat(c.bytes(0, KEY)).isEqualTo(packed);
         assertThat(PackedValues.unpack(c.bytes(0, "plain"))).isEqualTo(packed);
+    }
 
+    @Test
+    void aClientOfTheFirstReleaseGetsNoAnswer() {
+        rig.put(KEY, "saved");
         c.askedByFirstRelease = true;
-        assertThat(c.bytes(0, KEY)).isEqualTo(value);
-        assertThat(c.bytes(0, "plain")).isEqualTo(packed);
+        assertThatThrownBy(() -> c.bytes(0, KEY)).hasStackTraceContaining("before release 0.3.0");
     }
 
     @ParameterizedTest

@@ -155,8 +155,10 @@ class SecurityIT {
                 NettyTransport plain =
                         new NettyTransport(new ClusterConfig(as("admin").id(), List.of()), 1)) {
             Call.Builder call = Call.newBuilder();
-            Call ownFeed = call.setFetchStream(
-                            FetchStream.newBuilder().setFormat(FeedChunk.FORMAT).setDatasetId(adsId))
+            Call ownFeed = call.setFetchStream(FetchStream.newBuilder()
+                            .setFormat(FeedChunk.FORMAT)
+                            .setLossesAccepted(0)
+                            .setDatasetId(adsId))
                     .build();
             assertThat(call(reader, server, ownFeed).join().hasStreamFeed()).isTrue();
             assertThat(failureOf(call(plain, server, ownFeed)).code()).isEqualTo(ErrorCode.UNAVAILABLE);

@@ -115,9 +115,14 @@ public final class ControlFold {
     /** Fills an offset that the log has lost, before it goes on from this state. */
     public static ControlRecord padding(ClusterState lost) {
         return ControlRecord.newBuilder()
-                .setFormat(FORMAT)
+                .setFormat(resumingFormat(lost))
                 .setPadding(lost.getResumedOffset())
                 .build();
+    }
+
+    /** Format 3 brought resumptions. A higher one than the cluster's would stop its controllers of the last release. */
+    static int resumingFormat(ClusterState lost) {
+        return Math.max(3, States.format(lost));
     }
 
     private static void raise(ClusterState.Builder state, int format) {

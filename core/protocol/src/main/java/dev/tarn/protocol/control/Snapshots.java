@@ -59,7 +59,7 @@ public final class Snapshots {
         for (int from = 0; from < whole.size(); from += PART_BYTES) {
             part.setIndex(records.size()).setBytes(whole.substring(from, Math.min(whole.size(), from + PART_BYTES)));
             records.add(ControlRecord.newBuilder()
-                    .setFormat(resumes ? ControlFold.FORMAT : States.format(state))
+                    .setFormat(resumes ? ControlFold.resumingFormat(state) : States.format(state))
                     .setSnapshotPart(part)
                     .build());
         }

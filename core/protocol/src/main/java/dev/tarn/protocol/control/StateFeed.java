@@ -60,9 +60,11 @@ public final class StateFeed {
     private long tailStart;
     private long tailBytes;
     private long notableOffset;
+    /** Beyond what is notable, horizons move. */
+    private long changedOffset;
+
     private long awaitedOffset;
     private @Nullable Snapshot recentSnapshot;
-    private @Nullable Snapshot formatOneSnapshot;
     private long linkBusyUntilMs = Freshness.NEVER;
     private boolean publishing;
     private boolean listenersBehind;
@@ -98,6 +100,7 @@ public final class StateFeed {
         this.state = initial.getPartial() ? ControlFold.EMPTY : DurationKeys.marked(initial);
         this.tailStart = state.getNextOffset();
         this.notableOffset = state.getNextOffset();
+        this.changedOffset = state.getNextOffset();
         this.awaitedOffset = state.getNextOffset();
     }
 
@@ -138,9 +141,12 @@ public final class StateFeed {
 
     /**
      * Answers once the caller lacks something of note, or its wait is over. Fails with OVERLOADED in a crowd, and with
-     * CONFLICT if the caller's state is of another {@link Lineage}.
+     * CONFLICT if the caller's state is of another {@link Lineage}, or the caller is one of the {@link OldPrograms}.
      */
     public CompletableFuture<Reply> answer(SyncState sync) {
+        if (OldPrograms.isOne(sync.getPosition())) {
+            return CompletableFuture.completedFuture(sync).thenApply(OldPrograms::answer);
+        }
         long arrivedMs = loop.nowMs();
         long from = sync.getNextOffset();
         Waiter waiter = new Waiter(unused -> notableOffset > from, new CompletableFuture<>());
@@ -188,6 +194,9 @@ public final class StateFeed {
             if (outcome.notable()) {
                 notableOffset = offset + 1;
             }
+            if (outcome.notable() || record.getDecision().hasMoveHorizon()) {
+                changedOffset = offset + 1;
+            }
             publishSoon(outcome.notable());
         }
         return outcome;
@@ -208,16 +217,13 @@ public final class StateFeed {
         tailBytes = 0;
         tailStart = snapshot.getNextOffset();
         notableOffset = snapshot.getNextOffset();
+        changedOffset = snapshot.getNextOffset();
         publishSoon(true);
     }
 
     /** Jumps to a snapshot from another node, and keeps it for those who ask this one next. */
     void receive(ByteString snapshot) throws IOException {
         ClusterState received = Snapshots.decode(snapshot);
-        if (received.getPartial()) {
-            throw new TarnException(
-                    ErrorCode.UNAVAILABLE, "The node runs an earlier release, and lacks some of the state");
-        }
         reset(received);
         share(new Snapshot(snapshot, received.getNextOffset()));
     }
@@ -295,42 +301,27 @@ public final class StateFeed {
                 .setNotableOffset(notableOffset)
                 .setPosition(Lineage.position(state));
         logLost().ifPresent(update::setLogLost);
-        if (States.upgraded(state) && !sync.hasPosition()) {
-            // It would fold the records by the rules of format 1. A client can route by a snapshot. A server gets no
-            // freshness, so it never takes a stream record of a newer format for a malformed one.
-            if (from < notableOffset) {
-                update.setSnapshot(snapshotForFormatOne());
+        if (freshness.known()) {
+            update.setFreshMs(freshness.relativeTo(arrivedMs));
+        }
+        if (state.getRaisedFormat() > sync.getPosition().getKnownFormat()) {
+            // It would fold the records by older rules.
+            if (from < changedOffset) {
+                update.setSnapshot(snapshot(changedOffset).bytes());
             }
         } else {
-            if (freshness.known()) {
-                update.setFreshMs(freshness.relativeTo(arrivedMs));
+            if (from < tailStart || (from == 0 && state.getNextOffset() > 0)) {
+                Snapshot snapshot = snapshot(tailStart);
+                update.setSnapshot(snapshot.bytes());
+                from = snapshot.nextOffset();
             }
-            if (state.getRaisedFormat() > sync.getPosition().getKnownFormat()) {
-                // It would fold the records by older rules.
-                if (from < notableOffset) {
-                    update.setSnapshot(snapshot(notableOffset).bytes());
-                }
-            } else {
-                if (from < tailStart || (from == 0 && state.getNextOffset() > 0)) {
-                    Snapshot snapshot = snapshot(tailStart);
-                    update.setSnapshot(snapshot.bytes());
-                    from = snapshot.nextOffset();
-                }
-                update.addAllRecords(recordsFrom(from));
-            }
+            update.addAllRecords(recordsFrom(from));
         }
         Reply reply = Reply.newBuilder().setStateUpdate(update).build();
         if (reply.getSerializedSize() > LARGE_BYTES) {
             takeLink(reply.getSerializedSize());
         }
         return reply;
-    }
-
-    private ByteString snapshotForFormatOne() {
-        if (formatOneSnapshot == null || formatOneSnapshot.nextOffset() < notableOffset) {
-            formatOneSnapshot = new Snapshot(Snapshots.encode(FormatOneView.of(state)), state.getNextOffset());
-        }
-        return formatOneSnapshot.bytes();
     }
 
     /** Encoding takes a tenth of a second in a large cluster, so those who ask together share one. */

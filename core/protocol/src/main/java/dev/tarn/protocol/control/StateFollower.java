@@ -282,6 +282,9 @@ public final class StateFollower implements AutoCloseable {
                             if (failure != null) {
                                 throw TarnException.from(failure);
                             }
+                            if (OldPrograms.isOne(reply.getStateUpdate().getPosition())) {
+                                throw OldPrograms.oldNode("The node at " + address);
+                            }
                             return wanted.test(reply.getStateUpdate()) && apply(reply.getStateUpdate(), sentMs);
                         },
                         loop)
@@ -308,7 +311,7 @@ public final class StateFollower implements AutoCloseable {
                         reply -> {
                             ClusterState other = Snapshots.stateAfter(reply.getStateUpdate());
                             if (other.getDatasetsCount() > 0
-                                    && !other.getPartial()
+                                    && !OldPrograms.isOne(reply.getStateUpdate().getPosition())
                                     && state().getDatasetsCount() == 0) {
                                 ControlFold.checkFormat(other.getFormat());
                                 feed.replace(other);
@@ -330,12 +333,7 @@ public final class StateFollower implements AutoCloseable {
     }
 
     private boolean apply(StateUpdate update, long sentMs) {
-        if (update.hasPosition()) {
-            feed.checkLineage(update.getPosition());
-        } else if (States.upgraded(state())) {
-            // The source knows only format 1, and can't show where its state is from.
-            return false;
-        }
+        feed.checkLineage(update.getPosition());
         if (!update.getLogLost().isEmpty() && logLost().isEmpty()) {
             suspectLoss(update.getLogLost());
         }

@@ -3,6 +3,7 @@ package dev.tarn.protocol.get;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.OldPrograms;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -15,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  * The wire form of a {@link GetRequest}, big-endian:
  *
  * <pre>
- * request = dataset:8 version:8 waitMs:4 asStored:1 count:4 viewLength:4 view key* [timeoutMs:4 schemas:4 held*]
+ * request = dataset:8 version:8 waitMs:4 asStored:1 count:4 viewLength:4 view key* timeoutMs:4 schemas:4 held*
  * key     = length:2 [minPosition:8] bytes     the length's top bit says whether a position follows
  * held    = key:2 position:6                   the key by its index
  * </pre>
  *
- * The top bit of {@code schemas} is {@link GetRequest#abroad}, and the next is {@link #unpacks}. Release 0.1.0 neither sends nor reads anything after the keys.
+ * The top bit of {@code schemas} is {@link GetRequest#abroad}, and the next asks a server of 0.3.0 for packed values.
  *
  * <p>An instance reads requests one after another, without allocating for their keys.
  */
@@ -102,8 +103,11 @@ public final class RequestCodec {
         try {
             readHeader(in);
             readKeys();
-            timeoutMs = body.hasRemaining() ? body.getInt() : GetRequest.NO_TIMEOUT;
-            schemas = body.hasRemaining() ? body.getInt() : 0;
+            if (!body.hasRemaining()) {
+                throw OldPrograms.refusal();
+            }
+            timeoutMs = body.getInt();
+            schemas = body.getInt();
             while (body.hasRemaining()) {
                 long held = body.getLong();
                 heldPositions[(int) (held >>> HELD_POSITION_BITS)] = held & ((1L << HELD_POSITION_BITS) - 1);
@@ -171,14 +175,8 @@ public final class RequestCodec {
         return schemas & ~(ABROAD | UNPACKS);
     }
 
-    /** Release 0.1.0 doesn't say, so it is never given a canary. */
     public boolean abroad() {
-        return (schemas & ABROAD) != 0 || !unpacks();
-    }
-
-    /** Whether streamed values may come {@linkplain dev.tarn.protocol.batch.PackedValues packed}. */
-    public boolean unpacks() {
-        return (schemas & UNPACKS) != 0;
+        return (schemas & ABROAD) != 0;
     }
 
     public boolean asStored() {

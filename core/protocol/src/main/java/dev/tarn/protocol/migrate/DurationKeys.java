@@ -1,12 +1,8 @@
 package dev.tarn.protocol.migrate;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.collect.Streams;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Found;
-import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 
 /**
@@ -14,27 +10,8 @@ import dev.tarn.protocol.control.States;
  * partition, so a dataset keeps the one that it has. The state of 0.1.0 doesn't say so, and is marked wherever it turns up.
  */
 public final class DurationKeys {
-    private static final ObjectMapper JSON = new ObjectMapper();
 
     private DurationKeys() {}
-
-    /** Whether a client of 0.1.0 would spell its keys otherwise than they are stored. */
-    public static boolean speltAsText(Dataset dataset) {
-        int shown = PushSchemas.newestShown(dataset);
-        int id = shown > 0 ? shown : dataset.getSchemasCount();
-        if (dataset.getSpec().getCountsDurations() || id == 0 || !mentionsOne(dataset.getSchemas(id - 1))) {
-            return false;
-        }
-        try {
-            return Streams.stream(JSON.readTree(dataset.getSchemas(id - 1)).path("fields"))
-                    .filter(field -> dataset.getSpec()
-                            .getKeyColumnsList()
-                            .contains(field.path("name").asText()))
-                    .anyMatch(field -> mentionsOne(field.path("type").toString()));
-        } catch (JsonProcessingException onlyAvroReadsIt) {
-            return true;
-        }
-    }
 
     /** The state itself, unless it is in format 1 and lacks a mark. */
     public static ClusterState marked(ClusterState state) {

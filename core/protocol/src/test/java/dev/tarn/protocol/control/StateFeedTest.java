@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Decision;
+import dev.tarn.proto.LogPosition;
+import dev.tarn.proto.MoveHorizon;
 import dev.tarn.proto.OffsetRecord;
+import dev.tarn.proto.Region;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
@@ -24,6 +30,7 @@ class StateFeedTest {
             .build();
 
     private long nowMs;
+    private Runnable endOfWait;
     private final StateFeed feed = new StateFeed(
             new Loop() {
                 @Override
@@ -33,6 +40,7 @@ class StateFeedTest {
 
                 @Override
                 public Timer schedule(long delayMs, Runnable task) {
+                    endOfWait = task;
                     return () -> {};
                 }
 
@@ -47,7 +55,8 @@ class StateFeedTest {
     void aCrowdGetsSnapshotsNoFasterThanALinkCarriesThem() {
         assertThat(Stream.generate(this::askFromNothing).limit(100).filter(reply -> !reply.isCompletedExceptionally()))
                 .hasSize(16);
-        assertThat(feed.answer(SyncState.newBuilder().setNextOffset(9).build())).isCompletedExceptionally();
+        assertThat(feed.answer(poll(ControlFold.FORMAT).setNextOffset(9).build()))
+                .isCompletedExceptionally();
         nowMs += 100;
         assertThat(askFromNothing()).isCompleted();
     }
@@ -75,7 +84,40 @@ class StateFeedTest {
                 .isSameAs(sent);
     }
 
+    /** A token that a newer client has shortened is of no use to one that lacks the horizon. */
+    @Test
+    void aClientThatOnlyGetsSnapshotsGetsOneWhenAHorizonMoves() throws IOException {
+        feed.reset(ControlFold.EMPTY.toBuilder()
+                .setNextOffset(20)
+                .setLogId(1)
+                .setRaisedFormat(4)
+                .putRegions("east", Region.newBuilder().setTerm(1).build())
+                .putDatasets(
+                        "d",
+                        Dataset.newBuilder()
+                                .setSpec(DatasetSpec.newBuilder().setPartitions(1))
+                                .build())
+                .build());
+        Decision.Builder move = Decision.newBuilder()
+                .setRegion("east")
+                .setTerm(1)
+                .setMoveHorizon(MoveHorizon.newBuilder().setDataset("d").addSteps(7));
+        feed.append(20, ControlFold.record(move.build()));
+
+        CompletableFuture<Reply> reply = feed.answer(poll(3).setNextOffset(20).build());
+        endOfWait.run();
+        assertThat(Snapshots.decode(reply.join().getStateUpdate().getSnapshot()).getDatasetsMap())
+                .hasEntrySatisfying(
+                        "d",
+                        dataset -> assertThat(dataset.getHorizon().getPositionsList())
+                                .containsExactly(7L));
+    }
+
     private CompletableFuture<Reply> askFromNothing() {
-        return feed.answer(SyncState.getDefaultInstance());
+        return feed.answer(poll(ControlFold.FORMAT).build());
+    }
+
+    private static SyncState.Builder poll(int knownFormat) {
+        return SyncState.newBuilder().setPosition(LogPosition.newBuilder().setKnownFormat(knownFormat));
     }
 }

@@ -35,16 +35,6 @@ class CodecTest {
     }
 
     @Test
-    void aClientThatCannotSayWhereItIsCountsAsAbroad() {
-        RequestCodec codec = new RequestCodec();
-        ByteBuf request = request(null);
-        codec.read(request);
-        assertThat(codec.abroad()).isFalse();
-        codec.read(request.slice(0, request.readableBytes() - 2 * Integer.BYTES));
-        assertThat(codec.abroad()).isTrue();
-    }
-
-    @Test
     void requestsSurviveTheWire() {
         RequestCodec codec = new RequestCodec();
         for (View view : Arrays.asList(SCORE, null, new View.Fields(List.of("a", "é")))) {

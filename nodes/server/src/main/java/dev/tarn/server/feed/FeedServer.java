@@ -12,6 +12,7 @@ import dev.tarn.proto.StreamFeed;
 import dev.tarn.proto.WriteCheckpoint;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
@@ -20,7 +21,6 @@ import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
 import dev.tarn.store.Base;
 import dev.tarn.store.FeedChunk;
-import dev.tarn.store.StoredWrites;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -43,6 +43,9 @@ public final class FeedServer {
     }
 
     public CompletableFuture<Reply> answer(FetchStream fetch, long arrivedMs) {
+        if (!fetch.hasLossesAccepted()) {
+            throw OldPrograms.refusal();
+        }
         HostedReplica asked = find(fetch.getDatasetId(), fetch.getPartition());
         if (fetch.getProbe() && asked.state() instanceof ReplicaState.Halted(Halt halt) && halt.logLost()) {
             return CompletableFuture.completedFuture(
@@ -50,10 +53,7 @@ public final class FeedServer {
         }
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
         long from = checkOffset(fetch.getFrom());
-        // An earlier release doesn't say.
-        boolean sameHistory = fetch.hasLossesAccepted()
-                ? fetch.getLossesAccepted() == replica.lossesAccepted()
-                : !replica.predatesLoss();
+        boolean sameHistory = fetch.getLossesAccepted() == replica.lossesAccepted();
         if (fetch.getProbe()) {
             StreamFeed.Builder feed = sameHistory
                     ? standing(replica, arrivedMs)
@@ -62,12 +62,7 @@ public final class FeedServer {
                     .whole()
                     .forEach(base -> feed.addWholeBases(base.push().getId()));
             feed.putAllPartialBases(replica.bases().partial());
-            // A caller of format 1 then takes its stream from elsewhere.
-            return CompletableFuture.completedFuture(
-                    reply(feed.setIncomplete(feed.getIncomplete() || fetch.getFormat() != FeedChunk.FORMAT)));
-        }
-        if (fetch.getFormat() != FeedChunk.FORMAT) {
-            throw lacks("the stream in the caller's format");
+            return CompletableFuture.completedFuture(reply(feed));
         }
         if (!sameHistory) {
             throw lacks("the stream as it is after the same accepted losses");
@@ -113,17 +108,7 @@ public final class FeedServer {
         }
         return replica.jobs()
                 .use(replica.activity(), executor, () -> replica.stream().readFeed(fetch.getFrom(), maxBytes))
-                .thenApply(chunk -> understood(fetch, chunk))
                 .thenApply(chunk -> withChunk(standing(replica, arrivedMs), chunk));
-    }
-
-    private static FeedChunk understood(FetchStream fetch, FeedChunk chunk) {
-        if (fetch.getRecordFormat() < 3 && StoredWrites.hasFormat3(chunk)) {
-            throw new TarnException(
-                    ErrorCode.NEWER_FORMAT,
-                    "The stream has writes that the caller's release would misread. Upgrade it");
-        }
-        return chunk;
     }
 
     private static Reply withChunk(StreamFeed.Builder feed, FeedChunk chunk) {

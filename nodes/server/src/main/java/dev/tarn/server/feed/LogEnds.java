@@ -9,8 +9,6 @@ import dev.tarn.proto.ProveEnds;
 import dev.tarn.proto.ProvenEnd;
 import dev.tarn.proto.ProvenEnds;
 import dev.tarn.proto.StreamPartition;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.work.Activity;
@@ -112,13 +110,6 @@ public final class LogEnds {
                 listener.proven(answer.getEnd(), asOfMs);
             }
         }
-
-        private void failed(TarnException failure) {
-            // A log node of an earlier release doesn't know the question.
-            if (failure.code() == ErrorCode.INVALID && !proven) {
-                provenMs = Freshness.NEVER;
-            }
-        }
     }
 
     private void send(NodeConfig node, Watch watch) {
@@ -148,7 +139,6 @@ public final class LogEnds {
                 .whenCompleteAsync(
                         (reply, failure) -> {
                             if (failure != null) {
-                                watches.forEach(watch -> watch.failed(TarnException.from(failure)));
                                 return;
                             }
                             ProvenEnds proofs = reply.getProvenEnds();

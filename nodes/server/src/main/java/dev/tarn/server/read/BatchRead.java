@@ -202,8 +202,7 @@ final class BatchRead {
         try {
             int start = out.writerIndex();
             out.writerIndex(start + ReplyCodec.HEADER_BYTES);
-            boolean asStored =
-                    request.asStored() && request.unpacks() && view == null && valueBytes <= MAX_STORED_BYTES;
+            boolean asStored = request.asStored() && view == null && valueBytes <= MAX_STORED_BYTES;
             int storedBytes = asStored ? copyEntries(out, valueBytes) : 0;
             writeAnswers(out, view, storedBytes);
             ReplyCodec.writeTrailer(out, first == end ? lagMs(nowMs) : Math.max(0, nowMs + 1 - streamFreshAsOfMs));
@@ -227,11 +226,9 @@ final class BatchRead {
         }
     }
 
-    /** A request doesn't say from which other region it comes. One of release 0.1.0 is due no canary anywhere. */
+    /** A request doesn't say from which other region it comes. */
     private @Nullable CanaryAbroad callersPossibleCanary() {
-        return first < end && request.abroad() && request.unpacks()
-                ? source().canaryAbroadAfter(request.version())
-                : null;
+        return first < end && request.abroad() ? source().canaryAbroadAfter(request.version()) : null;
     }
 
     private int copyEntries(ByteBuf out, int room) {
@@ -243,8 +240,7 @@ final class BatchRead {
     }
 
     private void writeAnswers(ByteBuf out, @Nullable ViewRead view, int storedBytes) {
-        CheckedAnswers checked =
-                new CheckedAnswers(lookups, source().codec(), view, out, storedBytes, group.lane, request.unpacks());
+        CheckedAnswers checked = new CheckedAnswers(lookups, source().codec(), view, out, storedBytes, group.lane);
         for (int key = 0; key < request.count(); key++) {
             int slot = slots[key];
             if (slot < 0) {

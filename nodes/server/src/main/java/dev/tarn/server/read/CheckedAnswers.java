@@ -28,20 +28,12 @@ final class CheckedAnswers {
     private final @Nullable ViewRead view;
     private final ByteBuf out;
     private final Lane lane;
-    private final boolean callerUnpacks;
     private long valueBytes;
     private long examinedBytes;
 
     /** @param storedBytes what the reply holds already */
     CheckedAnswers(
-            LookupBatch lookups,
-            DatasetCodec codec,
-            @Nullable ViewRead view,
-            ByteBuf out,
-            int storedBytes,
-            Lane lane,
-            boolean callerUnpacks) {
-        this.callerUnpacks = callerUnpacks;
+            LookupBatch lookups, DatasetCodec codec, @Nullable ViewRead view, ByteBuf out, int storedBytes, Lane lane) {
         this.lane = lane;
         this.lookups = lookups;
         this.codec = codec;
@@ -124,7 +116,7 @@ final class CheckedAnswers {
     }
 
     private void writeStreamed(long position, byte[] stored) {
-        byte[] value = view == null && callerUnpacks ? stored : PackedValues.unpack(stored);
+        byte[] value = view == null ? stored : PackedValues.unpack(stored);
         writeValue(position, value, 0, value.length);
     }
 

@@ -7,7 +7,6 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.Layers.Beneath;
 import dev.tarn.server.work.Resources.Sizes;
-import dev.tarn.store.StoredWrites;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -73,13 +72,5 @@ class ConditionalSetsTest {
         assertThat(replica.stream.diskBytes()).isLessThan(500_000);
         assertThat(replica.read(replica.serve(NOTHING), "k"))
                 .hasToString("{\"needed\": 9, \"tag\": null, \"plan\": null}");
-    }
-
-    @Test
-    void itsChunkIsNoneForAnEarlierRelease() {
-        replica.write(writes.set("k", Map.of("needed", 0)));
-        assertThat(StoredWrites.hasFormat3(replica.stream.readFeed(0, 1))).isFalse();
-        replica.write(writes.clear("k", "tag"));
-        assertThat(StoredWrites.hasFormat3(replica.stream.readFeed(1, 1))).isTrue();
     }
 }

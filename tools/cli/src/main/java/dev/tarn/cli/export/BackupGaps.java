@@ -15,14 +15,11 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** What a dataset has that a restore from its Avro export would not bring back. Any thread may call. */
 final class BackupGaps {
-    private static final String UNCOUNTED = ", which a server of an older release doesn't count";
-
     private final Dataset dataset;
     private final Set<String> removedFields = new ConcurrentSkipListSet<>();
     private final LongAdder unfinished = new LongAdder();
     private final LongAdder orderedDeletes = new LongAdder();
     private final LongAdder unordered = new LongAdder();
-    private volatile boolean uncounted;
 
     BackupGaps(Dataset dataset) {
         this.dataset = dataset;
@@ -46,24 +43,16 @@ final class BackupGaps {
     }
 
     void addAbsent(RowPage page) {
-        if (!page.hasUnfinishedKeys()) {
-            uncounted = true;
-        }
         unfinished.add(page.getUnfinishedKeys());
         orderedDeletes.add(page.getOrderedDeletes());
     }
 
     List<String> list() {
         List<String> gaps = new ArrayList<>();
-        boolean unknown = uncounted && dataset.getStreamed();
-        if (unknown && DatasetCodec.of(dataset).schemas().requiresFields()) {
-            gaps.add("the updates of any keys without a required field yet" + UNCOUNTED);
-        } else if (unfinished.sum() > 0) {
+        if (unfinished.sum() > 0) {
             gaps.add("the updates of " + Output.count(unfinished.sum(), "key") + " without a required field yet");
         }
-        if (unknown && !dataset.getSpec().getOrderBy().isEmpty()) {
-            gaps.add("the order of any deletes" + UNCOUNTED);
-        } else if (orderedDeletes.sum() > 0) {
+        if (orderedDeletes.sum() > 0) {
             gaps.add("the order of " + Output.count(orderedDeletes.sum(), "delete") + ", which keeps late writes out");
         }
         if (!removedFields.isEmpty()) {

@@ -268,11 +268,6 @@ public final class ServerScan {
 
         @Override
         public void add(RowPage page) {
-            if (out.isBackup() && !page.getBackup()) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT,
-                        "A server runs an older release, which makes no .backup. Upgrade it, or export to .avro");
-            }
             freshAsOfNanos = askedNanos - TimeUnit.MILLISECONDS.toNanos(page.getLagMs());
             last = page;
             write(page, StandardOpenOption.APPEND);

@@ -5,7 +5,9 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.CheckIn;
 import dev.tarn.proto.CheckInResult;
 import dev.tarn.proto.Members;
+import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
+import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.NoteFile;
 import dev.tarn.protocol.TarnException;
@@ -13,10 +15,14 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.OldPrograms;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,8 +53,12 @@ final class Enrolment {
     /** Throws CONFLICT with the reason. */
     void require() throws InterruptedException {
         try (NettyTransport transport = new NettyTransport(cluster, 1)) {
+            CompletableFuture<Optional<NodeConfig>> old = oldController(transport);
             for (int attempt = 1; ; attempt++) {
                 Optional<CheckInResult> answer = ask(transport);
+                old.join().ifPresent(controller -> {
+                    throw OldPrograms.oldNode(node.name() + " may not start. Controller " + controller.name());
+                });
                 if (isRetired(answer.map(CheckInResult::getMembers).orElseGet(note::read))) {
                     LOG.warn("{} is retired, and starts only to hand over its copies and its vote", node.name());
                     return;
@@ -65,6 +75,17 @@ final class Enrolment {
                 Thread.sleep(PAUSE);
             }
         }
+    }
+
+    /** By the first controller that hands out its state. An old one can do so only while the cluster is in its format. */
+    private CompletableFuture<Optional<NodeConfig>> oldController(NettyTransport transport) {
+        SyncState.Builder sync =
+                SyncState.newBuilder().setNextOffset(Long.MAX_VALUE).setPosition(Lineage.position(ControlFold.EMPTY));
+        return first(
+                transport,
+                Call.newBuilder().setSyncState(sync).build(),
+                (controller, reply) -> Optional.of(controller)
+                        .filter(_ -> OldPrograms.isOne(reply.getStateUpdate().getPosition())));
     }
 
     /** Such a log node may have the only copy of a write, and no cluster file that names it can agree with the record. */
@@ -96,7 +117,10 @@ final class Enrolment {
 
     /** The first answer of any controller. */
     private Optional<CheckInResult> ask(NettyTransport transport) {
-        CheckIn.Builder checkIn = CheckIn.newBuilder().setNode(node.name()).setMembers(Memberships.of(cluster));
+        CheckIn.Builder checkIn = CheckIn.newBuilder()
+                .setNode(node.name())
+                .setMembers(Memberships.of(cluster))
+                .setKnownFormat(ControlFold.FORMAT);
         if (node.role() == Role.SERVER) {
             checkIn.setServer(Server.newBuilder()
                     .setName(node.name())
@@ -104,13 +128,19 @@ final class Enrolment {
                     .setAddress(node.address()));
         }
         Call call = Call.newBuilder().setCheckIn(checkIn).build();
-        CompletableFuture<Optional<CheckInResult>> first = new CompletableFuture<>();
+        return first(transport, call, (_, reply) -> Optional.of(reply.getCheckInResult()))
+                .join();
+    }
+
+    private <T> CompletableFuture<Optional<T>> first(
+            NettyTransport transport, Call call, BiFunction<NodeConfig, Reply, Optional<T>> meaning) {
+        CompletableFuture<Optional<T>> first = new CompletableFuture<>();
         CompletableFuture.allOf(cluster.nodes(Role.CONTROLLER).stream()
                         .map(controller -> transport
                                 .call(controller.address(), call, TIMEOUT_MS)
-                                .thenAccept(reply -> first.complete(Optional.of(reply.getCheckInResult()))))
+                                .thenAccept(reply -> first.complete(meaning.apply(controller, reply))))
                         .toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, _) -> first.complete(Optional.empty()));
-        return first.join();
+        return first;
     }
 }

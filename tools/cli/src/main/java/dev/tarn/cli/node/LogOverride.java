@@ -119,8 +119,7 @@ final class LogOverride extends Subcommand {
         try {
             return call(transport, node, call, ASK_TIMEOUT_MS);
         } catch (TarnException failure) {
-            // A controller of an earlier release takes no override.
-            if (failure.code() != ErrorCode.UNAVAILABLE && failure.code() != ErrorCode.INVALID) {
+            if (failure.code() != ErrorCode.UNAVAILABLE) {
                 throw failure;
             }
             note(node.name() + " doesn't answer.");

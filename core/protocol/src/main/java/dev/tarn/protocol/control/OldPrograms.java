@@ -1,0 +1,59 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.LogPosition;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.StateUpdate;
+import dev.tarn.proto.SyncState;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+
+/**
+ * Refuses clients and nodes from before release 0.3.0. Their hellos and batches look like that release's, so they are known
+ * by the control format that their calls name. See journal/old-programs.md.
+ */
+public final class OldPrograms {
+    private static final int OLDEST_FORMAT = 3;
+
+    /** Past every real state, so that a client never leaves the one that has it. */
+    private static final long LAST_OFFSET = Long.MAX_VALUE / 2;
+
+    private OldPrograms() {}
+
+    /** Whether the holder of that position is such a program. */
+    public static boolean isOne(LogPosition holder) {
+        return holder.getKnownFormat() < OLDEST_FORMAT;
+    }
+
+    /** It is a CONFLICT, since a client of 0.2.0 whose polls get that refuses its own writes, with this message. */
+    public static TarnException refusal() {
+        return new TarnException(
+                ErrorCode.CONFLICT,
+                "This program is from before release 0.3.0, and the cluster no longer serves it. Upgrade it");
+    }
+
+    /** For a program that finds the cluster older than itself. */
+    public static TarnException oldNode(String node) {
+        return new TarnException(
+                ErrorCode.INVALID,
+                node + " is from before release 0.3.0, which this release can't work with. Upgrade the cluster to"
+                        + " 0.3.0 first, or stop all of its nodes and start them on this release");
+    }
+
+    /**
+     * A client of 0.1.0 writes on by the state that it has, whatever its polls get. So it is first given one without
+     * datasets. That isn't fresh, so a server of that release deletes nothing for it.
+     */
+    static Reply answer(SyncState sync) {
+        if (sync.hasPosition() || sync.getNextOffset() == 0 || sync.getNextOffset() >= LAST_OFFSET) {
+            throw refusal();
+        }
+        return Reply.newBuilder()
+                .setStateUpdate(StateUpdate.newBuilder()
+                        .setSnapshot(ControlFold.EMPTY.toBuilder()
+                                .setNextOffset(LAST_OFFSET)
+                                .setPartial(true)
+                                .build()
+                                .toByteString()))
+                .build();
+    }
+}
