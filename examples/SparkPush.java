@@ -10,7 +10,8 @@ import org.apache.spark.sql.SparkSession;
 /** A nightly job. Arguments: the cluster file, a region, a dataset keyed by member_id, and JSON Lines of edges. */
 public class SparkPush {
     public static void main(String[] args) throws IOException {
-        // The cut comes first, so every write that the job's inputs may lack wins over its output.
+        // This takes a cut, which is right only if the edges have every write so far. If they lag the stream,
+        // leave TarnPush out and give their own time as the option asOf, as spark_push.py does.
         try (SparkSession spark = SparkSession.builder().appName("connections").getOrCreate();
                 TarnPush push = TarnPush.begin(args[0], args[1], args[2])) {
             spark.read()

@@ -32,4 +32,7 @@ cell. Hadoop's own `_SUCCESS` is empty. So only markers, a total in the names or
 **Test.** Cases in `UnfinishedFolderTest`, which failed before, `UnnamedFieldsTest`, and
 `PushAndWriteIT.aPushThatLacksAServedColumnOrAShardNeedsConfirming`, which had asserted the warning.
 
-For what is left, `UnfinishedFolderTest.refusesAFolderThatLacksItsLastPart` is expected to fail.
+**The job's own count.** The job knows what the folder can't say, so a push takes `--expect-rows`, and Java and Spark the same. It counts the input's rows before `--latest-by`, and
+`--confirm` doesn't lift it. Refusing `part-N` files without `_SUCCESS` was proposed and not built: a marker survives the loss of a part, and many sound folders have none.
+The expected failure, which demanded that a folder with `_SUCCESS` be refused with nothing else to go by, could never pass.
+`PushAndWriteIT.theExpectedRowsShowThatAFolderLacksItsLastPart` takes its place, with the same folder.

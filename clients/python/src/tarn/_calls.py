@@ -170,7 +170,7 @@ class Calls(Generic[V]):
         return Call(self.name, "write", body, lambda reply: None)
 
     def cut(self) -> Call[str]:
-        """Where the stream ends now. Take it before a job reads its inputs, and give it to the push as its as-of."""
+        """Where the stream ends now. It is right as a push's as-of only if the job's input has every earlier write."""
         return Call(self.name, "cut", {}, lambda reply: str(reply["cut"]))
 
     def define(

@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Where a dataset's stream ended at one moment. Take it before a job reads its inputs, and push as of it: exactly the
- * writes streamed since then win over the batch, whatever any clock says.
+ * Where a dataset's stream ended at one moment. In a push as of it, exactly the writes streamed since then win over the
+ * batch, whatever any clock says. So the job's input must have every earlier write. If it lags, push as of its own time.
  *
  * @param time on the log's clock
  * @param offsets per partition

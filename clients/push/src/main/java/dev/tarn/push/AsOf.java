@@ -24,7 +24,7 @@ public final class AsOf {
     /** The dataset's rewind applies. A dataset that takes streamed writes and has no rewind refuses the push. */
     public static final AsOf DEFAULT = fixed(BeginPush.newBuilder());
 
-    /** The stream's end when the push begins. It needs no clock, and is exact if the inputs are read after that. */
+    /** The stream's end when the push begins. It hides all earlier streamed writes, so the data must have every one of them. */
     public static final AsOf NOW = fixed(BeginPush.newBuilder().setNow(Nothing.getDefaultInstance()));
 
     private final BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request;
@@ -38,6 +38,7 @@ public final class AsOf {
         return new AsOf((client, dataset) -> CompletableFuture.completedFuture(built));
     }
 
+    /** The data's own time, such as the midnight up to which a nightly job has read. Most pushes want this. */
     public static AsOf time(Instant time) {
         return fixed(at(time));
     }
@@ -115,7 +116,7 @@ public final class AsOf {
                 .thenApply(now -> at(now.minus(age)).build()));
     }
 
-    /** A cut that was taken before the job read its inputs. It needs no clock. */
+    /** Right only if the job's input has every write from before the cut, which a lake that lags doesn't. It needs no clock. */
     public static AsOf cut(Cut cut) {
         return new AsOf((client, dataset) -> {
             if (cut.datasetId() != dataset.getId()) {

@@ -18,13 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.apache.avro.Schema;
 
 /**
  * Keeps a push from serving nulls in place of a column that its job has lost or misspelt.
  *
  * <p>A column is served if the current version's push had it. Each manifest lists the columns that its push lacked, so
- * a column that is only streamed, or that was dropped with a confirmation, holds up no later push.
+ * a column that was dropped with a confirmation holds up no later push, unless the stream has filled it since.
  */
 public final class PushColumns {
     /** Beyond this, the next push that lacks them needs a confirmation again. */
@@ -34,9 +35,16 @@ public final class PushColumns {
     private final Schemas known;
     private final Schemas planned;
     private final Set<String> lacked = new TreeSet<>();
+    private final Consumer<List<String>> requireUnstreamed;
+    /** Those that have passed that check, which reads the log. */
+    private final Set<String> unstreamed = new TreeSet<>();
 
-    /** @param planned the dataset with the schemas that the push adds */
-    public PushColumns(Dataset before, Dataset planned) {
+    /**
+     * @param planned the dataset with the schemas that the push adds
+     * @param requireUnstreamed throws if the push would erase streamed values of these columns
+     */
+    PushColumns(Dataset before, Dataset planned, Consumer<List<String>> requireUnstreamed) {
+        this.requireUnstreamed = requireUnstreamed;
         this.before = before;
         this.known = DatasetCodec.of(before).schemas();
         this.planned = DatasetCodec.of(planned).schemas();
@@ -50,6 +58,11 @@ public final class PushColumns {
                 throw refusal(name, served, added(input));
             }
         });
+        if (!confirmed && known.currentId() != 0) {
+            checkStream(inputs.keySet().stream()
+                    .flatMap(input -> lacking(known.newestValue(), input).stream())
+                    .toList());
+        }
     }
 
     /**
@@ -63,6 +76,16 @@ public final class PushColumns {
         List<String> served = served(inNoRow, false);
         if (!served.isEmpty() && !confirmed) {
             throw refusal("Every row of JSON", served, List.of());
+        }
+        if (!confirmed) {
+            checkStream(inNoRow);
+        }
+    }
+
+    private void checkStream(List<String> paths) {
+        List<String> unchecked = paths.stream().filter(unstreamed::add).toList();
+        if (!unchecked.isEmpty()) {
+            requireUnstreamed.accept(unchecked);
         }
     }
 
@@ -113,7 +136,7 @@ public final class PushColumns {
         return unserved;
     }
 
-    /** For an export, which has every column, though only the stream had filled these. */
+    /** For an export, which has every column, though these are empty and its version's push lacked them. */
     public void leaveUnserved(List<String> paths) {
         lacked.addAll(paths);
     }
@@ -194,7 +217,7 @@ public final class PushColumns {
         }
     }
 
-    private static String show(List<String> columns) {
+    static String show(List<String> columns) {
         return (columns.size() == 1 ? "column '" : "columns '")
                 + Ascii.truncate(String.join("', '", columns), 300, "...") + "'";
     }

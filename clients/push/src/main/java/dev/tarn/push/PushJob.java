@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One push, from the side of the process that runs it: {@link #begin}, a {@link TaskWriter} for each task, and then
- * {@link #commit} or {@link #abort}. No method but {@link #compress}, {@link #restore} and {@link #checkKeyCount} blocks, and any thread may call.
+ * {@link #commit} or {@link #abort}. No method but {@link #compress}, {@link #restore}, {@link #checkColumns} and
+ * {@link #checkKeyCount} blocks, and any thread may call.
  *
  * <p>Until it is sealed or aborted, the job shows the controllers that it is alive. If its process dies they abort it.
  */
@@ -59,6 +60,7 @@ public final class PushJob {
     private volatile PushTarget target;
     private volatile boolean writing = true;
     private volatile @Nullable PushColumns columns;
+    private volatile ExpectedRows expected = ExpectedRows.ANY;
 
     private PushJob(TarnClient client, Dataset dataset, long pushId) {
         this.client = client;
@@ -150,21 +152,28 @@ public final class PushJob {
     }
 
     /**
-     * Refuses inputs that lack a served column, and has the manifest say what they lack. Call it before any task.
+     * Refuses inputs that lack a served or streamed column, and has the manifest say what they lack. Call it before any task.
      *
      * @param inputs their schemas, each with a name for messages
      */
     public PushColumns checkColumns(SchemaPlan plan, Map<Schema, String> inputs, Option... options) {
-        PushColumns checked = new PushColumns(dataset, plan.dataset());
+        PushColumns checked = new PushColumns(
+                dataset, plan.dataset(), new StreamedColumns(client, dataset, target.pushId())::requireEmpty);
         checked.check(inputs, List.of(options).contains(Option.CONFIRM));
         columns = checked;
         return checked;
     }
 
+    /** Has the seal fail, confirmed or not, unless the tasks have put exactly so many rows. */
+    public void expectRows(long rows) {
+        expected = ExpectedRows.exactly(rows);
+    }
+
     /** Throws if the seal would be refused for its key count. Call it before registering schemas, which keep their ids for good. */
     public void checkKeyCount(Collection<TaskResult> results, Option... options) {
+        Manifest manifest = TaskResult.manifest(target, results);
+        expected.check(States.keys(manifest));
         if (!List.of(options).contains(Option.CONFIRM)) {
-            Manifest manifest = TaskResult.manifest(target, results);
             States.checkKeyCount(States.requireDataset(admin.state(), name(), target.datasetId()), manifest);
             TarnClient.await(checkStreamedKeys(manifest));
         }
@@ -191,8 +200,11 @@ public final class PushJob {
                 .setHold(List.of(options).contains(Option.HOLD))
                 .setConfirmed(List.of(options).contains(Option.CONFIRM))
                 .build();
-        CompletableFuture<Void> counted =
-                seal.getConfirmed() ? CompletableFuture.completedFuture(null) : checkStreamedKeys(seal.getManifest());
+        CompletableFuture<Void> counted = CompletableFuture.completedFuture(States.keys(manifest))
+                .thenAccept(expected::check)
+                .thenCompose(unused -> seal.getConfirmed()
+                        ? CompletableFuture.completedFuture(null)
+                        : checkStreamedKeys(seal.getManifest()));
         return counted.thenCompose(unused -> restored.finish())
                 .thenCompose(ends -> ends.isEmpty()
                         ? carryDeletes(seal)

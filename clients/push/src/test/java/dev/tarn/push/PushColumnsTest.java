@@ -97,7 +97,7 @@ class PushColumnsTest {
     }
 
     private void pushJson(List<String> inNoRow, List<String> withinNulls) {
-        PushColumns columns = new PushColumns(dataset, dataset);
+        PushColumns columns = new PushColumns(dataset, dataset, paths -> {});
         columns.checkJson(inNoRow, withinNulls, false);
         serve(columns.describe(Manifest.getDefaultInstance()));
     }
@@ -105,7 +105,7 @@ class PushColumnsTest {
     private void push(Schema input, boolean confirmed) {
         Map<Schema, String> inputs = Map.of(input, "night");
         Dataset planned = new SchemaPlan(dataset, inputs).dataset();
-        PushColumns columns = new PushColumns(dataset, planned);
+        PushColumns columns = new PushColumns(dataset, planned, paths -> {});
         columns.check(inputs, confirmed);
         dataset = planned;
         serve(columns.describe(Manifest.getDefaultInstance()));

@@ -54,6 +54,7 @@ record PushWrite(WriteOptions options) implements V1Write {
         if (canary != null && !push.job.dataset().containsPlacements(canary)) {
             throw new TarnException(ErrorCode.INVALID, "No region named " + canary + " serves the dataset");
         }
+        options.expectRows().ifPresent(push.job::expectRows);
         boolean confirmed = List.of(sealOptions).contains(PushJob.Option.CONFIRM);
         Map<Schema, String> inputs = Map.of(type.schema(), "The data frame");
         SchemaPlan schemas = new SchemaPlan(push.job.dataset(), inputs);

@@ -43,7 +43,7 @@ public final class TarnPush implements AutoCloseable {
         }
     }
 
-    /** Takes the cut at the stream's present end. Only the driver needs the cluster file. */
+    /** Takes the cut at the stream's present end, so the job's input must have every earlier write. Only the driver needs the cluster file. */
     public static TarnPush begin(String clusterFile, String region, String dataset) {
         return begin(clusterFile, null, region, dataset);
     }

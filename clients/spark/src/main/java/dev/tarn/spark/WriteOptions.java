@@ -4,6 +4,8 @@ import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +16,15 @@ record WriteOptions(CaseInsensitiveStringMap given) {
     private static final String CANARY = "canary";
     private static final String COMPRESS = "compress";
     private static final String DETERMINISTIC = "deterministic";
+    private static final String EXPECT_ROWS = "expectRows";
     private static final List<String> TO_BEGIN = List.of("cluster", "user", "region", "dataset", "asOf");
-    private static final List<String> ALWAYS = List.of(COMPRESS, DETERMINISTIC, CANARY, "hold", "confirm");
+    private static final List<String> ALWAYS = List.of(COMPRESS, DETERMINISTIC, CANARY, EXPECT_ROWS, "hold", "confirm");
 
     WriteOptions {
         boolean begun = given.containsKey(PUSH);
         List<String> allowed = begun ? List.of(PUSH) : TO_BEGIN;
         for (String option : given.keySet()) {
-            if (allowed.stream().noneMatch(option::equalsIgnoreCase) && !ALWAYS.contains(option)) {
+            if (Stream.concat(allowed.stream(), ALWAYS.stream()).noneMatch(option::equalsIgnoreCase)) {
                 throw new IllegalArgumentException(
                         "This write takes the options " + allowed + " and " + ALWAYS + ", not " + option);
             }
@@ -51,6 +54,10 @@ record WriteOptions(CaseInsensitiveStringMap given) {
      */
     boolean deterministic() {
         return given.getBoolean(DETERMINISTIC, false);
+    }
+
+    OptionalLong expectRows() {
+        return given.containsKey(EXPECT_ROWS) ? OptionalLong.of(given.getLong(EXPECT_ROWS, 0)) : OptionalLong.empty();
     }
 
     /** The region that is to serve the push on trial. */

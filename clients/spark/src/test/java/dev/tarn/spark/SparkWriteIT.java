@@ -334,6 +334,24 @@ class SparkWriteIT {
     }
 
     @Test
+    void refusesAnotherCountOfRowsAndTheLossOfAStreamedColumn() throws IOException {
+        create("guarded");
+        Dataset<Row> night = spark.range(2).selectExpr("id", "1L as n");
+        assertThatThrownBy(
+                        () -> writer(night, "guarded").option("expectRows", 3).save())
+                .hasMessageContaining("expects 3 rows");
+        writer(night.selectExpr("*", "1L as trust"), "guarded")
+                .option("expectRows", 2)
+                .save();
+        writer(night, "guarded").option("confirm", true).save();
+        Path trust = Files.writeString(dir.resolve("trust.csv"), "id,trust\n1,5\n");
+        cluster.tarn("write", "guarded", trust.toString(), "--merge");
+
+        assertThatThrownBy(() -> writer(night, "guarded").option("asOf", "now").save())
+                .hasMessageContaining("lacks column 'trust'");
+    }
+
+    @Test
     void theExampleRuns() throws IOException {
         cluster.tarn("dataset", "create", "example", "--key", "member_id", "--partitions", "2");
         Path edges = Files.writeString(dir.resolve("edges"), "{\"from\":1,\"to\":3}\n{\"from\":1,\"to\":2}\n");

@@ -337,7 +337,8 @@ final class Cuts {
     private static TarnException inDoubt(long timeMs, String reason) {
         return new TarnException(
                 ErrorCode.CONFLICT,
-                "The cut at " + Instant.ofEpochMilli(timeMs) + " is in doubt: " + reason + ". Run `tarn cut` before the"
-                        + " job reads its inputs, and give its text to --as-of; that needs no clock");
+                "The cut at " + Instant.ofEpochMilli(timeMs) + " is in doubt: " + reason
+                        + ". Run `tarn cut`, let the job's"
+                        + " input catch up with every write before it, and give its text to --as-of; that needs no clock");
     }
 }

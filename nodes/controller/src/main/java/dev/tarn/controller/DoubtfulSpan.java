@@ -124,8 +124,8 @@ final class DoubtfulSpan {
             }
         } else if ((record.hasAdd() || record.hasAppend()) && (exported || !record.hasEventMs())) {
             throw refusal("and an addition or append was saved at " + Instant.ofEpochMilli(logged.appendTimeMs())
-                    + ". No clock can tell whether the push has it already, so it could count twice. Run `tarn cut`"
-                    + " before the job reads its inputs, and give its text to --as-of"
+                    + ". No clock can tell whether the push has it already, so it could count twice. Run `tarn cut`,"
+                    + " have the job read exactly the writes before it, and give its text to --as-of"
                     + (exported ? "" : "; or give each such write its event time"));
         }
     }

@@ -92,6 +92,48 @@ class PushAndWriteIT {
     }
 
     @Test
+    void aPushThatWouldEraseAStreamedColumnNeedsConfirming() throws IOException {
+        String name = create("push-over-stream");
+        String night = file("night.csv", "id,n\n1,1\n");
+        cluster.tarn("push", name, file("first.csv", "id,n,trust,gone\n1,1,1,1\n"));
+        cluster.tarn("push", name, night, "--confirm");
+        String before = cluster.tarn("cut", name).get("cut").asText();
+        cluster.tarn("write", name, file("trust.csv", "id,trust\n1,5\n"), "--merge");
+        assertFails(cluster.run("push", name, night), "time up to which the data is complete", "`now` hides");
+
+        cluster.tarn("push", name, night, "--as-of", before);
+        assertFails(cluster.run("push", name, night, "--as-of", "now"), "lacks column 'trust'", "--confirm");
+        String json = file("night.jsonl", "{'id':1,'n':1}");
+        assertFails(cluster.run("push", name, json, "--as-of", "now"), "lacks column 'trust'", "--confirm");
+        String export = dir.resolve("rows.avro").toString();
+        cluster.tarn("export", name, export);
+        cluster.tarn("push", name, export, "--as-of", "now");
+        assertFails(cluster.run("push", name, night, "--as-of", "now"), "lacks column 'trust'", "--confirm");
+        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':1,'trust':5,'gone':null}");
+
+        cluster.tarn("push", name, night, "--as-of", "now", "--confirm");
+        cluster.tarn("push", name, night, "--as-of", "now");
+    }
+
+    @Test
+    void theExpectedRowsShowThatAFolderLacksItsLastPart() throws IOException {
+        String name = create("push-counted");
+        String night = Files.createDirectory(dir.resolve("night")).toString();
+        file("night/part-00000.csv", "id,n\n1,1\n");
+        file("night/part-00001.csv", "id,n\n2,1\n");
+        file("night/_SUCCESS", "");
+        assertFails(cluster.run("push", name, night, "--expect-rows", "3", "--confirm"), "expects 3 rows", "has 2");
+        assertThat(cluster.tarn("status", name).get("version").asLong()).isZero();
+
+        file("night/part-00002.csv", "id,n\n2,2\n");
+        Files.delete(dir.resolve("night/_SUCCESS"));
+        assertThat(cluster.tarn("push", name, night, "--expect-rows", "3", "--latest-by", "n")
+                        .get("keys")
+                        .asInt())
+                .isEqualTo(2);
+    }
+
+    @Test
     void aWriteOfSomeColumnsMustSayWhatBecomesOfTheOthers() throws IOException {
         String name = create("write-partial");
         cluster.tarn("push", name, file("rows.csv", "id,n,city,late\n1,1,Oslo,\n2,2,Rome,\n"));

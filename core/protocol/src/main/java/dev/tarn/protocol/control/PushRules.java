@@ -159,7 +159,10 @@ final class PushRules {
             if (dataset.getStreamed()) {
                 throw Rejections.invalid(
                         "Dataset " + dataset.getSpec().getName() + " takes streamed writes, so the push"
-                                + " must say how recent its data is. Give --as-of a time, an age such as 3h, or now");
+                                + " must say how recent its data is. Give --as-of the time up to which the data is complete,"
+                                + " such as 2030-01-31T00:00:00Z, or its age, such as 3h; in Spark, the option asOf. Later"
+                                + " streamed writes then win over it. A `tarn cut` is right only if the job's input has"
+                                + " every write from before the cut. `now` hides all earlier streamed writes");
             }
             // The cut was read before this record, and so before any write: it can't hide one.
             return current.getAsOfMs();

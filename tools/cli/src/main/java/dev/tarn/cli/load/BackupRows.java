@@ -9,6 +9,7 @@ import dev.tarn.proto.Definition;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import dev.tarn.push.FilledColumns;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.Sample;
 import dev.tarn.push.TaskResult;
@@ -50,14 +51,16 @@ final class BackupRows {
         return sample;
     }
 
-    TaskResult write() {
+    TaskResult write(FilledColumns columns) {
         TaskWriter task = job.newTask(Runtime.getRuntime().maxMemory() / 8);
         file.readWhile(key -> {
             keys += key.getContinues() ? 0 : 1;
             if (key.hasRow()) {
-                task.put(key.getKey().toByteArray(), key.getRow().toByteArray());
+                task.put(
+                        key.getKey().toByteArray(), columns.noteRow(key.getRow().toByteArray()));
             }
             if (key.hasDelta()) {
+                columns.note(key.getDelta());
                 job.restore(key.getKey(), key.getDelta());
             }
             return true;

@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cut",
-        description = "Print the stream's position now, for `push --as-of`. Run it before a job reads its inputs.")
+        description = "Print the stream's position now, for a push whose input has every write before it.")
 public final class CutCommand extends Subcommand {
     @Parameters(paramLabel = "NAME", description = "The dataset.")
     String name;
@@ -21,6 +21,9 @@ public final class CutCommand extends Subcommand {
         try (TarnClient client = connect()) {
             String text = await(Cut.take(client, name)).text();
             print(Output.object().put("cut", text), text);
+            note(
+                    "A push as of this cut hides all earlier streamed writes, so its job's input must have every one of them."
+                            + " If that input lags the stream, as a lake does, give --as-of the data's own time instead.");
         }
     }
 }

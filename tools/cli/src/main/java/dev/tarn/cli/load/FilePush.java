@@ -15,6 +15,8 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.DuplicateKeyException;
+import dev.tarn.push.ExpectedRows;
+import dev.tarn.push.FilledColumns;
 import dev.tarn.push.PushColumns;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,11 +54,19 @@ public final class FilePush {
     private final PushJob job;
     private final @Nullable String latestBy;
     private final boolean compress;
+    private final ExpectedRows expected;
     private final Consumer<String> notes;
     private final int threads = Input.threads();
     private volatile boolean sealing;
 
-    public FilePush(Admin admin, PushJob job, @Nullable String latestBy, boolean compress, Consumer<String> notes) {
+    public FilePush(
+            Admin admin,
+            PushJob job,
+            @Nullable String latestBy,
+            boolean compress,
+            ExpectedRows expected,
+            Consumer<String> notes) {
+        this.expected = expected;
         this.admin = admin;
         this.job = job;
         this.latestBy = latestBy;
@@ -110,8 +121,8 @@ public final class FilePush {
     private PushResult push(Input input, InputFiles files, PushJob.Option... options) throws IOException {
         SchemaPlan schemas = new SchemaPlan(job.dataset(), input.schemas());
         PushColumns columns = job.checkColumns(schemas, input.declaredColumns(), options);
-        leaveUnserved(columns, files);
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
+        FilledColumns unserved = unservedIn(files, codec);
         boolean confirmed = List.of(options).contains(PushJob.Option.CONFIRM);
         if (!confirmed) {
             schemas.requireShown();
@@ -120,8 +131,9 @@ public final class FilePush {
         if (compress && job.target().dictionary() == null) {
             await(job.compress(sample(input, codec)));
         }
-        List<TaskResult> results = write(input, files.bytes(), codec);
+        List<TaskResult> results = write(input, files.bytes(), codec, unserved);
         files.requireUnchanged();
+        columns.leaveUnserved(unserved.empty());
         columns.checkJson(input.notInJson(), input.withinJsonNulls(), confirmed);
         job.checkKeyCount(results, options);
         schemas.register(admin, job);
@@ -134,12 +146,15 @@ public final class FilePush {
     }
 
     private PushResult restore(BackupRows rows, InputFiles files, PushJob.Option... options) {
-        leaveUnserved(job.checkColumns(new SchemaPlan(job.dataset(), Map.of()), Map.of()), files);
+        PushColumns columns = job.checkColumns(new SchemaPlan(job.dataset(), Map.of()), Map.of());
+        FilledColumns unserved = unservedIn(files, DatasetCodec.of(job.dataset()));
         if (compress) {
             await(job.compress(rows.sample()));
         }
-        List<TaskResult> results = List.of(rows.write());
+        List<TaskResult> results = List.of(rows.write(unserved));
         files.requireUnchanged();
+        expected.check(rows.keys());
+        columns.leaveUnserved(unserved.empty());
         // The file is known to be whole, and may rightly have no row.
         PushJob.Option[] sealWith =
                 rows.replacesNothing() ? ObjectArrays.concat(options, PushJob.Option.CONFIRM) : options;
@@ -149,8 +164,10 @@ public final class FilePush {
         return new PushResult(done.pushId(), done.version(), rows.keys(), done.bytes());
     }
 
-    private static void leaveUnserved(PushColumns columns, InputFiles files) {
-        files.exported().ifPresent(exported -> columns.leaveUnserved(exported.getUnservedColumnsList()));
+    /** The columns that an export's own push lacked. Those that the stream had filled are served from now on. */
+    private static FilledColumns unservedIn(InputFiles files, DatasetCodec codec) {
+        return new FilledColumns(
+                codec, files.exported().orElse(Exported.getDefaultInstance()).getUnservedColumnsList());
     }
 
     private Sample sample(Input input, DatasetCodec codec) {
@@ -159,7 +176,8 @@ public final class FilePush {
         return sample;
     }
 
-    private List<TaskResult> write(Input input, long bytes, DatasetCodec codec) throws IOException {
+    private List<TaskResult> write(Input input, long bytes, DatasetCodec codec, FilledColumns unserved)
+            throws IOException {
         long heapBytes = Runtime.getRuntime().maxMemory();
         long bufferBytes = heapBytes / 8;
         // A small heap has little left beside the readers and the log's client.
@@ -175,11 +193,13 @@ public final class FilePush {
                     input,
                     bytes,
                     byThread.stream()
-                            .<Receiver<Row>>map(task -> (row, place) -> task.put(row.key(codec), row.value(codec)))
+                            .<Receiver<Row>>map(task ->
+                                    (row, place) -> task.put(row.key(codec), unserved.noteRow(row.value(codec))))
                             .toList());
         } else {
             try (LatestRows latest = new LatestRows(codec, latestBy, bufferBytes / threads)) {
-                Receiver<Row> collect = (row, place) -> latest.add(row.key(codec), row.value(codec), place);
+                Receiver<Row> collect =
+                        (row, place) -> latest.add(row.key(codec), unserved.noteRow(row.value(codec)), place);
                 read(input, bytes, Collections.nCopies(threads, collect));
                 latest.drainTo(byThread.stream()
                         .<BiConsumer<byte[], byte[]>>map(task -> task::put)
@@ -191,10 +211,18 @@ public final class FilePush {
         return finishing.stream().map(task -> await(task)).toList();
     }
 
-    private static void read(Input input, long bytes, List<Receiver<Row>> receivers) {
+    private void read(Input input, long bytes, List<Receiver<Row>> receivers) {
+        LongAdder rows = new LongAdder();
+        List<Receiver<Row>> counting = receivers.stream()
+                .<Receiver<Row>>map(receiver -> (row, place) -> {
+                    rows.increment();
+                    receiver.accept(row, place);
+                })
+                .toList();
         try (ProgressBar bar = Meter.ofBytes("Reading", bytes)) {
-            input.read(receivers, bar::stepBy);
+            input.read(counting, bar::stepBy);
         }
+        expected.check(rows.sum());
     }
 
     private PushResult awaitDone(CompletableFuture<PushResult> done) {

@@ -14,6 +14,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
 import dev.tarn.status.DatasetRows;
@@ -47,8 +48,9 @@ public final class PushCommand extends Subcommand {
             names = "--as-of",
             paramLabel = "TIME",
             description =
-                    "How recent the data is: the text of `tarn cut`, an ISO-8601 time, an age such as 3h, or now.  "
-                            + "Streamed writes since then win over it.")
+                    "The time up to which the data is complete, in ISO-8601 or as an age such as 3h. Streamed writes since"
+                            + " then win over it. The text of `tarn cut` is right only if the job's input has every"
+                            + " write from before the cut. `now` hides all earlier streamed writes.")
     @Nullable
     String asOf;
 
@@ -58,6 +60,13 @@ public final class PushCommand extends Subcommand {
             description = "Of rows with the same key, keep the one with the highest number or time in this column.")
     @Nullable
     String latestBy;
+
+    @Option(
+            names = "--expect-rows",
+            paramLabel = "N",
+            description = "Fail unless the input has exactly so many rows, as the job that wrote it counted them.")
+    @Nullable
+    Long expectRows;
 
     /** See {@link PushJob#compress} for what it gains, and why it is off. */
     @Option(
@@ -87,6 +96,7 @@ public final class PushCommand extends Subcommand {
     @Override
     protected void run() throws IOException {
         AsOf given = checkUsage(this::asOf);
+        checkUsage(this::expected);
         if (canary != null && hold) {
             throw wrongUsage("Give --hold or --canary, not both");
         }
@@ -154,7 +164,11 @@ public final class PushCommand extends Subcommand {
     }
 
     private FilePush newPush(TarnClient client, PushJob job) {
-        return new FilePush(client.admin(), job, latestBy, compress, this::note);
+        return new FilePush(client.admin(), job, latestBy, compress, expected(), this::note);
+    }
+
+    private ExpectedRows expected() {
+        return expectRows == null ? ExpectedRows.ANY : ExpectedRows.exactly(expectRows);
     }
 
     private AsOf asOf() {
