@@ -12,14 +12,14 @@ copies lead while a node is nearly full, so that writes go on.
 
 **Options.** Benching the node would also have taken its copy of the control log out of sync.
 
-**Left.** A disk that an earlier release or another program has filled to its last block needs a few MiB freed before the node starts. It must write its
-stamp before it may vote or lead, and has nothing that it may delete until the quorum says so. A spare file to give up would not be on an earlier release's disk,
-and a program that fills the disk would take that space too.
+**A disk that another program fills.** The node must write its stamp before it may vote or lead, and has nothing that it may delete until the quorum says so.
+A lone node without datasets ended at its start with 8 KiB free, and started with 64 KiB, 1 MiB or 4 MiB, in one run each. A spare file was at first left out, since the other
+program's files can be deleted. But that takes an operator, and a start with a few KiB free is how [S67](S67-error-at-start-erases-segments.md) showed on real disks.
 
-A spare file was tried by hand, on a lone node without datasets. It ended at its start with 8 KiB free, and started with 64 KiB, 1 MiB or 4 MiB, in one run each. It was not built in:
-it would help only after another program has filled the disk and stopped, and then that program's files can be deleted. The node would also take no record until more is freed.
-`FullDiskIT` is expected to fail. It is skipped where a user can't mount a file system in a namespace.
+The node now keeps a file `spare` of 16 MiB, or a sixteenth of a small disk. A start that finds less than that free deletes it, and the node makes it again once four times as much is free.
+With under 1 MiB even then, it refuses to start before it has written anything, and says how much to free. That is left for a disk that an earlier release filled, or
+that a program goes on filling. The node takes no records until its reserve is free again.
 
 **Cost.** Leaders don't go back to their usual nodes while any node is nearly full.
 
-**Test.** That of H9. `full_log_disk_never_returns.py` no longer shows it.
+**Test.** That of H9, and `FullDiskIT`, which is skipped where a user can't mount a file system in a namespace. `full_log_disk_never_returns.py` no longer shows it.

@@ -1,5 +1,8 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.copy.BatchReader;
+import java.util.stream.IntStream;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
 import static dev.tarn.broker.LogCluster.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -111,6 +114,59 @@ class DamageIT {
         cluster.awaitReady(ALL);
         newer.awaitCopiesEqual(saved);
         newer.assertReadable("west", 0);
+    }
+
+    /** Kafka can't write its note of the producers, since a folder has that name. */
+    @Test
+    void anErrorAsKafkaOpensEveryCopyEndsTheNodesAndDropsNothing() throws Exception {
+        int[] holders = {3, 4, 5};
+        Sample sample = new Sample(cluster, holders);
+        byte[] saved = sample.bytes(3);
+        cluster.kill(holders);
+        List<Path> obstacles = IntStream.of(holders)
+                .mapToObj(node -> LogFileUtils.producerSnapshotFile(sample.copy(node).dir().toFile(), Sample.RECORDS).toPath())
+                .toList();
+        for (Path obstacle : obstacles) {
+            Files.createDirectory(obstacle);
+        }
+
+        cluster.start(holders);
+        // Once one has ended, the others may wait for it.
+        eventually("one ends or serves", () -> IntStream.of(holders).anyMatch(node -> !cluster.isAlive(node) || cluster.ready(node)));
+        cluster.kill(holders);
+        StringBuilder said = new StringBuilder();
+        for (int node : holders) {
+            assertThat(ByteBuffer.wrap(sample.bytes(node))).isEqualTo(ByteBuffer.wrap(saved));
+            said.append(cluster.output(node));
+        }
+        assertThat(said).contains("Kafka met an I/O error as it opened " + sample.partition);
+
+        for (Path obstacle : obstacles) {
+            Files.delete(obstacle);
+        }
+        cluster.start(holders);
+        cluster.awaitReady(holders);
+        sample.assertReadable("east", 0);
+    }
+
+    @Test
+    void anErrorAsKafkaOpensAVotersMetadataEndsTheNodeAndDropsNothing() throws Exception {
+        cluster.kill(0);
+        List<Segment> segments = Segment.list(cluster.files(0).metadata().dir());
+        byte[] saved = Files.readAllBytes(metadataLog(0));
+        Path obstacle;
+        try (BatchReader reader = segments.getLast().read().skipRest()) {
+            obstacle = LogFileUtils.producerSnapshotFile(cluster.files(0).metadata().dir().toFile(), reader.nextOffset()).toPath();
+        }
+        Files.createDirectory(obstacle);
+
+        cluster.start(0);
+        eventually("it ends or serves", () -> !cluster.isAlive(0) || cluster.ready(0));
+        cluster.kill(0);
+        Files.delete(obstacle);
+        assertThat(cluster.output(0)).contains("Kafka met an I/O error as it opened __cluster_metadata-0");
+        assertThat(metadataLog(0)).hasBinaryContent(saved);
+        cluster.start(0);
     }
 
     private static Path metadataLog(int node) throws IOException {

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("long")
 class DamagedTailIT {
     @Test
-    @KnownBug(value = "H103", failsWith = "the copies in sync after the truncation", racy = true)
     void aDeposedLeaderWhoseUnsavedRecordsAreDamagedFollowsAgain(@TempDir Path root) throws Exception {
         try (LogCluster cluster = new LogCluster(root, 3)) {
             cluster.start(0, 1, 2);

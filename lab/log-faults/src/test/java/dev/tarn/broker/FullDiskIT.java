@@ -23,7 +23,6 @@ class FullDiskIT {
     Path root;
 
     @Test
-    @KnownBug(value = "H10", failsWith = "a start on a full disk")
     void aNodeStartsOnADiskThatIsFullToItsLastBlock() throws Exception {
         Files.createDirectory(root.resolve("log0"));
         assumeTrue(onASmallDisk("true").waitFor() == 0, "This user can't mount a file system in a namespace");

@@ -98,6 +98,8 @@ public final class BrokerNode implements RunningNode {
         files = new KafkaFiles(cluster, node);
         Files.createDirectories(Path.of(node.dir()));
         disk = Disk.open(cluster.id(), node, files);
+        NodeDir dir = new NodeDir(Path.of(node.dir()));
+        dir.spare().makeRoomToStart();
         roster = new Roster(cluster, node, this::kafka);
         timekeeper = new Timekeeper(roster, node);
         standIn = new StandIn(cluster, node, roster, timekeeper::awaitTime);
@@ -121,7 +123,7 @@ public final class BrokerNode implements RunningNode {
                 layout,
                 node,
                 disk,
-                new NodeDir(Path.of(node.dir())),
+dir,
                 files,
                 copies,
                 peers,
@@ -233,13 +235,15 @@ public final class BrokerNode implements RunningNode {
     private void join() throws Exception {
         disk.update(stamp -> stamp);
         ticker.start();
+        parts.dir().spare().keep();
         while (true) {
             Guard.Trust trust = new Guard(parts, standIn).admit();
             boolean rejoins = rejoins();
             disk.setRunning(true);
             EmbeddedKafka kafka = new EmbeddedKafka(
                     BrokerSettings.of(layout, node, files.dir(), cluster.security(), roster.voters(), rejoins),
-                    timekeeper.awaitTime());
+                    timekeeper.awaitTime(),
+ files.votes(disk.stamp()) ? disk.stamp().getMetadataEnd() : 0);
             KafkaRunner started = new KafkaRunner(parts, trims, kafka);
             runner = started;
             if (started.run(trust, rejoins)) {

@@ -1,5 +1,7 @@
 package dev.tarn.broker;
 
+import java.util.Collection;
+import com.google.common.collect.Maps;
 import dev.tarn.broker.copy.Condition;
 import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.Inspector;
@@ -45,13 +47,36 @@ final class Copies {
         Set<TopicPartition> all = new HashSet<>(inventory.copies().keySet());
         files.copies().forEach(folder -> all.add(folder.partition()));
         inspected.clear();
-        all.parallelStream().forEach(partition -> {
-            try {
-                inspect(partition, inventory);
-            } catch (IOException failure) {
-                note(partition, new Condition.Lacking("it can't be read: " + failure));
-            }
-        });
+        all.parallelStream().forEach(partition -> inspectOrNote(partition, inventory));
+    }
+
+    /** An I/O error passes for missing files, and may be over by now. */
+    void inspectAgainIfLacking(TopicPartition partition) {
+        if (condition(partition) instanceof Condition.Lacking) {
+            inspectOrNote(partition, disk.inventory());
+        }
+    }
+
+    private void inspectOrNote(TopicPartition partition, Inventory inventory) {
+        try {
+            inspect(partition, inventory);
+        } catch (IOException failure) {
+            note(partition, new Condition.Lacking("it can't be read: " + failure));
+        }
+    }
+
+    /** Throws unless Kafka has opened each copy with all that the inventory lists, and all that its inspection found. */
+    void checkOpened(Collection<UnifiedLog> opened) {
+        Map<TopicPartition, Long> missing =
+                new HashMap<>(Maps.transformValues(disk.inventory().copies(), Held::end));
+        inspected.keySet().forEach(partition -> missing.merge(partition, tail(partition).end(), Math::max));
+        for (UnifiedLog log : opened) {
+            missing.computeIfPresent(log.topicPartition(), (_, end) -> log.logEndOffset() < end ? end : null);
+        }
+        if (!missing.isEmpty()) {
+            throw new IllegalStateException("Kafka didn't open these copies up to their ends: " + missing
+                    + ". Check the disk, and start the node again. It then repairs them before it serves");
+        }
     }
 
     void inspect(TopicPartition partition) throws IOException {

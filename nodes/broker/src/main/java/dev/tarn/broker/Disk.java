@@ -58,8 +58,12 @@ final class Disk {
                     ErrorCode.CONFLICT,
                     node.dir() + " belongs to " + stamp.getNode() + " of cluster " + stamp.getClusterId());
         }
-        return new Disk(
-                file, inspect(stamp.toBuilder(), file.isCopy(stamp), kafka).build());
+        DiskStamp.Builder found = inspect(stamp.toBuilder(), file.isCopy(stamp), kafka);
+        if (found.getPhase() == DiskPhase.DISK_LOST) {
+            // An I/O error can pass for a missing file, and a lost disk stays lost. So only what is seen twice counts.
+            found = inspect(stamp.toBuilder(), file.isCopy(stamp), kafka);
+        }
+        return new Disk(file, found.build());
     }
 
     private static DiskStamp.Builder inspect(DiskStamp.Builder stamp, boolean isCopy, KafkaFiles kafka)

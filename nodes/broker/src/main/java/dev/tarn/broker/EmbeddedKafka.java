@@ -57,7 +57,8 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     private volatile @Nullable GuardedBroker broker;
     private volatile boolean quorumStarted;
 
-    EmbeddedKafka(KafkaConfig config, Time time) {
+    /** @param metadataEnd how far the metadata log must reach once Kafka has opened it */
+    EmbeddedKafka(KafkaConfig config, Time time, long metadataEnd) {
         this.time = time;
         id = config.nodeId();
         var stored = KafkaRaftServer.initializeLogDirs(config, LoggerFactory.getLogger(KafkaRaftServer.class), "");
@@ -65,15 +66,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
                 .getFirst()
                 .directoryId()
                 .orElseThrow();
-        shared = new SharedServer(
-                config,
-                stored._1(),
-                time,
-                Server.initializeMetrics(config, time, stored._1().clusterId().orElseThrow()),
-                CompletableFuture.completedFuture(Map.of()),
-                QuorumConfig.parseBootstrapServers(config.quorumConfig().bootstrapServers()),
-                new StandardFaultHandlerFactory(),
-                ServerSocketFactory.INSTANCE);
+        shared = new GuardedQuorum(config, stored._1(), time, metadataEnd);
         voter = new BenchingController(
                 shared,
                 new CleanElections(),
@@ -91,7 +84,9 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     /** Starts to follow the metadata log, and to vote if this node does. */
     void startQuorum() {
-        voter.startup();
+        try (var _ = RecoveryVeto.impose()) {
+ voter.startup();
+}
         shared.loader().installPublishers(List.of(metadata)).join();
         quorumStarted = true;
     }

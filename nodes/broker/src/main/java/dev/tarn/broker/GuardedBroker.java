@@ -1,5 +1,9 @@
 package dev.tarn.broker;
 
+import java.util.Collection;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.apache.kafka.storage.internals.log.LogConfig;
 import com.google.common.collect.Maps;
 import dev.tarn.log.KafkaLayout;
 import java.io.File;
@@ -39,11 +43,21 @@ final class GuardedBroker extends BrokerServer {
         /** Called once, just before the logs are opened. */
         void prepareFiles() throws IOException;
 
+        /**
+         * Called once they are open, before the broker leads or follows. If this throws, the node ends.
+         *
+         * @param opened with those that Kafka has set aside, since they are no longer this broker's
+         */
+        void checkOpened(Collection<UnifiedLog> opened);
+
         /** How far the log's records are known to be saved. */
         long savedEnd(UnifiedLog log);
 
         /** If this throws, Kafka leaves the log as it is, and follows nobody until the partition's leader changes. */
         void checkTruncation(UnifiedLog log, long offset);
+
+        /** Called just before a truncation that has passed that check. */
+        void willTruncate(UnifiedLog log, long offset);
 
         Confirmations confirmations();
 
@@ -210,12 +224,25 @@ final class GuardedBroker extends BrokerServer {
             return wholeSince;
         }
 
+        /** Kafka would go on for a while without a log that it failed to open. */
+        @Override
+        public void loadLogs(LogConfig defaults, Map<String, LogConfig> topics, Function<UnifiedLog, Boolean> isStray)
+                throws Exception {
+            Collection<UnifiedLog> opened = new ConcurrentLinkedQueue<>();
+            try (var _ = RecoveryVeto.impose()) {
+                super.loadLogs(defaults, topics, log -> {
+                    opened.add(log);
+                    return isStray.apply(log);
+                });
+            }
+            rules.checkOpened(opened);
+        }
+
         @Override
         public void truncateTo(Map<TopicPartition, Long> offsets, boolean isFuture) {
             offsets.forEach(
                     (partition, offset) -> getLog(partition).ifPresent(log -> rules.checkTruncation(log, offset)));
-            offsets.forEach((partition, offset) ->
-                    truncating(partition, () -> super.truncateTo(Map.of(partition, offset), isFuture)));
+            offsets.forEach((partition, offset) -> truncate(partition, offset, isFuture));
         }
 
         @Override
@@ -225,7 +252,12 @@ final class GuardedBroker extends BrokerServer {
         }
 
         void truncateAnyway(TopicPartition partition, long offset) {
-            truncating(partition, () -> super.truncateTo(Map.of(partition, offset), false));
+            truncate(partition, offset, false);
+        }
+
+        private void truncate(TopicPartition partition, long offset, boolean isFuture) {
+            getLog(partition, isFuture).ifPresent(log -> rules.willTruncate(log, offset));
+            truncating(partition, () -> super.truncateTo(Map.of(partition, offset), isFuture));
         }
 
         private void truncating(TopicPartition partition, Runnable truncation) {

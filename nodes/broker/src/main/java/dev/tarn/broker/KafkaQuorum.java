@@ -89,11 +89,7 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
             }
         };
         try {
-            Field random = QuorumState.class.getDeclaredField("random");
-            random.setAccessible(true);
-            random.set(field("quorum"), later);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("This version of Kafka times its elections in another way", e);
+ Fields.set(field("quorum"), "random", later);
         } finally {
             raft.resign(epoch);
         }
@@ -184,23 +180,11 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
      * vote that the leader takes from it. The setting can't be changed otherwise.
      */
     void stopJoining() {
-        try {
-            Field autoJoin = QuorumConfig.class.getDeclaredField("autoJoin");
-            autoJoin.setAccessible(true);
-            autoJoin.setBoolean(field("quorumConfig"), false);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("This version of Kafka joins its quorum in another way", e);
-        }
+Fields.set(field("quorumConfig"), "autoJoin", false);
     }
 
     private Object field(String name) {
-        try {
-            Field field = KafkaRaftClient.class.getDeclaredField(name);
-            field.setAccessible(true);
-            return field.get(raft);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("This version of Kafka keeps its quorum in another way", e);
-        }
+        return Fields.get(raft, name);
     }
 
     private static Endpoints endpoints(NodeConfig node) {

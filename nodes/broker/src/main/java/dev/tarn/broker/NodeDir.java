@@ -23,6 +23,10 @@ record NodeDir(Path root) {
         Files.deleteIfExists(root.resolve(OVERRIDE_FILE));
     }
 
+    Spare spare() {
+ return new Spare(root);
+}
+
     /** Damaged copies and their unfinished replacements. It is emptied once the node is in sync. */
     Path repairs() {
         return root.resolve("repairs");

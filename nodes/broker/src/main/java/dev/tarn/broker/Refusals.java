@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import java.util.Collection;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
 import dev.tarn.log.Topic;
@@ -45,6 +46,11 @@ final class Refusals implements GuardedBroker.Rules {
     }
 
     @Override
+    public void checkOpened(Collection<UnifiedLog> opened) {
+        node.copies().checkOpened(opened);
+    }
+
+    @Override
     public long savedEnd(UnifiedLog log) {
         return node.disk().inventory().savedEnd(log);
     }
@@ -65,6 +71,13 @@ final class Refusals implements GuardedBroker.Rules {
                     partition,
                     refusal);
             throw new IllegalStateException(refusal.toString());
+        }
+    }
+
+    @Override
+    public void willTruncate(UnifiedLog log, long offset) {
+        if (offset < log.logEndOffset() && KafkaFiles.isGuarded(log.topicPartition())) {
+            new Truncations(node, kafka).prepare(log, offset);
         }
     }
 

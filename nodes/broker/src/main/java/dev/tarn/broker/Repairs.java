@@ -77,6 +77,7 @@ final class Repairs {
             return true;
         }
         Copy copy = assigned.get();
+        node.copies().inspectAgainIfLacking(partition);
         while (true) {
             Condition condition = node.copies().condition(partition);
             if (condition instanceof Condition.Empty
@@ -112,6 +113,11 @@ final class Repairs {
             throws IOException, InterruptedException {
         long savedEnd =
                 node.disk().inventory().get(copy.partition()).map(Held::end).orElse(0L);
+        return patch(node, copy, damage, savedEnd, openSize);
+    }
+
+    static boolean patch(NodeParts node, Copy copy, Damage damage, long savedEnd, OptionalInt openSize)
+            throws IOException, InterruptedException {
         for (NodeConfig source : node.peers().among(copy.replicas())) {
             Optional<CopyPart> part = read(node, source, copy, damage.offset());
             if (part.isPresent() && damage.patch(part.get(), savedEnd, openSize)) {

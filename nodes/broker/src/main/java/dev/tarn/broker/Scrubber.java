@@ -55,6 +55,15 @@ final class Scrubber implements AutoCloseable {
     void start() {
         threads.scheduleWithFixedDelay(this::scrubAll, 0, REST.toMillis(), TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(this::eraseAll, 0, REST.toMillis(), TimeUnit.MILLISECONDS);
+        threads.scheduleWithFixedDelay(this::keepSpare, 0, REST.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private void keepSpare() {
+        try {
+            node.dir().spare().keep();
+        } catch (IOException failure) {
+            LOG.warn("Making the spare file will be tried again: {}", failure.toString());
+        }
     }
 
     private void scrubAll() {

@@ -27,7 +27,7 @@ final class StampFile {
 
     /** Empty if the file is missing or damaged. */
     Optional<DiskStamp> read() throws IOException {
-        byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+        byte[] bytes = Files.notExists(path) ? new byte[0] : Files.readAllBytes(path);
         int end = bytes.length - Integer.BYTES;
         ByteBuffer content = ByteBuffer.wrap(bytes);
         if (end < Integer.BYTES || content.getInt(end) != checksum(bytes, end)) {

@@ -77,6 +77,13 @@ public record Segment(Path file, long base) {
         return new BatchReader(this, 0, base, 0);
     }
 
+    /** How many follow the last good batch. */
+    public long unreadableBytes() throws IOException {
+        try (BatchReader reader = read().skipRest()) {
+            return Files.size(file) - reader.position();
+        }
+    }
+
     /** Starts shortly before the offset if the index is right, and otherwise at the beginning. */
     BatchReader readNear(long offset) throws IOException {
         ByteBuffer index = contents(offsetIndex());

@@ -321,6 +321,29 @@ class InspectorTest {
         }
     }
 
+    /** Each batch has two records, and the last segment begins at offset 60. */
+    @ParameterizedTest
+    @ValueSource(bytes = {0, 0x7f})
+    void aTruncationGoesThroughWhateverLiesAtItsPlace(byte garbage) throws IOException {
+        CopyFolder copy = copy();
+        try (UnifiedLog log = open(copy, 0)) {
+            LogSegment live = log.activeSegment();
+            int position = live.translateOffset(70).position;
+            Path file = copy.segments().getLast().file();
+            byte[] bytes = Files.readAllBytes(file);
+            Arrays.fill(bytes, position + 9, position + 64, garbage);
+            Files.write(file, bytes);
+
+            assertThat(Cut.prepare(live, 0, 74)).map(Damage::offset).contains(70L);
+            assertThat(file).hasBinaryContent(bytes);
+            assertThat(Cut.prepare(live, 0, 70)).isEmpty();
+            log.truncateTo(70);
+
+            assertThat(log.logEndOffset()).isEqualTo(70);
+            assertThat(file).hasBinaryContent(Arrays.copyOf(bytes, position));
+        }
+    }
+
     private UnifiedLog open(CopyFolder copy, long recoveryPoint) throws IOException {
         return UnifiedLog.create(
                 copy.dir().toFile(),

@@ -1,0 +1,179 @@
+package dev.tarn.broker;
+
+import org.apache.kafka.common.feature.SupportedVersionRange;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import com.google.common.reflect.Reflection;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.proto.KnownBroker;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.metadata.MetadataRecordSerde;
+import org.apache.kafka.raft.Endpoints;
+import org.apache.kafka.raft.Isolation;
+import org.apache.kafka.raft.KafkaRaftClient;
+import org.apache.kafka.raft.LogOffsetMetadata;
+import org.apache.kafka.raft.RaftLog;
+import org.apache.kafka.raft.ReplicaKey;
+import org.apache.kafka.raft.VoterSet;
+import org.apache.kafka.raft.internals.KRaftControlRecordStateMachine;
+import org.apache.kafka.raft.internals.RecordsIterator;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.apache.kafka.server.common.OffsetAndEpoch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
+
+/** Kafka's own quorum client on a node without a vote, whose one voter never answers. The tests play the leader. */
+class GuardedQuorumTest {
+    private static final ListenerName LISTENER = ListenerName.normalised(BrokerSettings.QUORUM_LISTENER);
+
+    private final AtomicLong clockReadings = new AtomicLong();
+    private final Time time = Reflection.newProxy(Time.class, (_, method, arguments) -> {
+        clockReadings.incrementAndGet();
+        return method.invoke(Time.SYSTEM, arguments);
+    });
+
+    private ServerSocket silentVoter;
+    private KafkaConfig config;
+    private GuardedQuorum server;
+    private KafkaRaftClient<?> raft;
+    private RaftLog log;
+
+    @BeforeEach
+    void start(@TempDir Path root) throws Exception {
+        silentVoter = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        int port = silentVoter.getLocalPort() - NodeConfig.QUORUM_PORT;
+        NodeConfig node = new NodeConfig("log0", Role.LOG, "east", "a", "127.0.0.1", "127.0.0.1", port, root.toString());
+        ClusterConfig cluster = new ClusterConfig("test", List.of(node));
+        KafkaFiles files = new KafkaFiles(cluster, node);
+        files.format(Map.of());
+        config = BrokerSettings.of(new KafkaLayout(cluster), node, files.dir(), null, List.of(), false);
+        open(0);
+    }
+
+    private void open(long heldEnd) {
+        var stored = KafkaRaftServer.initializeLogDirs(config, LoggerFactory.getLogger(getClass()), "");
+        server = new GuardedQuorum(config, stored._1(), time, heldEnd);
+        server.startForBroker();
+        raft = server.raftManager().client();
+        log = (RaftLog) Fields.get(raft, "log");
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        server.stopForBroker();
+        silentVoter.close();
+    }
+
+    @Test
+    void aChangeOfVotersInThePlaceOfTruncatedRecordsIsSeen() {
+        KRaftControlRecordStateMachine voters = (KRaftControlRecordStateMachine) Fields.get(raft, "partitionState");
+        for (int offset = 0; offset < 3; offset++) {
+            log.appendAsFollower(setting(offset, 10), 1);
+        }
+        voters.updateState();
+
+        // As Kafka's client does when a new leader's log has parted from its own.
+        voters.truncateNewEntries(log.truncateToEndOffset(new OffsetAndEpoch(1, 1)));
+        VoterSet changed = VoterSet.fromMap(Map.of(
+                7,
+                VoterSet.VoterNode.of(
+                        ReplicaKey.of(7, Uuid.randomUuid()),
+                        Endpoints.fromInetSocketAddresses(Map.of(
+                                LISTENER, InetSocketAddress.createUnresolved("127.0.0.1", silentVoter.getLocalPort()))),
+                        new SupportedVersionRange((short) 0, (short) 1))));
+        log.appendAsFollower(
+                MemoryRecords.withVotersRecord(1, 0, 2, ByteBuffer.allocate(256), changed.toVotersRecord((short) 0)), 2);
+        voters.updateState();
+
+        assertThat(new KafkaQuorum(raft, "", ReplicaKey.of(1, Uuid.randomUuid()), time).voters().getVotersList())
+                .extracting(KnownBroker::getId)
+                .containsExactly(7);
+    }
+
+    @Test
+    void aLongReadOfCommittedRecordsGivesNoOthers() {
+        int committed = 300;
+        for (int offset = 0; offset < 2 * committed; offset++) {
+            log.appendAsFollower(setting(offset, 30_000), 1);
+        }
+        log.updateHighWatermark(new LogOffsetMetadata(committed));
+
+        long next = 0;
+        while (next < committed) {
+            long from = next;
+            try (var batches = new RecordsIterator<>(
+                    log.read(from, Isolation.COMMITTED, Integer.MAX_VALUE).records,
+                    MetadataRecordSerde.INSTANCE,
+                    BufferSupplier.create(),
+                    KafkaRaftClient.MAX_BATCH_SIZE_BYTES,
+                    true,
+                    new LogContext())) {
+                while (batches.hasNext()) {
+                    assertThat(batches.next().baseOffset()).isEqualTo(next++);
+                }
+            }
+            assertThat(next).isGreaterThan(from);
+        }
+        assertThat(next).isEqualTo(committed);
+    }
+
+    /** Each turn of the client's loop reads the clock a few times. */
+    @Test
+    void aNodeWithoutAVoteRestsWhileNoVoterAnswers() throws InterruptedException {
+        Thread.sleep(2L * config.quorumConfig().electionTimeoutMs() + 200);
+        long startNanos = System.nanoTime();
+        long before = clockReadings.get();
+        Thread.sleep(300);
+
+        long readings = clockReadings.get() - before;
+        assertThat(readings).isLessThan(5 * Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    }
+
+    @Test
+    void aMetadataLogThatOpensShorterThanItWasEndsTheStart() {
+        log.appendAsFollower(setting(0, 10), 1);
+        server.stopForBroker();
+        open(1);
+        server.stopForBroker();
+
+        assertThatThrownBy(() -> open(2)).hasMessageContaining("up to offset 1, and it reached 2");
+    }
+
+    private static MemoryRecords setting(long offset, int bytes) {
+        var record = new ApiMessageAndVersion(new ConfigRecord().setValue("x".repeat(bytes)), (short) 0);
+        ObjectSerializationCache sizes = new ObjectSerializationCache();
+        byte[] value = new byte[MetadataRecordSerde.INSTANCE.recordSize(record, sizes)];
+        MetadataRecordSerde.INSTANCE.write(record, sizes, new ByteBufferAccessor(ByteBuffer.wrap(value)));
+        return MemoryRecords.withRecords(offset, Compression.NONE, 1, new SimpleRecord(value));
+    }
+}
