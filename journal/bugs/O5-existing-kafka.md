@@ -20,9 +20,9 @@ been up then, and the servers' clocks would need a vote of their own.
 
 **Test.** `ExistingKafkaIT.holdsTheLogAndAWeakenedSettingIsPutBack` expects the refusal. On stock brokers the same push is now refused, and one as of a cut hides nothing.
 
-## Saved (no fix)
+## Saved (refused unless accepted)
 
-`OldDiskIT.anExistingKafkaLosesNothingEither`, an expected failure, shows stock brokers lose saved records once one returns on an old disk. It leads or votes, and the others
+`OldDiskIT.anExistingKafkaLosesSavedRecords` shows stock brokers lose saved records once one returns on an old disk. It leads or votes, and the others
 truncate on its word. That happens between brokers, before any of Tarn's processes is asked, and no setting or call of Kafka's can forbid it. Tarn would have to
 keep each write a second time, on disks of its own in two regions, which is what its log nodes are. What it can do it does: it sets and restores the topics' settings, and a
 replica that has applied a lost record halts and keeps it for an export.
@@ -30,4 +30,9 @@ replica that has applied a lost record halts and keeps it for an export.
 Nor can Tarn always notice such a loss, and refuse. If no replica had read the records, the brokers hold just what they would had the write timed out at a leader
 that then failed, and only the writer knows better. If those that had are down, the others see an ordinary change of leader with some peers silent. To refuse then
 would stop all reads whenever a region is lost. Tarn's own log nodes know when a disk is in doubt ([O4](O4-answers-without-lost-records.md)), and stock brokers don't.
-`LostRecordsTest.aReplicaThatNeverHadTheLostWriteDoesNotCallItselfFresh` is expected to fail.
+
+So the mode is refused unless the cluster file's `[kafka]` table has `may_lose_saved_writes = true`, and the loss is among what is not promised. The check is in the file's parser, which
+every node and client goes through. Dropping the mode would strand the clusters that use it, and a warning in a log is read by nobody. An expected failure, in which a replica
+answered without a write that such a log had lost, was deleted with the promise. `ClusterFileTest` has the refusal.
+
+Release 0.3.0 refuses settings that it doesn't know, so each machine gets the new line together with the new release.

@@ -1,14 +1,12 @@
 package dev.tarn.broker;
 
-import dev.tarn.broker.copy.BatchReader;
-import java.util.stream.IntStream;
-import org.apache.kafka.storage.internals.log.LogFileUtils;
 import static dev.tarn.broker.LogCluster.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import dev.tarn.broker.copy.BatchReader;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
@@ -28,11 +26,13 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -124,7 +124,9 @@ class DamageIT {
         byte[] saved = sample.bytes(3);
         cluster.kill(holders);
         List<Path> obstacles = IntStream.of(holders)
-                .mapToObj(node -> LogFileUtils.producerSnapshotFile(sample.copy(node).dir().toFile(), Sample.RECORDS).toPath())
+                .mapToObj(node -> LogFileUtils.producerSnapshotFile(
+                                sample.copy(node).dir().toFile(), Sample.RECORDS)
+                        .toPath())
                 .toList();
         for (Path obstacle : obstacles) {
             Files.createDirectory(obstacle);
@@ -132,7 +134,9 @@ class DamageIT {
 
         cluster.start(holders);
         // Once one has ended, the others may wait for it.
-        eventually("one ends or serves", () -> IntStream.of(holders).anyMatch(node -> !cluster.isAlive(node) || cluster.ready(node)));
+        eventually(
+                "one ends or serves",
+                () -> IntStream.of(holders).anyMatch(node -> !cluster.isAlive(node) || cluster.ready(node)));
         cluster.kill(holders);
         StringBuilder said = new StringBuilder();
         for (int node : holders) {
@@ -156,7 +160,9 @@ class DamageIT {
         byte[] saved = Files.readAllBytes(metadataLog(0));
         Path obstacle;
         try (BatchReader reader = segments.getLast().read().skipRest()) {
-            obstacle = LogFileUtils.producerSnapshotFile(cluster.files(0).metadata().dir().toFile(), reader.nextOffset()).toPath();
+            obstacle = LogFileUtils.producerSnapshotFile(
+                            cluster.files(0).metadata().dir().toFile(), reader.nextOffset())
+                    .toPath();
         }
         Files.createDirectory(obstacle);
 

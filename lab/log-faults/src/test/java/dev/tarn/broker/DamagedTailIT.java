@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.Log;
 import java.nio.ByteBuffer;

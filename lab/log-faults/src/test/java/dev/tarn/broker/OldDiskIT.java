@@ -2,7 +2,6 @@ package dev.tarn.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -21,16 +20,15 @@ class OldDiskIT extends ThreeNodes {
         assertNothingLost(0);
     }
 
-    /** The same faults on stock brokers. Its failure also shows that they do harm, and that the check sees it. */
+    /** The same faults on stock brokers. It shows that they do harm, and that the check sees it. */
     @Test
-    @KnownBug(value = "O5", failsWith = "the saved records that stock brokers lost")
-    void anExistingKafkaLosesNothingEither() throws Exception {
+    void anExistingKafkaLosesSavedRecords() throws Exception {
         leaveNodeOneWithTheOnlyWholeDisk();
         cluster.start(false, 0, 2);
         writer.awaitProgress();
         assertThat(writer.lostAsSeenFrom("east"))
                 .as("the saved records that stock brokers lost, of %d", writer.savedCount())
-                .isZero();
+                .isPositive();
     }
 
     /** Node 2 is gone before node 0 runs again, so it is no witness: the two look like a sound majority. */

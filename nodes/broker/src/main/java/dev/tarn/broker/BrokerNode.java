@@ -123,7 +123,7 @@ public final class BrokerNode implements RunningNode {
                 layout,
                 node,
                 disk,
-dir,
+                dir,
                 files,
                 copies,
                 peers,
@@ -243,7 +243,7 @@ dir,
             EmbeddedKafka kafka = new EmbeddedKafka(
                     BrokerSettings.of(layout, node, files.dir(), cluster.security(), roster.voters(), rejoins),
                     timekeeper.awaitTime(),
- files.votes(disk.stamp()) ? disk.stamp().getMetadataEnd() : 0);
+                    files.votes(disk.stamp()) ? disk.stamp().getMetadataEnd() : 0);
             KafkaRunner started = new KafkaRunner(parts, trims, kafka);
             runner = started;
             if (started.run(trust, rejoins)) {

@@ -1,6 +1,5 @@
 package dev.tarn.broker;
 
-import java.util.Collection;
 import com.google.common.collect.Maps;
 import dev.tarn.broker.copy.Condition;
 import dev.tarn.broker.copy.CopyFolder;
@@ -16,6 +15,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -69,7 +69,9 @@ final class Copies {
     void checkOpened(Collection<UnifiedLog> opened) {
         Map<TopicPartition, Long> missing =
                 new HashMap<>(Maps.transformValues(disk.inventory().copies(), Held::end));
-        inspected.keySet().forEach(partition -> missing.merge(partition, tail(partition).end(), Math::max));
+        inspected
+                .keySet()
+                .forEach(partition -> missing.merge(partition, tail(partition).end(), Math::max));
         for (UnifiedLog log : opened) {
             missing.computeIfPresent(log.topicPartition(), (_, end) -> log.logEndOffset() < end ? end : null);
         }

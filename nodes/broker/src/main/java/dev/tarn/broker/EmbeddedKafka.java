@@ -12,16 +12,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import kafka.cluster.Partition;
 import kafka.server.InitialFetchState;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
-import kafka.server.Server;
 import kafka.server.SharedServer;
-import kafka.server.StandardFaultHandlerFactory;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Quota;
@@ -29,10 +26,8 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.LeaderAndEpoch;
-import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.raft.RaftLog;
 import org.apache.kafka.raft.ReplicaKey;
-import org.apache.kafka.server.ServerSocketFactory;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.server.network.BrokerEndPoint;
 import org.apache.kafka.server.quota.ReplicationQuotaManager;
@@ -85,8 +80,8 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     /** Starts to follow the metadata log, and to vote if this node does. */
     void startQuorum() {
         try (var _ = RecoveryVeto.impose()) {
- voter.startup();
-}
+            voter.startup();
+        }
         shared.loader().installPublishers(List.of(metadata)).join();
         quorumStarted = true;
     }

@@ -4,7 +4,6 @@ import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.KnownBroker;
 import dev.tarn.proto.VoterList;
 import dev.tarn.protocol.config.NodeConfig;
-import java.lang.reflect.Field;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.List;
@@ -27,8 +26,6 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.raft.Endpoints;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.LeaderAndEpoch;
-import org.apache.kafka.raft.QuorumConfig;
-import org.apache.kafka.raft.QuorumState;
 import org.apache.kafka.raft.RaftRequest;
 import org.apache.kafka.raft.RaftUtil;
 import org.apache.kafka.raft.ReplicaKey;
@@ -89,7 +86,7 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
             }
         };
         try {
- Fields.set(field("quorum"), "random", later);
+            Fields.set(field("quorum"), "random", later);
         } finally {
             raft.resign(epoch);
         }
@@ -180,7 +177,7 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
      * vote that the leader takes from it. The setting can't be changed otherwise.
      */
     void stopJoining() {
-Fields.set(field("quorumConfig"), "autoJoin", false);
+        Fields.set(field("quorumConfig"), "autoJoin", false);
     }
 
     private Object field(String name) {

@@ -24,8 +24,8 @@ record NodeDir(Path root) {
     }
 
     Spare spare() {
- return new Spare(root);
-}
+        return new Spare(root);
+    }
 
     /** Damaged copies and their unfinished replacements. It is emptied once the node is in sync. */
     Path repairs() {

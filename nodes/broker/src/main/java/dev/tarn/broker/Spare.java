@@ -1,7 +1,7 @@
 package dev.tarn.broker;
 
-import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;

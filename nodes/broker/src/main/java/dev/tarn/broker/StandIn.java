@@ -71,7 +71,8 @@ final class StandIn implements AutoCloseable {
         EmbeddedKafka started = new EmbeddedKafka(
                 BrokerSettings.of(
                         new KafkaLayout(cluster), self, files.dir(), cluster.security(), roster.voters(), false),
-                time.call(), 0);
+                time.call(),
+                0);
         started.startQuorum();
         kafka = started;
     }

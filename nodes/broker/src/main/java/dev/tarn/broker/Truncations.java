@@ -56,8 +56,8 @@ record Truncations(NodeParts node, EmbeddedKafka kafka) {
             }
             node.health().damaged(partition, found.get().toString());
             Optional<Placement.Copy> copy = kafka.placement().flatMap(placement -> placement.copy(partition));
-            boolean patched =
-                    copy.isPresent() && Repairs.patch(node, copy.get(), found.get(), savedEnd, OptionalInt.of(segment.size()));
+            boolean patched = copy.isPresent()
+                    && Repairs.patch(node, copy.get(), found.get(), savedEnd, OptionalInt.of(segment.size()));
             unpatched = patched ? Optional.empty() : found;
         }
     }

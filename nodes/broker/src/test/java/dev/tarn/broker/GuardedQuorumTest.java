@@ -1,30 +1,29 @@
 package dev.tarn.broker;
 
-import org.apache.kafka.common.feature.SupportedVersionRange;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.KnownBroker;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.feature.SupportedVersionRange;
 import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -72,7 +71,8 @@ class GuardedQuorumTest {
     void start(@TempDir Path root) throws Exception {
         silentVoter = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         int port = silentVoter.getLocalPort() - NodeConfig.QUORUM_PORT;
-        NodeConfig node = new NodeConfig("log0", Role.LOG, "east", "a", "127.0.0.1", "127.0.0.1", port, root.toString());
+        NodeConfig node =
+                new NodeConfig("log0", Role.LOG, "east", "a", "127.0.0.1", "127.0.0.1", port, root.toString());
         ClusterConfig cluster = new ClusterConfig("test", List.of(node));
         KafkaFiles files = new KafkaFiles(cluster, node);
         files.format(Map.of());
@@ -112,10 +112,13 @@ class GuardedQuorumTest {
                                 LISTENER, InetSocketAddress.createUnresolved("127.0.0.1", silentVoter.getLocalPort()))),
                         new SupportedVersionRange((short) 0, (short) 1))));
         log.appendAsFollower(
-                MemoryRecords.withVotersRecord(1, 0, 2, ByteBuffer.allocate(256), changed.toVotersRecord((short) 0)), 2);
+                MemoryRecords.withVotersRecord(1, 0, 2, ByteBuffer.allocate(256), changed.toVotersRecord((short) 0)),
+                2);
         voters.updateState();
 
-        assertThat(new KafkaQuorum(raft, "", ReplicaKey.of(1, Uuid.randomUuid()), time).voters().getVotersList())
+        assertThat(new KafkaQuorum(raft, "", ReplicaKey.of(1, Uuid.randomUuid()), time)
+                        .voters()
+                        .getVotersList())
                 .extracting(KnownBroker::getId)
                 .containsExactly(7);
     }
@@ -156,7 +159,8 @@ class GuardedQuorumTest {
         Thread.sleep(300);
 
         long readings = clockReadings.get() - before;
-        assertThat(readings).isLessThan(5 * Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+        assertThat(readings)
+                .isLessThan(5 * Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
     }
 
     @Test

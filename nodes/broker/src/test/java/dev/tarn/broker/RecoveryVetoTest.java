@@ -167,7 +167,8 @@ class RecoveryVetoTest {
     }
 
     private Path blockSnapshot() throws IOException {
-        Path snapshot = LogFileUtils.producerSnapshotFile(copy.dir().toFile(), END).toPath();
+        Path snapshot =
+                LogFileUtils.producerSnapshotFile(copy.dir().toFile(), END).toPath();
         Files.deleteIfExists(snapshot);
         return Files.createDirectory(snapshot);
     }

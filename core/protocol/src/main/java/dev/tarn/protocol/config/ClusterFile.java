@@ -26,6 +26,7 @@ import java.util.Objects;
 
 /** Reads and writes the TOML file that lists a cluster's nodes. */
 public final class ClusterFile {
+    private static final String ACCEPTS_LOSS = "may_lose_saved_writes";
     private static final int FORMAT = 1;
     private static final int LAST_PORT = 65_535;
     private static final String BYTE_ORDER_MARK = "\uFEFF";
@@ -64,6 +65,7 @@ public final class ClusterFile {
         }
         if (cluster.kafka() != null) {
             text.append("\n[kafka]\nbootstrap = " + quote(cluster.kafka().bootstrap()) + "\n");
+            text.append(ACCEPTS_LOSS + " = true\n");
             text.append(format("kafka.racks", cluster.kafka().racks()));
             text.append(format("kafka.properties", cluster.kafka().properties()));
         }
@@ -123,9 +125,14 @@ public final class ClusterFile {
     }
 
     private static ExistingKafka parseKafka(Settings kafka, List<NodeConfig> nodes) {
-        kafka.allowOnly(List.of("bootstrap", "racks", "properties"));
+        kafka.allowOnly(List.of("bootstrap", ACCEPTS_LOSS, "racks", "properties"));
         if (nodes.stream().anyMatch(node -> node.role() == Role.LOG)) {
             throw new IllegalArgumentException("a cluster with a [kafka] table has no log nodes");
+        }
+        if (!kafka.flag(ACCEPTS_LOSS)) {
+            throw new IllegalArgumentException(
+                    "an existing Kafka can lose saved writes if a broker returns on an old or empty disk, and Tarn can neither prevent that nor always notice it. Use log nodes in place of [kafka], or accept the risk with `"
+                            + ACCEPTS_LOSS + " = true` in that table");
         }
         ImmutableMap<String, String> racks = kafka.texts("racks");
         if (racks.isEmpty()) {

@@ -31,6 +31,14 @@ record Settings(JsonNode table, String label) {
         return table.has(key) ? text(key) : fallback;
     }
 
+    /** False if it is left out. */
+    boolean flag(String key) {
+        if (table.has(key) && !table.path(key).isBoolean()) {
+            throw wrong(key, "true or false, without quotes");
+        }
+        return table.path(key).asBoolean();
+    }
+
     /** An optional array of texts. */
     List<String> list(String key) {
         JsonNode value = table.path(key);
