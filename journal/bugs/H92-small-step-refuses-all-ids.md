@@ -13,3 +13,5 @@
 **Test.** `StrandedIdsTest.noTrimReachesTheIdsThatASmallStepStrands`, which failed before.
 
 **Rerun.** Its script no longer shows it, in one run.
+
+**Since.** Streams now record their steps, as W90 tells. No id is refused any more, and that test has gone with the refusal.

@@ -18,6 +18,28 @@ lags, since the control state vouches for it.
 
 **Test.** `EmbeddedIT.itStopsAnsweringOnceItsRightIsTakenAway`, which failed before.
 
+## Fixed: a write that had timed out could undo a newer one
+
+**Cause.** A request can wait in a paused process, a socket or a proxy for any time, and the log took it whenever it came. Kafka's sequence
+numbers order one producer's writes, but not those of a second client or gateway.
+
+**Fix.** Each streamed write of a client carries a deadline on the log's clock, in the Kafka timestamp that the log replaces anyway. The leader
+refuses a batch whose first record is late, under the lock and at the instant of the append. An unknown outcome that comes sooner than the producer's
+own timeout, as when a sequence aborts, is held until the deadline has passed.
+
+| Option | Why not |
+|---|---|
+| The window that feeds put in their records | The log takes a write that misses it, so a sequence must wait for an answer whenever its window moves (H49). It also adds bytes to each record |
+| The writer's wall clock | One that is ahead makes the deadline meaningless, and one that is behind has every write refused. It is only the first guess |
+| Ask the log for its time before the first write | A round trip and a record more for each new client. Servers pass the time on with the control state instead |
+| No clock: the leader takes a request only soon after its last answer on that connection | It would cover old writers too, but each write after a pause costs a refusal and a retry. Not built |
+| Leaders extend deadlines over a step of the time | A node can't tell the whole log's step from its own waking, after which a late write would pass. One round of clear refusals is safer |
+
+**Limits.** An existing Kafka and release 0.3.0 know no deadlines. A client that is closed or killed gives no verdict, and its writes can land for 15 s more.
+While the log's time is being put back, a deadline lasts longer than the client waits.
+
+**Test.** `TimedAppendsTest`, `WriterClockTest`, `AppenderTest.anOutcomeIsNotCalledUnknownWhileTheLogWouldStillTakeTheWrite`, and a case of `KafkaLogIT` on real brokers.
+
 ## Limits of the design
 
 None has a test that is expected to fail, since no behaviour would pass one.

@@ -1,4 +1,4 @@
-# W90: when the log's time steps forward, recent write ids are forgotten (partly open)
+# W90: when the log's time steps forward, recent write ids are forgotten
 
 **Found by** a tester, a model: report core4-clock-step-forgets-ids.md, in one run.
 
@@ -7,7 +7,32 @@ with their ids after 16 s, the 6 whose repeats came after that step counted twic
 
 **Cause.** An id's window goes by append times alone, so that all replicas agree. To them a step looks like a pause in the writes.
 
-**Fix.** The replicas' rule stays, so they agree wherever they began, in any release. The log keeps out the records on which that rule would be wrong.
+## The fix: streams record their steps
+
+Before a partition's first record after a step, its leader appends a heartbeat with the time that was stepped over since the record before. `LogClock`
+takes that off what the record adds to each id's age. Nothing is refused or held, and `StrandedIds` is gone with its search and its memory.
+
+| Question | Answer |
+|---|---|
+| Which leader records it? | Whichever next appends. It compares the last batch's time with all known steps, so it keeps no state, and an election can't lose or double a step |
+| Can the time step between that check and the stamp? | No. The appending thread sees one instant throughout, and a step is published before it is taken. So the round of warning has gone too |
+| Do replicas that began at a trim mark agree? | An age depends only on the records from the id on, and never falls. The first idea, to subtract the step from all earlier ids, revived old ones when a waking leader had stamped records early |
+| Does a trim keep enough? | A cut reaches back over the steps in its window. Log nodes therefore keep their steps for good, merging the oldest beyond 64. If no node answers, the cut keeps all |
+| What of the loaders' waits, which a longer memory would have defeated? | They have gone, with ids on feeds that put or delete |
+| Can a writer forge one? | Log nodes refuse it from users, and replicas honour only its exact bytes |
+
+**Cost.** For 10 minutes after a step, each append reads the header of the batch before it. That was not timed. A step of one suspended node can lengthen the ids' memory
+in a partition that had no record meanwhile, which is harmless.
+
+**Limits.** Steps are recorded from control format 4 on, so one during the upgrade from 0.3.0 shortens the window. So does one that a log node
+meets before it has any control state, or one of under half a second. An existing Kafka records none.
+
+**Test.** `StreamModelTest.stepsOfTheLogsTimeChangeNoAnswer` runs two replicas through steps, crashes and trims against a model that knows only the true time.
+`LogClockTest`, `TimedAppendsTest`, `ClockStepsTest` and three cases of `TimekeepingTest` cover the parts.
+
+## The first fix, in release 0.3.0
+
+The replicas' rule stays, so they agree wherever they began, in any release. The log keeps out the records on which that rule would be wrong.
 A node reports a step a round before it takes it, and holds writes with ids meanwhile. All nodes then carry the step in their reports and files for 10 minutes.
 A leader reads the ids from before it out of its own copy, and refuses a batch with one that replicas have forgotten. That also covers a wrong guess that is put right,
 and the few records that a suspended leader stamps as it wakes.
@@ -15,7 +40,7 @@ and the few records that a suspended leader stamps as it wakes.
 | Option | Why not |
 |---|---|
 | The log catches up at one and a half times its speed | Tried. The window then still shrinks to under 7 minutes, and an hour takes two to make up, in which cuts by time are refused. Two cases of `TimekeepingTest` fail, as a suspended machine and a wrong guess need the step |
-| Records carry the steps, and the window leaves them out | It would refuse nothing. It needs a new stream format, a rule for replicas that begin at a trim mark, and cuts that keep the stream by it. Not built |
+| Records carry the steps, and the window leaves them out | It would refuse nothing. It needs a new stream format, a rule for replicas that begin at a trim mark, and cuts that keep the stream by it. Not built then |
 | The log refuses all ids for 10 minutes after a step | That stops all ingestion, even for a step of a second. It is what a partition falls back on |
 | Replicas count no gap between records as more than some seconds | Ids would outlast an outage, and a replay that has waited for them to be forgotten would lose rows. Not built |
 | The leader saves such a repeat as one that doesn't count | The same loss, if a loader's wait spans the step. A refusal drops nothing. Tried later: see below |
@@ -33,11 +58,11 @@ recorded, and `StrandedIdsTest`. The first used to ask that the time not step, a
 **Rerun.** On a local cluster whose three log nodes' clocks went forward an hour, 315 additions were each repeated after 16 s, and each counted once in all regions. 34 repeats were refused,
 10 of those as unknown since the producer had tried them again. No first write was refused, and the slowest write took 0.7 s. Without the fix, 23 of 262 counted twice. That is one run of each.
 
-## What is open
+### What stayed open
 
 A tester, a model, showed that a refusal only puts the double count off for a caller who keeps trying: report break1-refused-repeat-counts-later.md. `ingest --id` stood
 still for the 10 minutes in both of two runs, and then counted the duplicate twice in one. Refusing for as long as an id is repeated would stop that feed for good. It would have to learn which
-writes of a batch are the repeats, and Kafka's answer is for the whole batch. That was not built, and a feed that then dropped its repeats would lose rows as below. `StrandedIdsTest.aRepeatThatWasRefusedNeverCounts` is expected to fail.
+writes of a batch are the repeats, and Kafka's answer is for the whole batch. That was not built, and a feed that then dropped its repeats would lose rows as below.
 
 **Tried, and not kept.** The leader rewrote the batch, and gave each stranded repeat a window that admits nothing. Nobody is then refused, and nothing is tried again.
 It ran on Kafka's own files, with the replicas' rule applied to what was saved, and not on a cluster.

@@ -67,6 +67,7 @@ public final class TarnClient implements AutoCloseable {
         control.follower.addListener(state -> router.update());
         if (!NoLog.is(log)) {
             control.follower.addListener(state -> log.useNodesOf(state.getMembers()));
+            control.follower.onLogTime(log::tellTime);
         }
         control.follower.start();
         loop.execute(this::tick);
@@ -122,6 +123,10 @@ public final class TarnClient implements AutoCloseable {
         NettyTransport transport = new NettyTransport(cluster, 1);
         NettyLanes lanes = new NettyLanes(transport, threads);
         Log log = NoLog.orKafka(cluster, region);
+        if (!NoLog.is(log)) {
+            // A guess, until a server or the log tells better.
+            log.tellTime(System.currentTimeMillis(), 0);
+        }
         return new TarnClient(
                 cluster, region, transport.loop(), transport, lanes.lanes(), log, new SecureRandom(), () -> {
                     try (transport;

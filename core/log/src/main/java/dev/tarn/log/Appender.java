@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,7 @@ final class Appender implements AutoCloseable {
     private final BlockingQueue<Append> arrivals = new LinkedBlockingQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final @Nullable Pacer pacer;
+    private final @Nullable WriterClock clock;
     private final Thread thread;
     /** Ends the thread's wait, and is never sent. */
     private final Append wakeUp = new Append(new ProducerRecord<>("", new byte[0]), 0);
@@ -72,14 +74,16 @@ final class Appender implements AutoCloseable {
     private long flowingNanos = System.nanoTime();
 
     Appender(Lane lane, Function<TopicIdentities, Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
-        this(lane, producers, pacer, false);
+        this(lane, producers, pacer, null, false);
     }
 
     Appender(
             Lane lane,
             Function<TopicIdentities, Producer<byte[], byte[]>> producers,
             @Nullable Pacer pacer,
+            @Nullable WriterClock clock,
             boolean halts) {
+        this.clock = clock;
         this.halts = halts;
         this.lane = lane;
         this.producers = producers;
@@ -214,13 +218,13 @@ final class Appender implements AutoCloseable {
             append.producer = producer;
             append.refusal = null;
             append.retriesBefore = retries.mark();
-            producer.send(append.record, append);
+            producer.send(append.withDeadline(), append);
             return append.refusal;
         } catch (KafkaException | IllegalStateException broken) {
             // A producer can break after it has queued the record.
             boolean mayBeQueued = producer != null;
             if (mayBeQueued) {
-                append.result.completeExceptionally(unknown(broken));
+                append.giveUp(broken);
             }
             dropProducer();
             return broken;
@@ -238,7 +242,9 @@ final class Appender implements AutoCloseable {
     private void refuse(Append append, TarnException reason) {
         halted = halts;
         waitingBytes.addAndGet(-append.bytes());
-        append.result.completeExceptionally(reason);
+        if (!append.givenUp) {
+            append.result.completeExceptionally(reason);
+        }
     }
 
     private static TarnException notSent(ErrorCode code, Exception cause) {
@@ -276,6 +282,11 @@ final class Appender implements AutoCloseable {
 
         volatile @Nullable Producer<byte[], byte[]> producer;
 
+        /** When the producer took it, if it has a deadline. */
+        volatile OptionalLong sentNanos = OptionalLong.empty();
+
+        volatile boolean givenUp;
+
         Append(ProducerRecord<byte[], byte[]> record, long identity) {
             this.record = record;
             this.identity = identity;
@@ -283,6 +294,51 @@ final class Appender implements AutoCloseable {
 
         long bytes() {
             return (long) record.value().length + OVERHEAD_BYTES;
+        }
+
+        ProducerRecord<byte[], byte[]> withDeadline() {
+            OptionalLong logMs = clock == null ? OptionalLong.empty() : clock.nowMs();
+            if (logMs.isEmpty()) {
+                return record;
+            }
+            sentNanos = OptionalLong.of(System.nanoTime());
+            return new ProducerRecord<>(
+                    record.topic(),
+                    record.partition(),
+                    AppendDeadlines.timestamp(logMs.getAsLong()),
+                    null,
+                    record.value());
+        }
+
+        /** A copy may still be on its way, so the caller hears of it only once the log would refuse that. */
+        void giveUp(Exception cause) {
+            givenUp = true;
+            // The producer's own timeout comes after the deadline of the batch's first record.
+            long leftMs = closed || sentNanos.isEmpty() || cause instanceof TimeoutException
+                    ? 0
+                    : lane.deliveryTimeoutMs - sinceSentMs();
+            Runnable fail = () -> result.completeExceptionally(unknown(cause));
+            if (leftMs > 0) {
+                CompletableFuture.delayedExecutor(leftMs, TimeUnit.MILLISECONDS, Runnable::run)
+                        .execute(fail);
+            } else {
+                fail.run();
+            }
+        }
+
+        private long sinceSentMs() {
+            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos.getAsLong());
+        }
+
+        private void readClock(RecordMetadata saved, @Nullable Exception failure) {
+            if (clock != null && sentNanos.isPresent()) {
+                OptionalLong logMs = failure != null
+                        ? AppendDeadlines.timeIn(failure)
+                        : saved.hasOffset() ? OptionalLong.of(saved.timestamp()) : OptionalLong.empty();
+                if (logMs.isPresent() && AppendDeadlines.isTime(logMs.getAsLong())) {
+                    clock.saw(logMs.getAsLong(), sinceSentMs() + 1);
+                }
+            }
         }
 
         boolean expired() {
@@ -296,6 +352,7 @@ final class Appender implements AutoCloseable {
                 refusal = failure;
                 return;
             }
+            readClock(saved, failure);
             if (failure instanceof TimeoutException) {
                 Sequences.startAnew(
                         Objects.requireNonNull(producer), new TopicPartition(record.topic(), record.partition()));
@@ -311,7 +368,7 @@ final class Appender implements AutoCloseable {
             } else if (failure instanceof PolicyViolationException && retriesBefore.noneSince()) {
                 result.completeExceptionally(notSent(ErrorCode.UNAVAILABLE, failure));
             } else if (failure != null) {
-                result.completeExceptionally(unknown(failure));
+                giveUp(failure);
             } else if (identities.replaced(Objects.requireNonNull(producer), record.topic(), identity)) {
                 result.completeExceptionally(unknown(new KafkaException(TopicIdentities.REPLACED)));
             } else if (saved.hasOffset()) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -33,6 +34,7 @@ public final class KafkaLog implements Log {
     private final ClusterConfig cluster;
     private final boolean halts;
     private final KafkaClients clients;
+    private final WriterClock clock;
     private final String region;
     private final LoadingCache<Topic, String> names;
     private final int bulkProducers;
@@ -44,10 +46,16 @@ public final class KafkaLog implements Log {
     private record Producing(Lane lane, int number) {}
 
     public KafkaLog(ClusterConfig cluster, String region) {
-        this(cluster, new KafkaClients(cluster), region, false);
+        this(
+                cluster,
+                new KafkaClients(cluster),
+                region,
+                new WriterClock(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())),
+                false);
     }
 
-    private KafkaLog(ClusterConfig cluster, KafkaClients clients, String region, boolean halts) {
+    private KafkaLog(ClusterConfig cluster, KafkaClients clients, String region, WriterClock clock, boolean halts) {
+        this.clock = clock;
         this.cluster = cluster;
         this.halts = halts;
         this.clients = clients;
@@ -71,7 +79,15 @@ public final class KafkaLog implements Log {
 
     @Override
     public Log haltingOnFailure() {
-        return new KafkaLog(cluster, clients, region, true);
+        return new KafkaLog(cluster, clients, region, clock, true);
+    }
+
+    /** An existing Kafka keeps no deadlines. */
+    @Override
+    public void tellTime(long logMs, long withinMs) {
+        if (cluster.kafka() == null) {
+            clock.told(logMs, withinMs);
+        }
     }
 
     @Override
@@ -107,7 +123,11 @@ public final class KafkaLog implements Log {
         return appenders.computeIfAbsent(
                 new Producing(lane, bulk ? partition % bulkProducers : 0),
                 unused -> new Appender(
-                        lane, identities -> clients.producer(lane, identities), paced ? pacer : null, halts));
+                        lane,
+                        identities -> clients.producer(lane, identities),
+                        paced ? pacer : null,
+                        lane == Lane.LIVE ? clock : null,
+                        halts));
     }
 
     @Override

@@ -11,7 +11,7 @@ public interface Log extends AutoCloseable {
 
     /**
      * Completes with the record's offset once two regions have it on disk. One caller's appends to a partition are
-     * saved in the order of its calls. Fails with OUTCOME_UNKNOWN when the record may yet be saved; any other code
+     * saved in the order of its calls. Fails with OUTCOME_UNKNOWN when the record may be saved; any other code
      * means that it never will be, as with OVERLOADED when too much is waiting.
      *
      * <p>Cancelling an append to a batch topic frees what it holds. The record may be saved all the same.
@@ -38,6 +38,12 @@ public interface Log extends AutoCloseable {
 
     /** Reaches the log through these members' log nodes from now on, since those of the cluster file may be retired. */
     default void useNodesOf(Members recorded) {}
+
+    /**
+     * Says that the log's clock showed this time at most so long ago. From the first call on, an append to a stream
+     * carries a deadline, and fails with OUTCOME_UNKNOWN only once the log would refuse it, unless this is closed first.
+     */
+    default void tellTime(long logMs, long withinMs) {}
 
     record Saved(long offset, long appendTimeMs) {}
 

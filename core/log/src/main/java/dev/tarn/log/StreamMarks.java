@@ -4,6 +4,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.control.States;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -13,6 +14,12 @@ import java.util.stream.IntStream;
  * has been deposed without knowing it still answers questions, but can save nothing.
  */
 public final class StreamMarks {
+    /** No heartbeat is larger, so a log node needs to parse few writes to find them. */
+    public static final int MOST_BYTES = 32;
+
+    /** The control format from which streams record the steps of the log's time. */
+    public static final int STEP_FORMAT = 4;
+
     private StreamMarks() {}
 
     /** For each of the first so many partitions. Every write that was saved before this call lies below its mark. */
@@ -52,6 +59,22 @@ public final class StreamMarks {
                 .setLossesAccepted(dataset.getLossesAccepted())
                 .build()
                 .toByteArray();
+    }
+
+    /** Says that the log's time has stepped over so much since the record before. It expires nothing. */
+    public static byte[] step(long skippedMs) {
+        return StreamRecord.newBuilder()
+                .setFormat(STEP_FORMAT)
+                .setHeartbeat(true)
+                .setExpiry(ExpiryLimit.getDefaultInstance())
+                .setSkippedMs(skippedMs)
+                .build()
+                .toByteArray();
+    }
+
+    /** Whether a record, parsed from these bytes, is a {@link #step}. Log nodes keep users from sending exactly these. */
+    public static boolean isTrueStep(StreamRecord record, byte[] bytes) {
+        return record.getSkippedMs() > 0 && Arrays.equals(bytes, step(record.getSkippedMs()));
     }
 
     private static StreamRecord.Builder mark(Dataset dataset) {

@@ -14,6 +14,7 @@ import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -70,6 +71,24 @@ class AppenderTest {
     }
 
     @Test
+    void anOutcomeIsNotCalledUnknownWhileTheLogWouldStillTakeTheWrite() {
+        WriterClock clock = new WriterClock(() -> 0);
+        clock.told(500_000, 0);
+        CompletableFuture<RecordMetadata> aborted;
+        try (Appender appender = new Appender(Lane.LIVE, unused -> producer, null, clock, true)) {
+            aborted = appender.append("topic", 0, 0, new byte[1]);
+            while (!producer.errorNext(new KafkaException("Producer is closed forcefully."))) {
+                Thread.onSpinWait();
+            }
+            assertThat(aborted).isNotDone();
+        }
+        long timestamp = producer.history().get(0).timestamp();
+        assertThat(AppendDeadlines.hasPassed(timestamp, 501_000)).isFalse();
+        assertThat(AppendDeadlines.hasPassed(timestamp, 500_000 + Log.STREAM_PATIENCE_MS))
+                .isTrue();
+    }
+
+    @Test
     void anAppendEndsThoughTheProducerNeverAnswers() {
         try (Appender appender = new Appender(Lane.LIVE, unused -> producer, null)) {
             assertThat(appender.append("topic", 0, 0, new byte[1])
@@ -82,7 +101,7 @@ class AppenderTest {
 
     @Test
     void oneThatHaltsAbortsItsProducerAtTheFirstFailureAndSendsNoMore() throws InterruptedException {
-        try (Appender appender = new Appender(Lane.LIVE, unused -> producer, null, true)) {
+        try (Appender appender = new Appender(Lane.LIVE, unused -> producer, null, null, true)) {
             assertThat(denied(appender, () -> {})).isNotNull();
             assertThat(producer.closed()).isTrue();
             assertThat(appender.append("topic", 0, 0, new byte[1])

@@ -17,7 +17,7 @@ import java.util.OptionalLong;
 /** What makes a record of the stream log sound. A writer refuses all that a replica would skip. */
 public final class StreamRecords {
     /** The newest. */
-    public static final int FORMAT = 3;
+    public static final int FORMAT = 4;
 
     /** Changes no key. */
     public static final StreamRecord HEARTBEAT =
@@ -27,6 +27,9 @@ public final class StreamRecords {
 
     /** The lowest that can say what the record does, which is the one that it must state. */
     public static int formatOf(StreamRecordOrBuilder record) {
+        if (record.getSkippedMs() != 0) {
+            return 4;
+        }
         if (record.getIfPresent() || record.hasRestored() || record.getTiesSchemaId() != 0) {
             return 3;
         }

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param peaks where the brokers' time stepped back and has yet to catch up, by rising offset and so by falling time
  * @param held the clock by which values expire, while records' limits keep it behind this one
  * @param unlimited what a record without an {@link ExpiryLimit} does here
+ * @param skips the recent steps forward that the log has recorded
  */
 public record LogClock(
-        long latestMs, ImmutableList<Peak> peaks, @Nullable LogClock held, Unlimited unlimited) {
+        long latestMs, ImmutableList<Peak> peaks, @Nullable LogClock held, Unlimited unlimited, Skips skips) {
     static final int TIME_BITS = 48;
     static final long MAX_MS = (1L << TIME_BITS) - 1;
     private static final long HELD = -1;
@@ -36,7 +37,7 @@ public record LogClock(
     public record Peak(long end, long ms) {}
 
     public LogClock(long latestMs, ImmutableList<Peak> peaks) {
-        this(latestMs, peaks, null, Unlimited.EXPIRES);
+        this(latestMs, peaks, null, Unlimited.EXPIRES, Skips.NONE);
     }
 
     public static LogClock at(long latestMs) {
@@ -54,15 +55,16 @@ public record LogClock(
         ImmutableList<Peak> times = ImmutableList.copyOf(Iterables.filter(stored, peak -> peak.end() >= HELD));
         int split = Iterables.indexOf(times, peak -> peak.end() == HELD);
         return split < 0
-                ? new LogClock(latestMs, times, null, unlimited)
+                ? new LogClock(latestMs, times, null, unlimited, Skips.stored(stored))
                 : new LogClock(
                         latestMs,
                         times.subList(0, split),
                         new LogClock(times.get(split).ms(), times.subList(split + 1, times.size())),
-                        unlimited);
+                        unlimited,
+                        Skips.stored(stored));
     }
 
-    /** The peaks, then the held clock's time and peaks, and then a mark that release 0.2.0 passes over as a peak. */
+    /** The peaks, then the held clock's time and peaks, and then marks and skips, which earlier releases pass over. */
     ImmutableList<Peak> storedPeaks() {
         ImmutableList.Builder<Peak> stored = ImmutableList.<Peak>builder().addAll(peaks);
         if (held != null) {
@@ -71,12 +73,12 @@ public record LogClock(
         if (unlimited != Unlimited.EXPIRES) {
             stored.add(new Peak(unlimited == Unlimited.HOLDS ? REQUIRED : UNKNOWN, 0));
         }
-        return stored.build();
+        return stored.addAll(skips.toStored()).build();
     }
 
     /** For reading on from an offset whose last records this clock has not seen. */
     public LogClock afterGap() {
-        return unlimited == Unlimited.EXPIRES ? new LogClock(latestMs, peaks, held, Unlimited.UNKNOWN) : this;
+        return unlimited == Unlimited.EXPIRES ? new LogClock(latestMs, peaks, held, Unlimited.UNKNOWN, skips) : this;
     }
 
     /** The clock by which values expire. */
@@ -92,23 +94,32 @@ public record LogClock(
             next = Unlimited.EXPIRES;
         }
         if (!record.hasExpiry() && next == Unlimited.EXPIRES) {
-            return then(offset, appendTimeMs, appendTimeMs, next);
+            return then(offset, appendTimeMs, appendTimeMs, next, record.getSkippedMs());
         }
         boolean counts = limit.getUntilMs() > 0 && (!limit.hasEpoch() || limit.getEpoch() == epoch);
         // Even a record that expires nothing takes the clock down to its own time, or it could be born expired.
         return then(
-                offset, appendTimeMs, Math.min(appendTimeMs, counts ? limit.getUntilMs() : expiry().latestMs), next);
+                offset,
+                appendTimeMs,
+                Math.min(appendTimeMs, counts ? limit.getUntilMs() : expiry().latestMs),
+                next,
+                record.getSkippedMs());
     }
 
     /** This clock, followed by a record that expires values up to its own time. */
     public LogClock then(long offset, long appendTimeMs) {
-        return then(offset, appendTimeMs, appendTimeMs, unlimited);
+        return then(offset, appendTimeMs, appendTimeMs, unlimited, 0);
     }
 
-    private LogClock then(long offset, long appendTimeMs, long expiryMs, Unlimited next) {
+    private LogClock then(long offset, long appendTimeMs, long expiryMs, Unlimited next, long skippedMs) {
         LogClock log = step(offset, appendTimeMs);
         LogClock expiry = expiry().step(offset, expiryMs);
-        return new LogClock(log.latestMs, log.peaks, expiry.equals(log) ? null : expiry, next);
+        return new LogClock(
+                log.latestMs,
+                log.peaks,
+                expiry.equals(log) ? null : expiry,
+                next,
+                skips.then(this, offset, log.latestMs, skippedMs));
     }
 
     /** Of the time and the peaks alone. */
@@ -127,6 +138,11 @@ public record LogClock(
             kept--;
         }
         return new LogClock(ms, peaks.subList(0, kept));
+    }
+
+    /** How much time has passed since a write at this offset and time. It never falls, and leaves out recorded steps. */
+    public long ageMs(long offset, long appendTimeMs) {
+        return highestMsSince(offset) - appendTimeMs - skips.since(offset);
     }
 
     /** The highest append time of the record at this offset, which the clock has seen, and of those after it. */

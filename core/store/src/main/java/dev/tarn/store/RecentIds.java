@@ -31,7 +31,7 @@ public final class RecentIds implements AutoCloseable {
 
     /** Whether an id of a write at this offset and time keeps the one that the clock has seen last from counting. */
     public static boolean isInWindow(long offset, long appendTimeMs, LogClock clock) {
-        return clock.highestMsSince(offset) - appendTimeMs <= Limits.ID_WINDOW_MS;
+        return clock.ageMs(offset, appendTimeMs) <= Limits.ID_WINDOW_MS;
     }
 
     /** Whether a write is a repeat. It follows all that the store holds, and the clock has seen it. */

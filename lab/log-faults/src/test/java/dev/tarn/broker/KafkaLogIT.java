@@ -81,6 +81,21 @@ class KafkaLogIT {
         assertThat(admin.endOffsets(topic, 2).get()).containsExactly(0L, 5000L);
     }
 
+    /** To the log, a writer that is wrong about the time looks the same as a write that was held up. */
+    @Test
+    void aWriteThatComesPastItsDeadlineIsRefusedAndTheWriterLearnsTheTime() throws Exception {
+        Topic topic = create(Topic.stream(-18), 1);
+        assertThat(log.append(topic, 0, new byte[] {0}).get()).isZero();
+        try (Log late = new KafkaLog(cluster.config, "east")) {
+            late.tellTime(System.currentTimeMillis() - 60_000, 0);
+            assertThat(late.append(topic, 0, new byte[] {1}))
+                    .failsWithin(60, SECONDS)
+                    .withThrowableThat()
+                    .withMessageContaining("too late");
+            assertThat(late.append(topic, 0, new byte[] {2}).get()).isOne();
+        }
+    }
+
     @Test
     void theLargestRecordFitsAndALargerOneIsRefused() throws Exception {
         byte[] largest = new byte[Limits.LOG_RECORD_BYTES];

@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.KafkaLayout;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.StreamRecord;
 import java.io.IOException;
@@ -19,9 +20,6 @@ import org.slf4j.LoggerFactory;
  * tell: after a restart that may come from the very server which has missed them. Any thread may call.
  */
 final class AcceptedLosses {
-    /** No heartbeat is larger, so few writes need parsing. */
-    private static final int HEARTBEAT_BYTES = 32;
-
     private final KafkaLayout layout;
     private final Disk disk;
     private final Map<Long, Integer> byDataset;
@@ -87,7 +85,7 @@ final class AcceptedLosses {
     }
 
     static Optional<StreamRecord> heartbeat(Record record) {
-        if (!record.hasValue() || record.valueSize() > HEARTBEAT_BYTES) {
+        if (!record.hasValue() || record.valueSize() > StreamMarks.MOST_BYTES) {
             return Optional.empty();
         }
         try {

@@ -134,7 +134,7 @@ public final class BrokerNode implements RunningNode {
                 new Confirmations(disk),
                 acceptedLosses,
                 new LostOffsets(layout, state, acceptedLosses, transport.loop()::nowMs, this::isProvenToLead),
-                new StrandedIds(layout, timekeeper::standing, timekeeper::nowMs),
+                new TimedAppends(layout, state, timekeeper::time, timekeeper::steps),
                 new LossFence(layout, state, disk.stamp().getPossibleLossMs()),
                 cluster.nodes(Role.CONTROLLER),
                 asked -> Testimony.gather(

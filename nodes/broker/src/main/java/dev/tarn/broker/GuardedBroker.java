@@ -61,6 +61,8 @@ final class GuardedBroker extends BrokerServer {
 
         Confirmations confirmations();
 
+        TimedAppends timedAppends();
+
         /** Why a leader may not append these records, if there is a reason. */
         Optional<ApiException> checkAppend(UnifiedLog log, MemoryRecords records);
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import kafka.cluster.DelayedOperations;
 import kafka.cluster.Partition;
@@ -15,6 +16,7 @@ import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.utils.Time;
@@ -59,6 +61,7 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
     private final Time clock;
     private final Notes notes;
     private final Confirmations confirmations;
+    private final TimedAppends appends;
     private final KRaftMetadataCache metadata;
     private volatile @Nullable Spread last;
 
@@ -68,7 +71,7 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
             Time time,
             ReplicaManager manager,
             Notes notes,
-            Confirmations confirmations) {
+            GuardedBroker.Rules rules) {
         super(
                 partition,
                 manager.config().replicaLagTimeMaxMs(),
@@ -90,7 +93,8 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
         id = topicId;
         clock = time;
         this.notes = notes;
-        this.confirmations = confirmations;
+        confirmations = rules.confirmations();
+        appends = rules.timedAppends();
         metadata = (KRaftMetadataCache) manager.metadataCache();
     }
 
@@ -185,7 +189,13 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
         if (isLeader() && !spread().isMajority()) {
             throw new NotEnoughReplicasException("Too few regions have a copy of " + topicPartition() + " in sync");
         }
-        return super.appendRecordsToLeader(records, origin, acks, local, verification, transactionVersion);
+        Function<MemoryRecords, LogAppendInfo> append =
+                batch -> super.appendRecordsToLeader(batch, origin, acks, local, verification, transactionVersion);
+        Option<UnifiedLog> log = leaderLogIfLocal();
+        if (log.isEmpty()) {
+            throw new NotLeaderOrFollowerException("This node doesn't lead " + topicPartition());
+        }
+        return appends.append(log.get(), records, append);
     }
 
     /** Kafka credits a follower with all that precedes the batch which it finds. Past damage, that is too much. */

@@ -23,7 +23,7 @@ record NodeParts(
         Confirmations confirmations,
         AcceptedLosses acceptedLosses,
         LostOffsets lostOffsets,
-        StrandedIds strandedIds,
+        TimedAppends timedAppends,
         LossFence fence,
         List<NodeConfig> controllers,
         Function<Predicate<Server>, Testimony> someServers) {

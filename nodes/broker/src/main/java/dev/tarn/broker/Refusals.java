@@ -87,13 +87,18 @@ final class Refusals implements GuardedBroker.Rules {
     }
 
     @Override
+    public TimedAppends timedAppends() {
+        return node.timedAppends();
+    }
+
+    @Override
     public Optional<ApiException> checkAppend(UnifiedLog log, MemoryRecords records) {
         TopicPartition partition = log.topicPartition();
         return LogAuthorizer.objection(partition, records)
                 .or(() -> node.fence().objection(LossFence.End.of(log), records))
                 .<ApiException>map(PolicyViolationException::new)
                 .or(() -> node.lostOffsets().objection(partition, log.logEndOffset(), records))
-                .or(() -> node.strandedIds().objection(log, records))
+                .or(() -> node.timedAppends().objection(records))
                 .or(() -> takeRoom(partition, records.sizeInBytes(), true).map(PolicyViolationException::new));
     }
 

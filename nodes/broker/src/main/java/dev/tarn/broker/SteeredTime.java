@@ -1,6 +1,7 @@
 package dev.tarn.broker;
 
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.utils.Time;
 
 /**
@@ -15,6 +16,8 @@ final class SteeredTime implements Time {
             return Math.clamp(targetMs, offsetMs - reachMs, offsetMs + reachMs);
         }
     }
+
+    private static final ScopedValue<Long> STILL_MS = ScopedValue.newInstance();
 
     private final LongSupplier monotonicMs;
     private volatile Course course;
@@ -42,8 +45,16 @@ final class SteeredTime implements Time {
         course = new Course(monotonicMs.getAsLong(), offsetMs, targetMs, msPerStep);
     }
 
+    /** The task's thread sees one time throughout. */
+    <T> T standingStill(Supplier<T> task) {
+        return ScopedValue.where(STILL_MS, milliseconds()).call(task::get);
+    }
+
     @Override
     public long milliseconds() {
+        if (STILL_MS.isBound()) {
+            return STILL_MS.get();
+        }
         long nowMs = monotonicMs.getAsLong();
         return nowMs + course.offsetAt(nowMs);
     }

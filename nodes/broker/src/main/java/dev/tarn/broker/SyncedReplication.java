@@ -147,7 +147,7 @@ final class SyncedReplication extends ReplicaManager {
         if (!KafkaFiles.isGuarded(name) || !(getPartition(name) instanceof HostedPartition.None)) {
             return super.getOrCreatePartition(name, delta, topicId);
         }
-        Partition partition = new GuardedPartition(name, topicId, time, this, notes, rules.confirmations());
+        Partition partition = new GuardedPartition(name, topicId, time, this, notes, rules);
         addOnlinePartition(name, partition);
         return Option.apply(new Tuple2<>(partition, true));
     }

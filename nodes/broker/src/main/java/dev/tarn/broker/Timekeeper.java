@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.tarn.broker.Timekeeping.Heard;
 import dev.tarn.log.ClockReading;
+import dev.tarn.log.ClockSteps;
 import dev.tarn.net.ElapsedClock;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClockReport;
@@ -107,14 +108,13 @@ final class Timekeeper implements AutoCloseable {
         return report.build();
     }
 
-    /** The same without the times that run, and cheap enough for every append. */
-    ClockReport standing() {
-        return standing;
+    ClockSteps steps() {
+        return keeping.steps();
     }
 
-    /** Only once the time is set. */
-    long nowMs() {
-        return time.join().milliseconds();
+    /** Only once it is set. */
+    SteeredTime time() {
+        return time.join();
     }
 
     private double skewSeconds() {

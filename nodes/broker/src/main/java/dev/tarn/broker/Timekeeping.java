@@ -4,10 +4,10 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.tarn.log.ClockReading;
+import dev.tarn.log.ClockSteps;
 import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.ClockStep;
-import dev.tarn.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *       all along. Otherwise the time is corrected, and the span in doubt is kept, so that no cut by time falls in it.
  * </ul>
  *
- * <p>A step forward is reported a round before it is taken, and by all nodes afterwards, for {@link StrandedIds}.
+ * <p>All nodes keep each other's steps forward, for {@link TimedAppends}.
  */
 final class Timekeeping {
     /** Half of what a cut by time allows for. */
@@ -40,9 +40,6 @@ final class Timekeeping {
 
     /** How long a start waits for a good answer before it makes do. */
     static final long START_PATIENCE_MS = 10_000;
-
-    /** Allows for a round's length, and for nodes' times being apart. */
-    static final long STEP_SLACK_MS = 3_000;
 
     private static final long EXACT_MS = 200;
     private static final int DOUBTS_KEPT = 64;
@@ -66,12 +63,11 @@ final class Timekeeping {
     private final IntSupplier majority;
     private final LongSupplier monotonicMs;
     private final long floorMs;
-    private final List<ClockStep> steps;
+    private volatile ClockSteps steps;
     private List<ClockDoubt> past;
     private @Nullable ClockDoubt open;
     private @Nullable SteeredTime time;
     private boolean corrected;
-    private boolean stepping;
     private long confirmedAtMs;
     private boolean everConfirmed;
     private @Nullable Long resumedOffsetMs;
@@ -84,12 +80,17 @@ final class Timekeeping {
         floorMs = Math.max(saved.getFloorMs(), saved.getLogMs());
         resumedOffsetMs = saved.hasKeptMs() ? saved.getKeptMs() - monotonicMs.getAsLong() : null;
         setMs = saved.hasSetMs() ? saved.getSetMs() : floorMs;
-        steps = new ArrayList<>(saved.getStepsList());
+        steps = ClockSteps.NONE.with(saved.getStepsList());
         past = saved.getDoubtsList().stream().filter(ClockDoubt::hasUntilMs).toList();
         open = saved.getDoubtsList().stream()
                 .filter(doubt -> !doubt.hasUntilMs())
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Any thread may ask. A step is among them before the time takes it. */
+    ClockSteps steps() {
+        return steps;
     }
 
     Optional<SteeredTime> time() {
@@ -109,8 +110,7 @@ final class Timekeeping {
                 .setFloorMs(floorMs)
                 .setSetMs(setMs)
                 .setConfirmed(time != null && open == null)
-                .setStepping(stepping)
-                .addAllSteps(steps)
+                .addAllSteps(steps.toList())
                 .addAllDoubts(past);
         return (open == null ? report : report.addDoubts(open)).build();
     }
@@ -151,7 +151,7 @@ final class Timekeeping {
                         : agreed.map(found -> mostExact(found, heard)).orElseGet(() -> guess(heard, floor)));
         long nowMs = started.milliseconds();
         time = started;
-        learnSteps(heard, nowMs);
+        learnSteps(heard);
         setMs = heard.stream()
                 .filter(node -> node.report.hasKeptMs() && node.report.hasSetMs())
                 .mapToLong(node -> node.report.getSetMs())
@@ -202,9 +202,7 @@ final class Timekeeping {
                 .flatMap(node -> node.report.getDoubtsList().stream())
                 .filter(ClockDoubt::hasUntilMs)
                 .forEach(this::keep);
-        learnSteps(heard, own.milliseconds());
-        boolean announced = stepping;
-        stepping = false;
+        learnSteps(heard);
         ClockReading wall = agreedWall(heard).orElse(null);
         if (wall == null) {
             return;
@@ -226,11 +224,11 @@ final class Timekeeping {
         boolean outvoted = confirmedLogs(heard).stream().anyMatch(log -> log.distanceMs(wall) <= TOLERANCE_MS);
         if (corrected || !everConfirmed || outvoted || own.milliseconds() - confirmedAtMs > PATIENCE_MS) {
             if (wall.offsetMs() > offsetMs) {
-                if (!announced) {
-                    stepping = true;
-                    return;
-                }
-                keep(step(own.milliseconds(), wall.offsetMs() - offsetMs, outvoted && everConfirmed));
+                long nowMs = own.milliseconds();
+                keep(List.of(ClockStep.newBuilder()
+                        .setUntilMs(nowMs)
+                        .setToMs(nowMs + wall.offsetMs() - offsetMs)
+                        .build()));
             }
             if (!corrected && !outvoted) {
                 // The clocks may have been wrong ever since the log took its time from them, and be right only now.
@@ -243,40 +241,13 @@ final class Timekeeping {
         }
     }
 
-    /** @param alone others have kept the time, so only its own stamps since it last agreed with them were early */
-    private ClockStep step(long nowMs, long aheadMs, boolean alone) {
-        long fromMs = nowMs - Limits.ID_WINDOW_MS;
-        if (alone) {
-            fromMs = Math.max(fromMs, confirmedAtMs);
-        }
-        fromMs -= STEP_SLACK_MS;
-        return ClockStep.newBuilder()
-                // This step ends the earlier ones early too.
-                .setFromMs(
-                        alone
-                                ? fromMs
-                                : steps.stream().mapToLong(ClockStep::getFromMs).reduce(fromMs, Math::min))
-                .setUntilMs(nowMs)
-                .setToMs(nowMs + aheadMs)
-                .build();
+    private void learnSteps(List<Heard> heard) {
+        heard.forEach(node -> keep(node.report.getStepsList()));
     }
 
-    private void learnSteps(List<Heard> heard, long nowMs) {
-        heard.stream().flatMap(node -> node.report.getStepsList().stream()).forEach(this::keep);
-        steps.removeIf(step -> nowMs - step.getToMs() > Limits.ID_WINDOW_MS + STEP_SLACK_MS);
-    }
-
-    private void keep(ClockStep step) {
-        if (steps.stream().noneMatch(known -> covers(known, step))) {
-            steps.removeIf(known -> covers(step, known));
-            steps.add(step);
-        }
-    }
-
-    private static boolean covers(ClockStep wide, ClockStep narrow) {
-        return wide.getFromMs() <= narrow.getFromMs()
-                && wide.getUntilMs() >= narrow.getUntilMs()
-                && wide.getToMs() >= narrow.getToMs();
+    private void keep(List<ClockStep> more) {
+        ClockSteps known = steps;
+        steps = known.with(more);
     }
 
     private void confirm(long nowMs) {

@@ -37,6 +37,9 @@ final class UserAppends {
             if (LossFence.endsAHold(records) || AcceptedLosses.acceptedBy(records) > 0) {
                 return Optional.of("Only a controller may accept a loss");
             }
+            if (claimsAStep(records)) {
+                return Optional.of("Only a log node may record a step of the log's time");
+            }
             return dataset.flatMap(known -> refusal(state, known, records))
                     .or(() ->
                             dataset.map(known -> known.getSpec().getTtlMs() > 0).orElse(true) && expires(records)
@@ -72,6 +75,17 @@ final class UserAppends {
             }
         }
         return true;
+    }
+
+    private static boolean claimsAStep(MemoryRecords records) {
+        for (Record record : records.records()) {
+            if (AcceptedLosses.heartbeat(record)
+                    .filter(mark -> mark.getSkippedMs() != 0)
+                    .isPresent()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean expires(MemoryRecords records) {

@@ -10,10 +10,10 @@ import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import dev.tarn.broker.copy.Condition;
 import dev.tarn.known.KnownBug;
+import dev.tarn.log.ClockSteps;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.CleanStop;
-import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
@@ -157,7 +157,11 @@ class GuardTest {
                 new Confirmations(disk),
                 losses,
                 new LostOffsets(layout, ClusterState::getDefaultInstance, losses, () -> 0, (_, _) -> false),
-                new StrandedIds(layout, ClockReport::getDefaultInstance, () -> 0),
+                new TimedAppends(
+                        layout,
+                        ClusterState::getDefaultInstance,
+                        () -> new SteeredTime(() -> 0, 0),
+                        () -> ClockSteps.NONE),
                 new LossFence(layout, ClusterState::getDefaultInstance, 0),
                 List.of(),
                 _ -> testimony);

@@ -1,23 +1,25 @@
 package dev.tarn.broker;
 
-import com.google.protobuf.ByteString;
+import com.google.common.collect.ImmutableList;
+import dev.tarn.log.ClockSteps;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
-import dev.tarn.proto.ClockReport;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.StreamRecord;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.server.util.KafkaScheduler;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
-import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
 import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
@@ -27,6 +29,8 @@ final class StampedStream implements AutoCloseable {
     private final KafkaLayout layout = new KafkaLayout(LogNodes.cluster(Path.of("unused"), 12000, 3));
     private final UnifiedLog log;
     private long stampMs;
+    private final SteeredTime time = new SteeredTime(() -> stampMs, 0);
+    int format = 4;
 
     StampedStream(Path dir) throws IOException {
         log = UnifiedLog.create(
@@ -36,7 +40,7 @@ final class StampedStream implements AutoCloseable {
                 0,
                 new KafkaScheduler(1),
                 new BrokerTopicStats(),
-                new SteeredTime(() -> stampMs, 0),
+                time,
                 60_000,
                 new ProducerStateManagerConfig(60_000, false),
                 60_000,
@@ -45,39 +49,52 @@ final class StampedStream implements AutoCloseable {
                 Optional.empty());
     }
 
-    static StreamRecord write(String id) {
-        return StreamRecord.newBuilder()
-                .setKey(ByteString.copyFromUtf8("k"))
-                .setDelete(true)
-                .setId(id)
-                .build();
+    /** As a leader with that time, which knows of those steps. Returns the record's offset. */
+    long append(long nowMs, ClockSteps steps) {
+        return append(nowMs, steps, 0);
     }
 
-    StrandedIds guard(ClockReport report, long nowMs, Executor searcher, long maxIds) {
-        return new StrandedIds(layout, () -> report, () -> nowMs, searcher, maxIds);
-    }
-
-    /** Appends it unless the guard objects. */
-    Optional<ApiException> offer(StrandedIds guard, long nowMs, StreamRecord write) throws IOException {
-        Optional<ApiException> objection = guard.objection(log, batch(write));
-        if (objection.isEmpty()) {
-            append(nowMs, write, 0);
-        }
-        return objection;
-    }
-
-    void append(long nowMs, StreamRecord write, int epoch) throws IOException {
+    long append(long nowMs, ClockSteps steps, long timestamp) {
         stampMs = nowMs;
-        log.appendAsLeader(batch(write), epoch);
+        ClusterState state = ClusterState.newBuilder()
+                .setLogId(1)
+                .setRaisedFormat(format)
+                .build();
+        MemoryRecords records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, new byte[0]));
+        return new TimedAppends(layout, () -> state, () -> time, () -> steps).append(log, records, batch -> {
+            try {
+                return log.appendAsLeader(batch, 0).firstOffset();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
-    void trim(long offset) throws IOException {
-        log.updateHighWatermark(log.logEndOffset());
-        log.maybeIncrementLogStartOffset(offset, LogStartOffsetIncrementReason.ClientRecordDeletion);
+    /** What each record says was stepped over. */
+    List<Long> skips() {
+        return from(0).stream().map(StampedStream::skippedMs).toList();
     }
 
-    private static MemoryRecords batch(StreamRecord write) {
-        return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(write.toByteArray()));
+    /** The time from that record to the last, less the steps that are recorded between. */
+    long ageMs(long offset) {
+        List<Record> records = from(offset);
+        return records.getLast().timestamp()
+                - records.getFirst().timestamp()
+                - records.stream().mapToLong(StampedStream::skippedMs).sum();
+    }
+
+    private static long skippedMs(Record record) {
+        return AcceptedLosses.heartbeat(record).map(StreamRecord::getSkippedMs).orElse(0L);
+    }
+
+    private List<Record> from(long offset) {
+        try {
+            return ImmutableList.copyOf(log.read(offset, 1 << 20, FetchIsolation.LOG_END, true)
+                    .records
+                    .records());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

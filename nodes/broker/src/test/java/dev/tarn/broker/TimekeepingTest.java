@@ -1,6 +1,7 @@
 package dev.tarn.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.tarn.broker.Timekeeping.Heard;
 import dev.tarn.known.KnownBug;
@@ -12,15 +13,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.common.errors.RetriableException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three regions in virtual time. The true time is the monotonic time plus EPOCH_MS. */
@@ -82,9 +80,8 @@ class TimekeepingTest {
         }
 
         /** As the partition's new leader. */
-        Optional<ApiException> offer(StampedStream stream, String id) throws IOException {
-            long timeMs = keeping.time().orElseThrow().milliseconds();
-            return stream.offer(stream.guard(report(), timeMs, Runnable::run, 100), timeMs, StampedStream.write(id));
+        long append(StampedStream stream) {
+            return stream.append(keeping.time().orElseThrow().milliseconds(), keeping.steps());
         }
 
         List<ClockDoubt> doubts() {
@@ -274,28 +271,31 @@ class TimekeepingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {20_000, HOUR_MS})
-    void clocksThatArePutForwardEndNoIdsWindowEarly(long errorMs, @TempDir Path dir) throws IOException {
+    @CsvSource({"20000, true", "20000, false", "3600000, true", "3600000, false"})
+    void clocksThatArePutForwardEndNoIdsWindowEarly(long errorMs, boolean busy, @TempDir Path dir) throws IOException {
         try (StampedStream stream = new StampedStream(dir)) {
             startAll();
             west.up = false;
             nodes.forEach(node -> node.wallErrorMs = errorMs);
             run(Timekeeping.PATIENCE_MS - 8_000);
-            assertThat(east.offer(stream, "first")).isEmpty();
+            long first = east.append(stream);
             run(16_000);
             assertThat(east.errorMs()).isGreaterThan(errorMs - 1_000);
-            assertThat(east.offer(stream, "new")).isEmpty();
+            if (busy) {
+                east.append(stream);
+            }
 
             run(Limits.ID_WINDOW_MS - 22_000);
             east.restartProcess();
             west.start();
             run(1_000);
-            for (Node node : nodes) {
-                assertThat(node.offer(stream, "first")).containsInstanceOf(PolicyViolationException.class);
+            for (Node node : List.of(west, central, east)) {
+                node.append(stream);
+                assertThat(stream.ageMs(first)).isLessThan(Limits.ID_WINDOW_MS);
             }
             run(20_000);
-            assertThat(west.offer(stream, "first")).isEmpty();
-            assertThat(nodes).allMatch(node -> node.report().getStepsCount() == 0);
+            west.append(stream);
+            assertThat(stream.ageMs(first)).isGreaterThan(Limits.ID_WINDOW_MS);
         }
     }
 
@@ -305,12 +305,13 @@ class TimekeepingTest {
             startAll();
             nodes.forEach(node -> node.wallErrorMs = HOUR_MS);
             run(Timekeeping.PATIENCE_MS - 8_000);
-            assertThat(east.offer(stream, "first")).isEmpty();
+            long first = east.append(stream);
             run(16_000);
             nodes.forEach(node -> node.wallErrorMs = 2 * HOUR_MS);
             run(Timekeeping.PATIENCE_MS + 8_000);
             assertThat(east.errorMs()).isGreaterThan(2 * HOUR_MS - 1_000);
-            assertThat(east.offer(stream, "first")).containsInstanceOf(PolicyViolationException.class);
+            east.append(stream);
+            assertThat(stream.ageMs(first)).isCloseTo(Timekeeping.PATIENCE_MS + 24_000, within(1_000L));
         }
     }
 
@@ -318,19 +319,17 @@ class TimekeepingTest {
     void norDoesAMachineThatLeadsAsItWakes(@TempDir Path dir) throws IOException {
         try (StampedStream stream = new StampedStream(dir)) {
             startAll();
-            assertThat(east.offer(stream, "old")).isEmpty();
+            east.append(stream);
             run(60_000);
             east.up = false;
             run(HOUR_MS);
-            assertThat(west.offer(stream, "other")).isEmpty();
+            west.append(stream);
             east.frozenMs = HOUR_MS;
             east.up = true;
-            assertThat(east.offer(stream, "first")).isEmpty();
-            run(ROUND_MS);
-            assertThat(east.offer(stream, "new")).containsInstanceOf(RetriableException.class);
-            run(1_000);
-            assertThat(west.offer(stream, "first")).containsInstanceOf(PolicyViolationException.class);
-            assertThat(west.offer(stream, "old")).isEmpty();
+            long first = east.append(stream);
+            run(ROUND_MS + 1_000);
+            west.append(stream);
+            assertThat(stream.ageMs(first)).isLessThan(2_000);
         }
     }
 

@@ -49,6 +49,12 @@ class UserAppendsTest {
     }
 
     @Test
+    void noRecordOfAUserClaimsAStepOfTheTime() {
+        assertThat(objection(STREAM, WRITE.toByteArray(), StreamMarks.step(Long.MAX_VALUE)))
+                .isPresent();
+    }
+
+    @Test
     void noRecordOfAUserAcceptsALoss() {
         assertThat(objection(STREAM, StreamMarks.checkLosses(dataset.build()))).isEmpty();
         assertThat(objection(

@@ -3,6 +3,7 @@ package dev.tarn.controller;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tarn.log.ClockReading;
+import dev.tarn.log.ClockSteps;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
@@ -149,9 +150,16 @@ final class Cuts {
         long cutMs =
                 begin.getTaken() ? Math.min(begin.getTimeMs(), begin.getResolvedAsOfMs()) : begin.getResolvedAsOfMs();
         // A time that is still to come cuts the stream at its end.
-        long fromMs = cutMs - Limits.ID_WINDOW_MS - FUTURE_SLACK_MS - 2 * SLACK_MS;
-        return world.admin()
-                .offsetsAt(Topic.stream(dataset.getId()), begin.getCutList(), fromMs)
+        long keptMs = Limits.ID_WINDOW_MS + FUTURE_SLACK_MS + 2 * SLACK_MS;
+        return world.clockDoubts()
+                .ask()
+                .thenApply(reports -> ClockSteps.NONE
+                        .with(reports.stream()
+                                .flatMap(report -> report.getStepsList().stream())
+                                .toList())
+                        .before(cutMs, keptMs))
+                .thenCompose(
+                        fromMs -> world.admin().offsetsAt(Topic.stream(dataset.getId()), begin.getCutList(), fromMs))
                 .exceptionally(_ -> dataset.getTrimList())
                 .thenApply(offsets -> resolved.addAllKeepFrom(offsets).build());
     }

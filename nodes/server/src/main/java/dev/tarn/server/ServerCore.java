@@ -298,6 +298,7 @@ public final class ServerCore implements CallHandler {
                 .setMayHaveLostNote(note.isEmpty())
                 .setLogNote(note.orElse(LogNote.getDefaultInstance()))
                 .setStrained(strained);
+        resources.clockWitness().refresh();
         resources.clockWitness().keptMs().ifPresent(report::setKeptLogMs);
         replicas.describe(report);
         control.logLost().ifPresent(report::addTroubles);
@@ -336,10 +337,20 @@ public final class ServerCore implements CallHandler {
         Gauge.builder("tarn.server." + name, value).register(resources.meters());
     }
 
+    /** Writers need it for their deadlines, and may not be able to reach the log nodes' guard. */
+    private Reply withLogTime(Reply reply) {
+        Reply.Builder timed = reply.toBuilder();
+        resources
+                .clockWitness()
+                .earliestMs()
+                .ifPresent(logMs -> timed.getStateUpdateBuilder().setLogMs(logMs));
+        return timed.build();
+    }
+
     @Override
     public CompletableFuture<Reply> handle(Call call) {
         if (call.hasSyncState()) {
-            return control.answer(call.getSyncState());
+            return control.answer(call.getSyncState()).thenApply(this::withLogTime);
         }
         long arrivedMs = resources.loop().nowMs();
         return CompletableFuture.completedFuture(call)

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -56,6 +57,7 @@ public final class StateFollower implements AutoCloseable {
     private final StateFeed feed;
     private volatile boolean closed;
     private boolean prefersDatasets;
+    private BiConsumer<Long, Long> onLogTime = (logMs, withinMs) -> {};
     private volatile @Nullable TarnException lastFailure;
     private @Nullable String source;
     private int failuresInARow;
@@ -91,6 +93,11 @@ public final class StateFollower implements AutoCloseable {
     public StateFollower preferringDatasets() {
         prefersDatasets = true;
         return this;
+    }
+
+    /** Before the start. It hears the time that the log's clock has shown, and how long ago that was at most. */
+    public void onLogTime(BiConsumer<Long, Long> listener) {
+        onLogTime = listener;
     }
 
     public void start() {
@@ -334,6 +341,9 @@ public final class StateFollower implements AutoCloseable {
 
     private boolean apply(StateUpdate update, long sentMs) {
         feed.checkLineage(update.getPosition());
+        if (update.hasLogMs()) {
+            onLogTime.accept(update.getLogMs(), loop.nowMs() - sentMs);
+        }
         if (!update.getLogLost().isEmpty() && logLost().isEmpty()) {
             suspectLoss(update.getLogLost());
         }

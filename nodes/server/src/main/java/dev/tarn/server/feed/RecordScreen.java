@@ -2,6 +2,7 @@ package dev.tarn.server.feed;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
@@ -49,6 +50,7 @@ final class RecordScreen {
         }
         require(record.getFormat() == StreamRecords.formatOf(record), "is in a format that the cluster doesn't use");
         require(record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET, "has no change");
+        require(StreamMarks.isTrueStep(record, bytes) || record.getSkippedMs() == 0, "is no log node's step");
         if (record.hasHeartbeat()) {
             // What follows an accepted loss must be read under the version that came with it.
             boolean unheard = record.getLossesAccepted() > dataset.getLossesAccepted() && !schemasCurrent;

@@ -28,11 +28,13 @@ public final class ClockWitness {
     /** Heartbeats that wait for the log use it this often at least. */
     private static final long IN_USE_MS = 120_000;
 
+    private static final ClockReading NO_READING = new ClockReading(0, 0);
+
     private final Loop loop;
     private final Consumer<Members> logNodes;
     private final @Nullable IntFunction<CompletableFuture<ClockReport>> source;
     private ClockReport report = ClockReport.getDefaultInstance();
-    private ClockReading reading = new ClockReading(0, 0);
+    private volatile ClockReading reading = NO_READING;
     private @Nullable ClockReading confirmed;
     private long answeredMs;
     private long nextAskMs = Long.MIN_VALUE;
@@ -91,6 +93,14 @@ public final class ClockWitness {
                 : OptionalLong.empty();
     }
 
+    /** The earliest that the log's time can be now, by the last answer, even in an outage. Any thread may ask. */
+    public OptionalLong earliestMs() {
+        ClockReading last = reading;
+        return last.equals(NO_READING)
+                ? OptionalLong.empty()
+                : OptionalLong.of(loop.nowMs() + last.offsetMs() - last.errorMs());
+    }
+
     /** Whether it knows nothing yet, but soon should. */
     public boolean isAwaited() {
         refresh();
@@ -101,7 +111,8 @@ public final class ClockWitness {
         return report.hasLogMs() && loop.nowMs() - answeredMs <= VALID_MS;
     }
 
-    private void refresh() {
+    /** Asks again if that is due. */
+    public void refresh() {
         long sentMs = loop.nowMs();
         if (source == null || asking || sentMs < nextAskMs) {
             return;

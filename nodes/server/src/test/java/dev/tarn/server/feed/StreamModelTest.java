@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.ExpiryLimit;
@@ -52,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two replicas take random writes of every kind from the log and from each other, through compaction, pushes,
@@ -83,6 +85,9 @@ class StreamModelTest {
     private long nowMs = 100 * TICK_MS;
     private int trim;
     private int ids;
+    private boolean stepping;
+    /** By so much the append times are ahead of the true time, by which the {@link Replay} goes. */
+    private long skippedMs;
 
     /** A checkpoint has the push that it is of. */
     private record Version(int id, Replay.Push push, Beneath beneath, long minPosition) {}
@@ -92,10 +97,17 @@ class StreamModelTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void stepsOfTheLogsTimeChangeNoAnswer(int seed) {
+        stepping = true;
+        everyVersionReadsAsItsWritesReplayed(seed);
+    }
+
+    @ParameterizedTest
     @MethodSource("seeds")
     void everyVersionReadsAsItsWritesReplayed(int seed) {
         random = new Random(seed);
-        replay = new Replay(log, random.nextInt(3) == 0, random.nextInt(3) == 0 ? 12 * TICK_MS : 0);
+        replay = new Replay(log, random.nextInt(3) == 0, !stepping && random.nextInt(3) == 0 ? 12 * TICK_MS : 0);
         dataset = Dataset.newBuilder()
                 .setSpec(DatasetSpec.newBuilder()
                         .addKeyColumns("id")
@@ -142,10 +154,17 @@ class StreamModelTest {
 
     private void write() {
         nowMs += random.nextInt(3) * TICK_MS;
+        if (stepping && random.nextInt(20) == 0) {
+            long stepMs = random.nextInt(1, 60) * TICK_MS;
+            skippedMs += stepMs;
+            records.add(new LogRecord(log.size(), 1, nowMs + skippedMs, StreamMarks.step(stepMs)));
+            log.add(new Write("", Change.HEARTBEAT, Map.of(), 1, null, "", nowMs));
+        }
         Write write = !log.isEmpty() && random.nextInt(7) == 0
                 ? log.get(Math.max(0, log.size() - 1 - random.nextInt(50))).againAt(nowMs)
                 : newWrite();
-        records.add(new LogRecord(log.size(), 1, nowMs, encode(write).toByteArray()));
+        records.add(
+                new LogRecord(log.size(), 1, nowMs + skippedMs, encode(write).toByteArray()));
         log.add(write);
     }
 

@@ -79,6 +79,7 @@ public final class Explanation {
             if (logged.offset() >= cut) {
                 history.pass(write, logged);
             }
+            history.ageIds(write, logged);
             boolean ofOtherPush = write.hasRestored()
                     && write.getRestored().getPushId() != pushBeneath().getId();
             if (write.getKey().equals(key) && !write.hasHeartbeat() && !ofOtherPush && isSound(write)) {

@@ -1,16 +1,17 @@
 package dev.tarn.cli.read;
 
 import dev.tarn.log.LogRecord;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.KeyOrigin;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.records.ValueCodec;
 import dev.tarn.store.LogClock;
+import dev.tarn.store.RecentIds;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -66,7 +67,9 @@ final class KeyHistory {
     private final Deque<Entry> last = new ArrayDeque<>();
     private final Map<Effect, Long> counts = new EnumMap<>(Effect.class);
     /** When each came last, oldest first. */
-    private final SequencedMap<String, Long> ids = new LinkedHashMap<>();
+    private final SequencedMap<String, Sent> ids = new LinkedHashMap<>();
+
+    private LogClock idClock = LogClock.at(0);
 
     /** The last put or delete that counted. */
     private @Nullable Entry whole;
@@ -132,10 +135,19 @@ final class KeyHistory {
         }
     }
 
+    /** For each of the partition's records, also those before the cut, before it is added. */
+    void ageIds(StreamRecord record, LogRecord logged) {
+        idClock = idClock.then(
+                logged.offset(),
+                logged.appendTimeMs(),
+                StreamMarks.isTrueStep(record, logged.value()) ? record : StreamRecord.getDefaultInstance(),
+                logged.epoch());
+    }
+
     /** Writes from before the cut, and those that a checkpoint has, only tell repeats. */
     void add(StreamRecord write, long offset, long savedMs) {
         boolean admitted = AppendWindows.admit(write, savedMs);
-        boolean repeat = admitted && isRepeat(write.getId(), savedMs);
+        boolean repeat = admitted && isRepeat(write.getId(), new Sent(offset, savedMs));
         if (offset < Math.max(rules.cut, summedBelow)) {
             return;
         }
@@ -179,11 +191,18 @@ final class KeyHistory {
         return hidesPush;
     }
 
-    private boolean isRepeat(String id, long savedMs) {
-        while (!ids.isEmpty() && savedMs - ids.firstEntry().getValue() > Limits.ID_WINDOW_MS) {
+    private record Sent(long offset, long savedMs) {
+        boolean isRemembered(LogClock clock) {
+            return RecentIds.isInWindow(offset, savedMs, clock);
+        }
+    }
+
+    private boolean isRepeat(String id, Sent now) {
+        while (!ids.isEmpty() && !ids.firstEntry().getValue().isRemembered(idClock)) {
             ids.pollFirstEntry();
         }
-        return !id.isEmpty() && ids.putLast(id, savedMs) != null;
+        Sent earlier = id.isEmpty() ? null : ids.putLast(id, now);
+        return earlier != null && earlier.isRemembered(idClock);
     }
 
     private Effect judge(StreamRecord write) {

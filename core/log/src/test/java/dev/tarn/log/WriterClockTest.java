@@ -1,0 +1,34 @@
+package dev.tarn.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class WriterClockTest {
+    private long nowMs;
+    private final WriterClock clock = new WriterClock(() -> nowMs);
+
+    @Test
+    void aGuessThatIsAheadGivesWayToAServer() {
+        clock.told(900_000, 0);
+        clock.told(500_000, 500);
+        nowMs += 7;
+        assertThat(clock.nowMs()).hasValue(500_007);
+    }
+
+    @Test
+    void aSlowAnswerTakesNoPatienceFromLaterWrites() {
+        clock.told(500_000, 0);
+        nowMs += 12_000;
+        clock.saw(500_000, 12_000);
+        assertThat(clock.nowMs()).hasValue(512_000);
+    }
+
+    @Test
+    void aServerThatHasMissedAStepDoesNotTakeItBack() {
+        clock.told(500_000, 0);
+        clock.saw(900_000, 20);
+        clock.told(500_000, 500);
+        assertThat(clock.nowMs()).hasValue(900_000);
+    }
+}
