@@ -8,8 +8,8 @@
 
 **Cause.** It took the servers' refusal of its feed for an outage.
 
-**Fix.** While servers refuse its feed, it sends reads to them, and so gives their error. Its files stay, and `scan` reads them:
-the data has left the cluster, and its process could read the files anyway.
+**Fix.** While servers refuse its feed, it sends reads to them, and so gives their error. A `scan` throws that error too, also midway. At first it didn't, as the
+process could read the files anyway, but an honest application then went on exporting rows with no sign that it had lost the right.
 
 **Wrong guess.** The first fix waited for the reader to lag and ask the servers. One of a dataset without streamed writes never
 lags, since the control state vouches for it.

@@ -24,6 +24,7 @@ public final class EmbeddedCore {
     final Follower follower;
 
     private final TarnClient client;
+    private final ReadRight right;
     private final String dataset;
     private final Loop loop;
     private final Executor mayBlock;
@@ -51,7 +52,7 @@ public final class EmbeddedCore {
         try {
             disk.limitTo(options.maxDiskBytes());
             Holder.Embedded holder = new Holder.Embedded(client.region(), options::holds, random.nextInt(1 << 20));
-            ReadRight right = new ReadRight(resources.live().transport());
+            right = new ReadRight(resources.live().transport());
             follower = new Follower(dataset, holder, client.control(), resources.withLive(right), disk, memory);
             ReadService replicas = new ReadService(follower.catalog, loop, mayBlock, resources.meters());
             reads = new LocalFirstReads(follower, replicas, client.servers(), right, loop);
@@ -80,6 +81,7 @@ public final class EmbeddedCore {
 
     /** As {@link EmbeddedReader#scan}. It waits for each partition through {@code await}. */
     public long scan(Consumer<Row> action, Function<CompletableFuture<RowCursor>, RowCursor> await) {
+        right.require();
         Serving serving = follower.serving();
         if (serving == null) {
             throw follower.notServing();
@@ -89,6 +91,7 @@ public final class EmbeddedCore {
             try (RowCursor rows = await.apply(follower.snapshot(serving, partition))) {
                 Supplier<@Nullable Row> next = () -> next(rows, serving);
                 for (Row row = stores.read(next); row != null; row = stores.read(next)) {
+                    right.require();
                     action.accept(row);
                 }
             }

@@ -201,7 +201,7 @@ public final class EmbeddedReader implements AutoCloseable {
     /**
      * Gives each row that the reader holds to the action, in no order, and returns their version. Each partition is read
      * as it was at one moment. Throws UNAVAILABLE if the reader is not ready, a partition is damaged or being fetched again, or the
-     * version is retired meanwhile.
+     * version is retired meanwhile, and the servers' refusal once the user's right has ended.
      */
     public long scan(Consumer<Row> action) {
         return core.scan(action, TarnClient::await);

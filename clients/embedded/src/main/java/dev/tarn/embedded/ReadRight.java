@@ -8,18 +8,27 @@ import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Tells from the servers' answers to the feed whether the reader may still read. Silence changes nothing. Thread-safe. */
 final class ReadRight implements Transport {
     private final Transport servers;
-    private volatile boolean denied;
+    private volatile @Nullable TarnException denial;
 
     ReadRight(Transport servers) {
         this.servers = servers;
     }
 
     boolean isDenied() {
-        return denied;
+        return denial != null;
+    }
+
+    /** Throws the servers' refusal, while that stands. */
+    void require() {
+        TarnException refusal = denial;
+        if (refusal != null) {
+            throw new TarnException(refusal.code(), refusal.getMessage(), refusal);
+        }
     }
 
     static boolean isDenial(TarnException failure) {
@@ -40,7 +49,7 @@ final class ReadRight implements Transport {
         if (call.hasFetchStream()) {
             reply.whenComplete((_, failure) -> {
                 if (failure == null || isDenial(TarnException.from(failure))) {
-                    denied = failure != null;
+                    denial = failure == null ? null : TarnException.from(failure);
                 }
             });
         }

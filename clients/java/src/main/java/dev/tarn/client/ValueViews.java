@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to a batch-get, with its values where they arrived. Close it when you have used them, so that the next reply
- * goes to the same memory; a buffer from {@link #get} then shows other bytes. One that is never closed is ordinary garbage.
+ * can go to the same memory. That happens only if {@link #get} has shown none of it. One that is never closed is ordinary garbage.
  * One thread may use it at a time.
  */
 public final class ValueViews implements AutoCloseable {
@@ -30,6 +30,8 @@ public final class ValueViews implements AutoCloseable {
     private final byte @Nullable [] @Nullable [] frames;
 
     private boolean closed;
+    /** Nothing can take a buffer back, or tell when its last slice is gone. */
+    private boolean shown;
 
     /** Throws TOO_LARGE if the values are past the limit, counting each repeat, and uncompressed. */
     ValueViews(Answers answers, int @Nullable [] order, Coding coding, long lagMs, long streamLagMs, Dataset dataset) {
@@ -81,7 +83,10 @@ public final class ValueViews implements AutoCloseable {
         return order == null ? answers.arrays.length : order.length;
     }
 
-    /** The value of the key at this index as a read-only buffer, or null if it is absent. A compressed one is decoded anew. */
+    /**
+     * The value of the key at this index as a read-only buffer, or null if it is absent. A compressed one is decoded anew.
+     * The buffer stays right after {@link #close}, so its memory isn't used again, as it is after {@link #copyTo}.
+     */
     public @Nullable ByteBuffer get(int index) {
         checkOpen();
         int key = keyAt(Objects.checkIndex(index, size()));
@@ -89,9 +94,33 @@ public final class ValueViews implements AutoCloseable {
             return ByteBuffer.wrap(coding.decode(frames[key])).asReadOnlyBuffer();
         }
         byte[] array = answers.arrays[key];
+        shown |= array != null;
         return array == null
                 ? null
                 : ByteBuffer.wrap(array).asReadOnlyBuffer().slice(answers.starts[key], answers.lengths[key]);
+    }
+
+    /** The size in bytes of the value at this index, or -1 if it is absent. */
+    public int length(int index) {
+        checkOpen();
+        int key = keyAt(Objects.checkIndex(index, size()));
+        if (frames != null && frames[key] != null) {
+            return coding.decodedBytes(frames[key]);
+        }
+        return answers.arrays[key] == null ? -1 : answers.lengths[key];
+    }
+
+    /** Puts the value at this index into the buffer, which needs room for its {@link #length}. False if it is absent. */
+    public boolean copyTo(int index, ByteBuffer target) {
+        checkOpen();
+        int key = keyAt(Objects.checkIndex(index, size()));
+        byte[] array = answers.arrays[key];
+        if (frames != null && frames[key] != null) {
+            target.put(coding.decode(frames[key]));
+        } else if (array != null) {
+            target.put(array, answers.starts[key], answers.lengths[key]);
+        }
+        return array != null;
     }
 
     /** The one version that all values come from. A held push has 0. */
@@ -116,7 +145,9 @@ public final class ValueViews implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        answers.recycle();
+        if (!shown) {
+            answers.recycle();
+        }
     }
 
     /** Gives each value an array of its own, and closes this. Those that are compressed are decoded when first taken. */

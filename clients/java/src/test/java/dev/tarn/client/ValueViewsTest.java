@@ -24,7 +24,12 @@ class ValueViewsTest {
 
     private static List<String> text(ValueViews views) {
         return IntStream.range(0, views.size())
-                .mapToObj(views::get)
+                .mapToObj(index -> {
+                    ByteBuffer copy = ByteBuffer.allocate(Math.max(0, views.length(index)));
+                    ByteBuffer copied = views.copyTo(index, copy) ? copy.flip() : null;
+                    assertThat(copied).isEqualTo(views.get(index));
+                    return copied;
+                })
                 .map(value -> value == null ? "null" : UTF_8.decode(value).toString())
                 .toList();
     }
@@ -61,6 +66,18 @@ class ValueViewsTest {
         assertThat(copied.get(2)).asString(UTF_8).isEqualTo("k2@1");
         kept.close();
         assertThatThrownBy(() -> kept.get(0)).hasMessageContaining("closed");
+    }
+
+    @Test
+    void aBufferStaysRightAfterItsResultIsClosed() {
+        ByteBuffer kept;
+        try (ValueViews views = read(keys(1))) {
+            kept = views.get(0).slice();
+        }
+        for (int i = 1; i < 50; i++) {
+            read(keys(i + 1).subList(i, i + 1)).close();
+        }
+        assertThat(UTF_8.decode(kept).toString()).isEqualTo("k0@1");
     }
 
     @Test

@@ -46,6 +46,8 @@ public interface Target {
             long version,
             long lagMs,
             @Nullable ValueViews views) {
+        private static final ThreadLocal<ByteBuffer> COPIES = ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
+
         public Answer(List<byte @Nullable []> values, long version, long lagMs) {
             this(values, version, lagMs, null);
         }
@@ -58,10 +60,16 @@ public interface Target {
             return views == null ? values.size() : views.size();
         }
 
+        /** The thread's next call overwrites it. */
         @Nullable
         public ByteBuffer value(int index) {
             if (views != null) {
-                return views.get(index);
+                ByteBuffer copy = COPIES.get();
+                if (copy.capacity() < views.length(index)) {
+                    copy = ByteBuffer.allocate(2 * views.length(index));
+                    COPIES.set(copy);
+                }
+                return views.copyTo(index, copy.clear()) ? copy.flip() : null;
             }
             byte[] value = values.get(index);
             return value == null ? null : ByteBuffer.wrap(value);

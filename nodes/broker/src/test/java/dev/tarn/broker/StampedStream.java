@@ -56,10 +56,8 @@ final class StampedStream implements AutoCloseable {
 
     long append(long nowMs, ClockSteps steps, long timestamp) {
         stampMs = nowMs;
-        ClusterState state = ClusterState.newBuilder()
-                .setLogId(1)
-                .setRaisedFormat(format)
-                .build();
+        ClusterState state =
+                ClusterState.newBuilder().setLogId(1).setRaisedFormat(format).build();
         MemoryRecords records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, new byte[0]));
         return new TimedAppends(layout, () -> state, () -> time, () -> steps).append(log, records, batch -> {
             try {

@@ -254,6 +254,7 @@ class EmbeddedIT {
             soon().during(Duration.ofSeconds(1))
                     .untilAsserted(() -> assertRefused(
                             ErrorCode.FORBIDDEN, "", () -> reader.records().getAll(ALL)));
+            assertRefused(ErrorCode.FORBIDDEN, "", () -> reader.scan(_ -> {}));
         }
     }
 
