@@ -30,6 +30,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Feeds one producer from a thread of its own. A record waits here, in its topic's line, until the producer takes it.
@@ -63,6 +64,7 @@ final class Appender implements AutoCloseable {
 
     private volatile boolean closed;
     private volatile boolean halted;
+    private volatile @Nullable Throwable death;
 
     // Only the thread touches these.
     private final Map<String, Queue<Append>> lines = new LinkedHashMap<>();
@@ -102,7 +104,7 @@ final class Appender implements AutoCloseable {
         }
         arrivals.add(append);
         if (closed && arrivals.remove(append)) {
-            refuse(append, KafkaLog.closedError());
+            refuse(append, closedError());
         }
         return append.result;
     }
@@ -124,14 +126,27 @@ final class Appender implements AutoCloseable {
             }
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
+        } catch (RuntimeException | Error fatal) {
+            death = fatal;
+            LoggerFactory.getLogger(Appender.class).error("This client can append nothing more to the log", fatal);
         } finally {
             closed = true;
-            lines.values().forEach(line -> line.forEach(append -> refuse(append, KafkaLog.closedError())));
+            lines.values().forEach(line -> line.forEach(append -> refuse(append, closedError())));
             for (Append append = arrivals.poll(); append != null; append = arrivals.poll()) {
-                refuse(append, KafkaLog.closedError());
+                refuse(append, closedError());
             }
             dropProducer();
         }
+    }
+
+    private TarnException closedError() {
+        Throwable cause = death;
+        return cause == null
+                ? KafkaLog.closedError()
+                : new TarnException(
+                        ErrorCode.UNAVAILABLE,
+                        "This client's connection to the log has failed for good: " + cause,
+                        cause);
     }
 
     private void lineUpArrivals() throws InterruptedException {

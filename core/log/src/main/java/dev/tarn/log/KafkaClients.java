@@ -54,7 +54,7 @@ public final class KafkaClients {
         settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, ADMIN_TIMEOUT_MS);
         // It is idle between pushes, and would otherwise spend its first request on a broker that has long been gone.
         settings.put(AdminClientConfig.METADATA_MAX_AGE_CONFIG, 2_000);
-        return Admin.create(settings);
+        return Threads.withOwnClassLoader(() -> Admin.create(settings));
     }
 
     /** For one that is kept, before each use. */
@@ -66,7 +66,8 @@ public final class KafkaClients {
     Producer<byte[], byte[]> producer(Lane lane, TopicIdentities identities) {
         Map<String, Object> settings = producerSettings(lane);
         settings.put(ProducerConfig.PARTITIONER_CLASS_CONFIG, TopicIdentities.Peek.class);
-        KafkaProducer<byte[], byte[]> producer = SteadyProducers.create(settings, identities);
+        KafkaProducer<byte[], byte[]> producer =
+                Threads.withOwnClassLoader(() -> SteadyProducers.create(settings, identities));
         bootstraps.ifPresent(current -> current.guide(producer));
         return producer;
     }
@@ -98,7 +99,8 @@ public final class KafkaClients {
         settings.remove(ProducerConfig.MAX_BLOCK_MS_CONFIG);
         settings.remove(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION);
         settings.remove(ProducerConfig.BUFFER_MEMORY_ALLOCATION_STRATEGY_CONFIG);
-        return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+        return Threads.withOwnClassLoader(
+                () -> new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
     }
 
     Fetcher fetcher(Lane lane, String region) {
@@ -123,7 +125,7 @@ public final class KafkaClients {
                 Math.min(4L * burstBytes, shareOfHeap(64, 2 << 20, 16 << 20)));
         // Also how long a consumer stays with a copy that has stopped following its leader.
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);
-        Fetcher fetcher = new Fetcher(new ConsumerConfig(settings));
+        Fetcher fetcher = Threads.withOwnClassLoader(() -> new Fetcher(new ConsumerConfig(settings)));
         bootstraps.ifPresent(fetcher::startFrom);
         return fetcher;
     }
@@ -137,7 +139,8 @@ public final class KafkaClients {
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 0);
         settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 64 << 10);
         settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 1 << 20);
-        return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        return Threads.withOwnClassLoader(
+                () -> new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
     }
 
     static long shareOfHeap(int divisor, long min, long max) {

@@ -3,15 +3,32 @@ package dev.tarn.log;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.function.Supplier;
 
-/** The log's threads never keep an application from exiting. */
+/**
+ * The log's threads never keep an application from exiting. Kafka loads classes by name from a thread's class loader, and a
+ * caller's may not see them. That would fail in a static initializer, which Java never runs again.
+ */
 final class Threads {
     private Threads() {}
 
     static Thread daemon(String name, Runnable task) {
         Thread thread = new Thread(task, name.toLowerCase(Locale.ROOT));
         thread.setDaemon(true);
+        thread.setContextClassLoader(Threads.class.getClassLoader());
         return thread;
+    }
+
+    /** For making a Kafka client on any thread. The client's own threads inherit the loader. */
+    static <T> T withOwnClassLoader(Supplier<T> task) {
+        Thread thread = Thread.currentThread();
+        ClassLoader callers = thread.getContextClassLoader();
+        thread.setContextClassLoader(Threads.class.getClassLoader());
+        try {
+            return task.get();
+        } finally {
+            thread.setContextClassLoader(callers);
+        }
     }
 
     /** Waits only briefly, since the caller may be a callback for which that thread is waiting. */

@@ -89,6 +89,23 @@ class AppenderTest {
     }
 
     @Test
+    void whatEndsItsThreadIsToldToEveryWriter() {
+        try (Appender appender = new Appender(
+                Lane.LIVE,
+                unused -> {
+                    throw new NoClassDefFoundError("ProducerConfig");
+                },
+                null)) {
+            for (int write = 0; write < 2; write++) {
+                assertThat(appender.append("topic", 0, 0, new byte[1]))
+                        .failsWithin(PATIENCE)
+                        .withThrowableThat()
+                        .withMessageContaining("NoClassDefFoundError: ProducerConfig");
+            }
+        }
+    }
+
+    @Test
     void anAppendEndsThoughTheProducerNeverAnswers() {
         try (Appender appender = new Appender(Lane.LIVE, unused -> producer, null)) {
             assertThat(appender.append("topic", 0, 0, new byte[1])

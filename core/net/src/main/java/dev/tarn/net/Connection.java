@@ -35,6 +35,9 @@ final class Connection {
     /** After a cut, TCP's own retries can take minutes to notice that it has healed. A new connection doesn't. */
     private static final int SILENCE_LIMIT_MS = 3000;
 
+    /** Firewalls and load balancers silently forget a connection that is idle for as little as 30 s. */
+    static final int KEEP_ALIVE_MS = 12_000;
+
     private static final int MAX_UNSENT_BYTES = 32 << 20;
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
@@ -43,6 +46,7 @@ final class Connection {
     private final @Nullable Tls tls;
     private final HostNames hostNames;
     private final EventLoop loop;
+    private final int keepAliveMs;
     private final Queue<Request<?>> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final IntObjectMap<Request<?>> awaited = new IntObjectHashMap<>();
@@ -53,7 +57,9 @@ final class Connection {
     private boolean sweepScheduled;
     private long silentSinceMs = NOT_WAITING;
 
-    Connection(String address, String clusterId, @Nullable Tls tls, HostNames hostNames, EventLoop loop) {
+    Connection(
+            String address, String clusterId, @Nullable Tls tls, HostNames hostNames, EventLoop loop, int keepAliveMs) {
+        this.keepAliveMs = keepAliveMs;
         this.address = address;
         this.clusterId = clusterId;
         this.tls = tls;
@@ -106,6 +112,7 @@ final class Connection {
                 Frames.writeReceipt(hello, Frames.FIRST_RECEIPT);
                 attempt.channel().writeAndFlush(hello);
                 writeOutbox(attempt.channel());
+                keepAlive(attempt.channel());
             } else {
                 TarnException failure = unavailable(String.valueOf(done.cause().getMessage()));
                 failUnsent(failure);
@@ -113,6 +120,23 @@ final class Connection {
             }
         });
         return attempt;
+    }
+
+    /** So a connection is silent for less than two periods. */
+    private void keepAlive(Channel channel) {
+        int lastIdBefore = lastId;
+        loop.schedule(
+                () -> {
+                    if (channel.isActive()) {
+                        if (lastId == lastIdBefore) {
+                            receipts.repeat();
+                            scheduleSweep();
+                        }
+                        keepAlive(channel);
+                    }
+                },
+                keepAliveMs,
+                TimeUnit.MILLISECONDS);
     }
 
     private void writeOutbox(Channel channel) {

@@ -1,10 +1,10 @@
 package dev.tarn.net;
 
+import com.google.common.base.Ascii;
 import com.google.common.net.InetAddresses;
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;
 import io.netty.resolver.InetNameResolver;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
@@ -20,7 +20,9 @@ import java.util.concurrent.Executors;
  */
 final class HostNames extends AddressResolverGroup<InetSocketAddress> {
     /** A connection has one look-up under way at most, which bounds the threads. */
-    private static final Executor THREADS = Executors.newCachedThreadPool(new DefaultThreadFactory("tarn-dns", true));
+    private static final Executor THREADS = Executors.newCachedThreadPool(new DaemonThreads("tarn-dns"));
+
+    private static final int SPELLINGS = 32;
 
     private final Lookup lookup;
 
@@ -52,9 +54,29 @@ final class HostNames extends AddressResolverGroup<InetSocketAddress> {
         }.asAddressResolver();
     }
 
+    /**
+     * The JVM keeps an answer for 30 s, which would hide a node that has returned at a new address, and an application's
+     * settings are not Tarn's to change. But it keeps each spelling apart, and host names ignore case. So each second has its own.
+     */
+    static InetAddress current(Lookup lookup, String host, long second) throws UnknownHostException {
+        char[] spelling = host.toCharArray();
+        int flips = Math.floorMod(second, SPELLINGS);
+        for (int i = 0; i < spelling.length; i++) {
+            if (Ascii.isLowerCase(spelling[i])) {
+                spelling[i] = flips % 2 == 1 ? Ascii.toUpperCase(spelling[i]) : spelling[i];
+                flips /= 2;
+            }
+        }
+        try {
+            return lookup.addressOf(new String(spelling));
+        } catch (UnknownHostException mayMindCase) {
+            return lookup.addressOf(host);
+        }
+    }
+
     private void lookUp(String host, Promise<InetAddress> address) {
         try {
-            address.setSuccess(lookup.addressOf(host));
+            address.setSuccess(current(lookup, host, ThreadLoop.clockMs() / 1000));
         } catch (UnknownHostException e) {
             address.setFailure(e);
         }

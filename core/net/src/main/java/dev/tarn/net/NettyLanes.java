@@ -7,7 +7,6 @@ import dev.tarn.protocol.runtime.Lane;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultithreadEventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -52,7 +51,7 @@ public final class NettyLanes implements AutoCloseable {
     public NettyLanes(NettyTransport transport, int threads, UnaryOperator<String> detour) {
         this.detour = detour;
         this.transport = transport;
-        ThreadFactory factory = new DefaultThreadFactory("tarn-reader", true);
+        ThreadFactory factory = new DaemonThreads("tarn-reader");
         int pooledBytes = (int) Math.min(MOST_POOLED_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PARTS / threads);
         for (int index = 0; index < threads; index++) {
             lanes.add(new NettyLane(index, new LendableEventLoop(factory, Sockets.ioHandlers()), pooledBytes));

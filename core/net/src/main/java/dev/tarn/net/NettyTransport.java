@@ -101,7 +101,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     Connection newConnection(String address, EventLoop eventLoop) {
-        return new Connection(address, cluster.id(), tls, hostNames, eventLoop);
+        return new Connection(address, cluster.id(), tls, hostNames, eventLoop, Connection.KEEP_ALIVE_MS);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package dev.tarn.net;
 
 import dev.tarn.protocol.runtime.Loop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -28,8 +27,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     /** {@code onFailure} gets whatever a task throws. */
     public ThreadLoop(String name, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
-        thread = new ScheduledThreadPoolExecutor(
-                1, new DefaultThreadFactory(name, true), new ThreadPoolExecutor.DiscardPolicy());
+        thread = new ScheduledThreadPoolExecutor(1, new DaemonThreads(name), new ThreadPoolExecutor.DiscardPolicy());
         thread.setRemoveOnCancelPolicy(true);
     }
 

@@ -15,8 +15,10 @@ import dev.tarn.protocol.config.ClusterConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.UnknownHostException;
@@ -91,6 +93,27 @@ class TransportTest {
 
             lookUp.complete(InetAddress.getLoopbackAddress());
             assertThat(byName).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    @Test
+    void anIdleConnectionKeepsSendingReceiptsThatFreeNothing() throws IOException {
+        EventLoopGroup loops = Sockets.eventLoops("test", 1);
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String address = "127.0.0.1:" + listener.getLocalPort();
+            new Connection(address, "one", null, new HostNames(InetAddress::getByName), loops.next(), 10).wake();
+            ByteBuf expected = Unpooled.buffer();
+            Frames.writeHello(expected, "one");
+            for (int receipt = 0; receipt < 4; receipt++) {
+                Frames.writeReceipt(expected, Frames.FIRST_RECEIPT);
+            }
+            try (Socket idle = listener.accept()) {
+                idle.setSoTimeout(30_000);
+                assertThat(idle.getInputStream().readNBytes(expected.readableBytes()))
+                        .isEqualTo(ByteBufUtil.getBytes(expected));
+            }
+        } finally {
+            Sockets.stop(loops);
         }
     }
 

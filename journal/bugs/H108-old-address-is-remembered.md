@@ -1,0 +1,21 @@
+# H108: a server that returned at a new address was out of reach for up to 30 s
+
+**Found by** a tester, a model, who tried other systems' public bug reports on release 0.3.0.
+
+**How it showed.** A gateway answered no read for 16.5 s beside a ready server that had kept its name and changed its address, as a pod does.
+
+**Cause.** Callers look the name up as the old process dies, and the JVM keeps that answer for 30 s.
+
+**Fix.** The JVM keeps each spelling of a name apart, while resolvers ignore case. So `HostNames` spells the name differently in each second of 32, and asks for
+the name as given if that fails. Tarn's own processes also set the cache's lifetime to a second, for Kafka's connections.
+
+| Option | Why not |
+|---|---|
+| Only the JVM's flags | An application's JVM is not Tarn's to set, and reads the setting once, at its first look-up |
+| Netty's DNS client | Another library in the reader's jar, which passes over the system's resolver and its sources |
+| Servers publish their address in the control state | It would also outrun a name server's cache. But an address behind NAT differs by caller, and the state itself comes from those servers. Not built |
+
+**Limits.** A name with under five letters has fewer spellings. A JVM that is set to keep answers for ever keeps those of all 32. An application's
+connections to log nodes still follow its JVM's cache, and name servers have caches of their own.
+
+**Test.** `HostNamesTest`, against a model of the JVM's cache.
