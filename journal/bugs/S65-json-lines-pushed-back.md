@@ -1,4 +1,4 @@
-# S65: a JSON Lines export that was pushed back lost or repeated additions (partly open)
+# S65: a JSON Lines export that was pushed back lost or repeated additions
 
 **Found by** a tester, a model.
 
@@ -13,13 +13,18 @@ tab in their mark, and go by `--as-of` as before, which is right for a job's row
 **A regression.** The first fix also took the rule of a new dataset, which has none. A tester, a model, showed that a copy then counted a late event twice. A dataset without rows
 goes by `--as-of` again (`AsOfTest.jsonLinesInADatasetWithoutRowsHaveTheEventsUpToTheirTime`).
 
-**Options.** Refusing JSON Lines wherever a dataset streams would stop the many that have no event times, and the control state doesn't say which those are.
+**The rest.** That rule is the exported version's only if that is still served. In another dataset, or over a later push, a late event was still dropped. This entry said that no
+fix was possible, but a refusal is. A writer now records in the control state that a dataset takes event times, before its first such write, as it does for ids. The export's mark repeats
+that. JSON Lines of a version are refused if their source or their target has it. The upgrade to format 4 sets it on every streamed dataset, since nothing tells which had them.
 
-**Limits.** The rule is that of the exported version only if that is still served. JSON Lines that are pushed into another dataset, or over a later push, don't bring their own. Avro and a `.backup` do. No fix is possible in that format.
+**Options.** Refusing JSON Lines wherever a dataset streams would stop the many that have no event times. A field in each line could carry the rule, and would outlast tools that
+rewrite the lines. But every program that reads an export would get a column that the dataset lacks, so the mark stays in white space.
+
+**Limits.** A writer of release 0.3.0 doesn't record it. Lines that a tool has rewritten are byte for byte a job's rows.
 
 **Cost.** From a pipe or a folder such a push begins twice.
 
 **Test.** `BackupIT.jsonLinesThatArePushedBackKeepTheEventTimesOfTheVersionThatTheyReplace`, which fails without the fix, and `ExportFileTest`.
-`ExportedEventsTest.soDoJsonLines` is expected to fail: over a later push, a late event is dropped.
+`ExportedEventsTest.jsonLinesAreRefusedOnceTheDatasetTakesEventTimes` replaces the expected failure, in which a late event was dropped over a later push.
 
 **Rerun.** Its script no longer shows it.

@@ -189,12 +189,23 @@ final class Writer {
         Command.Builder open = writes.hasIds()
                 ? Command.newBuilder().setTakeIds(Nothing.getDefaultInstance())
                 : Command.newBuilder().setOpenStream(Nothing.getDefaultInstance());
-        return commands.submit(writes.dataset, open, deadlineMs - loop.nowMs()).thenApply(dataset -> writes);
+        Command.Builder timed = Command.newBuilder().setTakeEventTimes(Nothing.getDefaultInstance());
+        return commands.submit(writes.dataset, open, deadlineMs - loop.nowMs())
+                .thenCompose(opened -> bringsFirstEventTime(writes, opened)
+                        ? commands.submit(opened, timed, deadlineMs - loop.nowMs())
+                        : completedFuture(opened))
+                .thenApply(dataset -> writes);
+    }
+
+    private boolean bringsFirstEventTime(EncodedWrites writes, Dataset dataset) {
+        return !States.mayTakeEventTimes(control.state(), dataset)
+                && writes.earliestEventMs().isPresent();
     }
 
     private boolean isOpenFor(EncodedWrites writes, Dataset dataset) {
         return dataset.getStreamed()
                 && (dataset.getTakesIds() || !writes.hasIds())
+                && !bringsFirstEventTime(writes, dataset)
                 && (States.inFormat(control.state(), StreamRecords.FORMAT)
                         || States.inFormat(control.state(), writes.format()));
     }

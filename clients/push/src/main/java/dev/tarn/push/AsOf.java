@@ -46,6 +46,7 @@ public final class AsOf {
     /** For the rows of an export. Its time gives no cut, so a dataset that has taken streamed writes refuses the push. */
     public static AsOf exported(Exported exported) {
         return new AsOf((client, dataset) -> {
+            requireEventTimes(exported, client, dataset);
             if (dataset.getStreamed()) {
                 throw new TarnException(
                         ErrorCode.INVALID,
@@ -66,7 +67,9 @@ public final class AsOf {
     /** The same moment, for the rows of an export, which says by itself which events they have. */
     public AsOf withEventsOf(Exported exported) {
         return new AsOf((client, dataset) -> {
-            CompletableFuture<BeginPush> moment = request(client, dataset);
+            requireEventTimes(exported, client, dataset);
+            CompletableFuture<BeginPush> moment =
+                    request(client, dataset).thenApply(begin -> pastWritesOf(exported, dataset, begin));
             // JSON Lines that are copied into a dataset without rows find no rule to keep, so the moment gives one.
             boolean empty =
                     !dataset.getStreamed() && States.currentVersion(dataset).getPushId() == 0;
@@ -76,6 +79,49 @@ public final class AsOf {
                             .setExported(claims(exported, client, dataset))
                             .build());
         });
+    }
+
+    /** Whether the export says exactly which of this dataset's streamed writes it has. */
+    public static boolean namesWrites(Exported exported, Dataset dataset) {
+        return exported.getWrites().getDatasetId() == dataset.getId()
+                && exported.getLossesAccepted() == dataset.getLossesAccepted()
+                && exported.getEndsCount() == dataset.getSpec().getPartitions()
+                && exported.getEndsList().stream().allMatch(end -> end >= 0);
+    }
+
+    /** An export has writes that were saved while it ran. Below the cut they count once, and above it they would twice. */
+    private static BeginPush pastWritesOf(Exported exported, Dataset dataset, BeginPush begin) {
+        if (!namesWrites(exported, dataset) || !dataset.getStreamed() || !begin.hasTimeMs()) {
+            return begin;
+        }
+        BeginPush.Builder past = begin.toBuilder();
+        if (begin.getTaken()) {
+            for (int partition = 0; partition < Math.min(begin.getCutCount(), exported.getEndsCount()); partition++) {
+                past.setCut(partition, Math.max(begin.getCut(partition), exported.getEnds(partition)));
+            }
+        } else if (begin.getTimeMs() <= exported.getAsOfMs()) {
+            past.setTaken(true).setLossesAccepted(exported.getLossesAccepted()).addAllCut(exported.getEndsList());
+        }
+        return past.build();
+    }
+
+    /** JSON Lines of a version don't say which events they have, and any guess could drop a late one or count it twice. */
+    private static void requireEventTimes(Exported exported, TarnClient client, Dataset dataset) {
+        if (exported.hasWrites()
+                && !exported.hasAsOfMs()
+                && (exported.getTakesEventTimes()
+                        || (dataset.getStreamed()
+                                && States.mayTakeEventTimes(client.admin().state(), dataset)))) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    (exported.getTakesEventTimes()
+                                    ? "The dataset that was exported"
+                                    : "Dataset " + dataset.getSpec().getName())
+                            + " may have writes with event times, and an export in JSON Lines can't say which events it"
+                            + " has. A late one could be dropped, or count twice. Export to a .backup or .avro file, and"
+                            + " push that. To push these lines as a job's rows, with all events before --as-of and no"
+                            + " later one, pass them through `jq -c .`");
+        }
     }
 
     /** Which events the version of that push has, as its export says it. */
@@ -96,7 +142,7 @@ public final class AsOf {
                         client.admin().state(),
                         dataset,
                         States.currentVersion(dataset).getPushId())
-                : exported.toBuilder().clearUnservedColumns();
+                : exported.toBuilder().clearUnservedColumns().clearEnds();
     }
 
     /** The moment that this stood for when that push began, for one that begins again. The dataset is as it was then. */

@@ -61,6 +61,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             case ADD_SCHEMA,
                     OPEN_STREAM,
                     TAKE_IDS,
+                    TAKE_EVENT_TIMES,
                     BEGIN_PUSH,
                     TOUCH_PUSH,
                     SEAL_PUSH,

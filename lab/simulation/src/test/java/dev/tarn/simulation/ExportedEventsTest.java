@@ -1,10 +1,10 @@
 package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.Version;
@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** An export is pushed back over a later push. Then comes an event that it lacks, and that the later push had. */
@@ -22,18 +21,34 @@ class ExportedEventsTest {
     private static final long KEY = 1;
 
     @Test
-    void anAvroExportTakesALateEventThatItLacks() {
-        playLateEvent(UnaryOperator.identity());
+    void jsonLinesAreRefusedOnceTheDatasetTakesEventTimes() {
+        Exported lines = Exported.newBuilder()
+                .setWrites(SavedWrites.getDefaultInstance())
+                .build();
+        Quiet.play(quiet -> {
+            RecordWrite add = RecordWrite.add(KEY, Map.of("whole", 1L));
+            quiet.push(AsOf.age(Duration.ofHours(1)), 5);
+            save(quiet, add);
+            quiet.push(AsOf.NOW.withEventsOf(lines), 6);
+
+            save(
+                    quiet,
+                    add.at(Instant.ofEpochMilli(
+                            States.currentVersion(quiet.dataset()).getAsOfMs())));
+            assertThatThrownBy(() -> quiet.push(AsOf.NOW.withEventsOf(lines), 5))
+                    .hasStackTraceContaining("JSON Lines can't say which events");
+            assertThat(quiet.read(KEY, ReadOptions.DEFAULT)).isEqualTo(7);
+        });
+    }
+
+    private static void save(Quiet quiet, RecordWrite write) {
+        quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(write)))
+                .requireSaved();
+        quiet.runFor(5_000);
     }
 
     @Test
-    @KnownBug(value = "S65", failsWith = "the sum after the late event")
-    void soDoJsonLines() {
-        playLateEvent(mark -> Exported.newBuilder().setWrites(mark.getWrites()).build());
-    }
-
-    /** @param format leaves what a file can say of its export */
-    private static void playLateEvent(UnaryOperator<Exported> format) {
+    void anAvroExportTakesALateEventThatItLacks() {
         Quiet.play(quiet -> {
             quiet.push(AsOf.age(Duration.ofHours(3)), 5);
             Version exported = States.currentVersion(quiet.dataset());
@@ -42,13 +57,11 @@ class ExportedEventsTest {
                     .setWrites(SavedWrites.getDefaultInstance())
                     .build();
             quiet.push(AsOf.age(Duration.ofHours(1)), 6);
-            quiet.push(AsOf.NOW.withEventsOf(format.apply(mark)), 5);
+            quiet.push(AsOf.NOW.withEventsOf(mark), 5);
 
             RecordWrite late = RecordWrite.add(KEY, Map.of("whole", 1L))
                     .at(Instant.ofEpochMilli(exported.getAsOfMs()).plus(Duration.ofHours(1)));
-            quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(late)))
-                    .requireSaved();
-            quiet.runFor(5_000);
+            save(quiet, late);
             assertThat(quiet.read(KEY, ReadOptions.DEFAULT))
                     .as("the sum after the late event")
                     .isEqualTo(6);

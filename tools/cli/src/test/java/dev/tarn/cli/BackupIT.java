@@ -263,6 +263,37 @@ class BackupIT {
     }
 
     @Test
+    void anAdditionThatAnExportHasCountsOnceOrThePushIsRefused() throws IOException {
+        RecordWrite one = RecordWrite.add("k", Map.of("a", 1));
+        create("summed", schema(ID, A));
+        cluster.tarn("push", "summed", file("night.jsonl", "{'id':'k','a':0}"), "--as-of", "1h");
+        String cut = cluster.tarn("cut", "summed").get("cut").asText();
+        write("summed", one);
+        cluster.tarn("export", "summed", path("summed.avro"));
+        cluster.tarn("export", "summed", path("summed.jsonl"));
+        write("summed", one);
+
+        assertThat(cluster.run("push", "summed", path("summed.jsonl"), "--as-of", cut)
+                        .stderr())
+                .contains("could count twice");
+        cluster.tarn("push", "summed", path("summed.avro"), "--as-of", cut);
+        assertThat(rows("summed").get("k").get("a").asInt()).isEqualTo(2);
+
+        String began = Instant.now().toString();
+        write("summed", one);
+        cluster.tarn("export", "summed", path("later.avro"));
+        write("summed", one);
+        cluster.tarn("push", "summed", path("later.avro"), "--as-of", began);
+        assertThat(rows("summed").get("k").get("a").asInt()).isEqualTo(4);
+
+        write("summed", one.at(Instant.now()));
+        cluster.tarn("export", "summed", path("timed.jsonl"));
+        create("summed-copy", schema(ID, A));
+        assertThat(cluster.run("push", "summed-copy", path("timed.jsonl")).stderr())
+                .contains("can't say which events");
+    }
+
+    @Test
     void aBackupFromAMachineWithASlowClockStillRefusesAnOlderPush() throws Exception {
         GatewayFixture.assumeInstalled("faketime", "--version");
         create("slow", schema(ID, A));

@@ -24,19 +24,22 @@ public final class ExportMark {
     /** Of a batch alone, whose events go by its as-of time like those of any job's rows. */
     private static final String BATCH_LINE_END = "\t" + LINE_END;
 
+    /** Of a dataset that takes event times. */
+    private static final String EVENTS_LINE_END = " " + LINE_END;
+
     private static final String KEY = "tarn.exported";
 
     private ExportMark() {}
 
     public static String lineEnd(Exported exported) {
-        return exported.hasWrites() ? LINE_END : BATCH_LINE_END;
+        return !exported.hasWrites() ? BATCH_LINE_END : exported.getTakesEventTimes() ? EVENTS_LINE_END : LINE_END;
     }
 
     public static void write(Exported exported, DataFileWriter<?> file) {
         file.setMeta(KEY, text(exported));
     }
 
-    /** In a file whose header has so many bytes. Only times may differ, as their width is fixed. */
+    /** In a file whose header has so many bytes. Only times and ends may differ, as their width is fixed. */
     public static void replace(Exported old, Exported next, Path file, int headerBytes) throws IOException {
         try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
             byte[] header = new byte[headerBytes];
@@ -67,11 +70,13 @@ public final class ExportMark {
                 last[2] = (byte) next;
             }
             String end = new String(last, ISO_8859_1);
+            Exported version = Exported.newBuilder()
+                    .setWrites(SavedWrites.getDefaultInstance())
+                    .build();
             return Stream.of(
                             Exported.getDefaultInstance(),
-                            Exported.newBuilder()
-                                    .setWrites(SavedWrites.getDefaultInstance())
-                                    .build())
+                            version.toBuilder().setTakesEventTimes(true).build(),
+                            version)
                     .filter(kind -> end.endsWith(lineEnd(kind)))
                     .findFirst();
         } catch (IOException | RuntimeException e) {

@@ -118,7 +118,11 @@ public final class InputFiles implements AutoCloseable {
     public Optional<Exported> exported() {
         return files.stream()
                 .flatMap(file -> ExportMark.read(file).stream())
-                .max(Comparator.comparingLong(Exported::getAsOfMs));
+                .max(Comparator.comparingLong(Exported::getAsOfMs))
+                // Other files' rows may lack the writes below its ends.
+                .map(latest -> files.size() == 1
+                        ? latest
+                        : latest.toBuilder().clearEnds().build());
     }
 
     /** The one file that is open, if that is a backup. */

@@ -127,6 +127,15 @@ public final class ControlFold {
 
     private static void raise(ClusterState.Builder state, int format) {
         if (States.upgraded(state) && format > States.format(state)) {
+            if (format >= 4) {
+                state.build()
+                        .getDatasetsMap()
+                        .forEach((name, dataset) -> state.putDatasets(
+                                name,
+                                dataset.toBuilder()
+                                        .setTakesEventTimes(States.mayTakeEventTimes(state, dataset))
+                                        .build()));
+            }
             state.setRaisedFormat(format);
         }
     }
@@ -167,6 +176,10 @@ public final class ControlFold {
             case TAKE_IDS -> {
                 States.requireUpgraded(state, "A write with an id");
                 PushSchemas.openStream(dataset.setTakesIds(true));
+            }
+            case TAKE_EVENT_TIMES -> {
+                States.requireFormat(state, 4, "Recording that a dataset takes event times");
+                PushSchemas.openStream(dataset.setTakesEventTimes(true));
             }
             case SET_QUOTA -> DatasetRules.setQuota(dataset, command.getSetQuota());
             case ACCEPT_LOSS -> {

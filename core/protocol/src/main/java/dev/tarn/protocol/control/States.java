@@ -221,6 +221,11 @@ public final class States {
         return pushId | Long.MIN_VALUE;
     }
 
+    /** Before format 4 nothing recorded that, so any stream may have had one. */
+    public static boolean mayTakeEventTimes(ClusterStateOrBuilder state, Dataset dataset) {
+        return dataset.getTakesEventTimes() || (dataset.getStreamed() && !inFormat(state, 4));
+    }
+
     /** Whether a version is only what was streamed. */
     public static boolean neverPushed(DatasetOrBuilder dataset, Version version) {
         return pushBeneath(dataset, version.getPushId())

@@ -192,6 +192,13 @@ class ControlFoldTest {
         assertRefusesEventsOfAPushAcross(0);
     }
 
+    @Test
+    void aStreamFromBeforeTheFourthFormatMayHaveEventTimes() {
+        run(command().setOpenStream(Nothing.getDefaultInstance()));
+        assertRefusesEventsOfAPushAcross(ControlFold.FORMAT);
+        assertThat(state.getDatasetsOrThrow("people").getTakesEventTimes()).isTrue();
+    }
+
     /** Either release ends format 1 with a record of format 2. Only 0.2.0 names no format that it knows. */
     private void assertRefusesEventsOfAPushAcross(int knownFormat) {
         run(begin(1, 100, 10));

@@ -136,7 +136,7 @@ final class RowScans {
         private final Id id;
         private final HostedReplica replica;
         private final Activity activity;
-        private RowPage begun = RowPage.getDefaultInstance();
+        private volatile RowPage begun = RowPage.getDefaultInstance();
         private volatile @Nullable RowCursor rows;
         private volatile Filler filler = page -> completedFuture(page.build());
         private Loop.Timer idle = () -> {};
@@ -177,6 +177,11 @@ final class RowScans {
                         List<LaterRecord> later =
                                 begun.getBeforeLoss() || begun.getMayLackLost() ? call.getLaterList() : List.of();
                         return snapshot(replica, call.getVersion(), later).thenApply(snapshot -> {
+                            if (!begun.getBeforeLoss() && !begun.getMayLackLost()) {
+                                begun = begun.toBuilder()
+                                        .setRowsEnd(snapshot.position())
+                                        .build();
+                            }
                             filler = filler(call, snapshot);
                             rows = snapshot;
                             return snapshot;

@@ -29,6 +29,7 @@ import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
@@ -105,6 +106,9 @@ public final class ExportCommand extends Subcommand {
         Version version = States.currentVersion(dataset);
         Exported.Builder age = age(client.admin().state(), dataset, version.getPushId(), version.getAsOfMs());
         age.getWritesBuilder().setDatasetId(dataset.getId()).setBeforeMs(0);
+        age.addAllEnds(Collections.nCopies(dataset.getSpec().getPartitions(), ServerScan.UNKNOWN_END))
+                .setLossesAccepted(dataset.getLossesAccepted())
+                .setTakesEventTimes(States.mayTakeEventTimes(client.admin().state(), dataset));
         try (ExportFile out = new ExportFile(file, dataset, age.build())) {
             ServerScan scan = new ServerScan(client, dataset, streamEnds(dataset), out);
             try {
@@ -124,6 +128,8 @@ public final class ExportCommand extends Subcommand {
                 // The latest clock is the safe one: a push of older data is then refused.
                 long endMs = Math.max(now.getMax(), System.currentTimeMillis());
                 age.setAsOfMs(Math.max(version.getAsOfMs(), streamed ? endMs : 0))
+                        .clearEnds()
+                        .addAllEnds(scan.rowsEnds())
                         .getWritesBuilder()
                         .setBeforeMs(scan.lagMs() == GetReply.UNKNOWN_LAG_MS ? 0 : now.getMin() - scan.lagMs());
             }

@@ -137,7 +137,7 @@ public final class ExportFile implements Closeable {
         return Files.createTempFile(file.toAbsolutePath().getParent(), "." + file.getFileName(), ".partial");
     }
 
-    /** Returns the number of rows. {@code finalAge} may differ from the first one in its times alone. */
+    /** Returns the number of rows. {@code finalAge} may differ from the first one in its times and ends alone. */
     public synchronized long finish(Exported finalAge) throws IOException {
         if (backup) {
             avro.append(ByteBuffer.allocate(0));

@@ -28,7 +28,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +43,8 @@ import org.slf4j.LoggerFactory;
 
 /** Exports the current version from the servers. As in a batch-get, partitions may stand at different positions. */
 public final class ServerScan {
+    static final long UNKNOWN_END = -1;
+
     private static final Logger LOG = LoggerFactory.getLogger(ServerScan.class);
     private static final int PARTITIONS_AT_ONCE = 4;
     private static final int ROUNDS = 5;
@@ -60,6 +64,7 @@ public final class ServerScan {
     private final ExportFile out;
     private final BackupGaps gaps;
     private final LongAccumulator freshAsOfNanos = new LongAccumulator(Math::min, Long.MAX_VALUE);
+    private final Map<Integer, Long> rowsEnds = new ConcurrentHashMap<>();
     private final List<JsonNode> oversizedKeys = new CopyOnWriteArrayList<>();
     private final Set<Integer> partitionsBeforeLoss = new ConcurrentSkipListSet<>();
     private final Set<Integer> partitionsWithoutLost = new ConcurrentSkipListSet<>();
@@ -92,6 +97,13 @@ public final class ServerScan {
         return ends != null && freshAsOfNanos.get() - ends.askedNanos() >= 0;
     }
 
+    /** Per partition: the rows have exactly the streamed writes below this. */
+    List<Long> rowsEnds() {
+        return IntStream.range(0, dataset.getSpec().getPartitions())
+                .mapToObj(partition -> rowsEnds.getOrDefault(partition, UNKNOWN_END))
+                .toList();
+    }
+
     /** What a restore from the file would not bring back. */
     List<String> gaps() {
         return out.isAvro() ? gaps.list() : List.of();
@@ -119,6 +131,9 @@ public final class ServerScan {
             try {
                 long provenNanos = fetch(partition, spool);
                 copy(spool.file);
+                if (spool.last.hasRowsEnd()) {
+                    rowsEnds.put(partition, spool.last.getRowsEnd());
+                }
                 if (spool.last.getMayLackLost()) {
                     partitionsWithoutLost.add(partition);
                 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.Admin;
+import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
@@ -80,6 +81,14 @@ public final class FilePush {
                 abortingOnFailure(() -> files.open(false).exported().flatMap(age));
         backup.ifPresent(_ -> abort("The input is a backup, so the push began again with its age"));
         return backup;
+    }
+
+    /** Aborts the push if the files are an export whose additions could count twice. */
+    void checkAdditions(TarnClient client, InputFiles files) throws IOException {
+        abortingOnFailure(() -> {
+            files.open(false).exported().ifPresent(export -> ExportedAdditions.refuse(client, job, export));
+            return files;
+        });
     }
 
     public PushResult run(InputFiles files, PushJob.Option... options) throws IOException {

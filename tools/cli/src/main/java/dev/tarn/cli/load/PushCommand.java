@@ -108,7 +108,11 @@ public final class PushCommand extends Subcommand {
         try (files;
                 TarnClient client = connect()) {
             PushJob job = begin(client, files, given);
-            PushResult result = newPush(client, job).run(files, sealOptions());
+            FilePush push = newPush(client, job);
+            if (!confirm && !given.equals(AsOf.NOW)) {
+                push.checkAdditions(client, files);
+            }
+            PushResult result = push.run(files, sealOptions());
             if (trialRegion == null) {
                 report(result);
             } else {

@@ -33,6 +33,8 @@ class ExportFileTest {
                 .build();
         assertThat(export("batch-" + name, batch, batch)).contains(batch);
         assertThat(export(name, version, version)).contains(version);
+        Exported timed = version.toBuilder().setTakesEventTimes(true).build();
+        assertThat(export("timed-" + name, timed, timed)).contains(timed);
     }
 
     @ParameterizedTest
