@@ -67,6 +67,8 @@ public final class TarnClient implements AutoCloseable {
         control.follower.addListener(state -> router.update());
         if (!NoLog.is(log)) {
             control.follower.addListener(state -> log.useNodesOf(state.getMembers()));
+            // A guess, until a server or the log tells better.
+            log.tellTime(System.currentTimeMillis(), 0);
             control.follower.onLogTime(log::tellTime);
         }
         control.follower.start();
@@ -123,10 +125,6 @@ public final class TarnClient implements AutoCloseable {
         NettyTransport transport = new NettyTransport(cluster, 1);
         NettyLanes lanes = new NettyLanes(transport, threads);
         Log log = NoLog.orKafka(cluster, region);
-        if (!NoLog.is(log)) {
-            // A guess, until a server or the log tells better.
-            log.tellTime(System.currentTimeMillis(), 0);
-        }
         return new TarnClient(
                 cluster, region, transport.loop(), transport, lanes.lanes(), log, new SecureRandom(), () -> {
                     try (transport;

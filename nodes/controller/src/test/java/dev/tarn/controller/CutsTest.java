@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClockDoubt;
+import dev.tarn.proto.ClockStep;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Manifest;
@@ -69,6 +70,21 @@ class CutsTest {
         Push push = begin(now());
         assertThat(push.getCut(0)).isGreaterThan(second);
         assertThat(push.getAsOfMs()).isBetween(beforeMs - 50, cluster.wallMs());
+    }
+
+    @Test
+    void theIdsFromBeforeAStepOfTheTimeAreKept() {
+        cluster.run(FakeCluster.command().setTakeIds(Nothing.getDefaultInstance()));
+        write();
+        long recent = write();
+        long untilMs = cluster.wallMs();
+        cluster.loop.runFor(800_000);
+        assertThat(begin(now()).getKeepFrom(0)).isGreaterThan(recent);
+        cluster.steps.add(ClockStep.newBuilder()
+                .setUntilMs(untilMs)
+                .setToMs(cluster.wallMs())
+                .build());
+        assertThat(begin(now()).getKeepFrom(0)).isLessThanOrEqualTo(recent);
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClockError;
 import dev.tarn.proto.ClockReport;
+import dev.tarn.proto.ClockStep;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -63,6 +64,7 @@ final class FakeCluster implements Transport {
 
     final VirtualLoop loop = new VirtualLoop();
     final List<ClockDoubt> doubts = new ArrayList<>();
+    final List<ClockStep> steps = new ArrayList<>();
     final List<ClockError> clockErrors = new ArrayList<>();
     long wallErrorMs;
     boolean deletesFail;
@@ -192,6 +194,7 @@ final class FakeCluster implements Transport {
                 () -> CompletableFuture.completedFuture(List.of(ClockReport.newBuilder()
                         .setLogMs(wallMs())
                         .addAllDoubts(doubts)
+                        .addAllSteps(steps)
                         .addAllErrors(clockErrors)
                         .build())),
                 connection,
