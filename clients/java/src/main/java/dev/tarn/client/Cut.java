@@ -6,10 +6,14 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.Log;
 import dev.tarn.log.StreamMarks;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.PinCut;
 import dev.tarn.proto.StreamCut;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +29,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * @param lossesAccepted the dataset's then. A cut is refused once another loss has been accepted
  */
 public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAccepted) {
+    /** How long a cut stays valid unless its taker says otherwise. */
+    public static final Duration VALID_FOR = Duration.ofDays(7);
+
     private static final String PREFIX = "cut1-";
     private static final BaseEncoding BASE64 = BaseEncoding.base64Url().omitPadding();
 
@@ -38,26 +45,60 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
         offsets = List.copyOf(offsets);
     }
 
-    /** Every write that was saved before this call lies before the cut. It needs the write right, and no controller. */
+    /** As {@link #take(TarnClient, String, Duration)}, for a week. */
     public static CompletableFuture<Cut> take(TarnClient client, String dataset) {
+        return take(client, dataset, VALID_FOR);
+    }
+
+    /**
+     * Every write that was saved before this call lies before the cut. It needs the write right.
+     *
+     * @param validFor no checkpoint outdates the cut for so long, or until a push that is at least as recent is served.
+     *     With zero it is not pinned, and needs no controller
+     */
+    public static CompletableFuture<Cut> take(TarnClient client, String dataset, Duration validFor) {
         return client.admin()
                 .describe(dataset)
                 .thenCompose(found -> StreamMarks.all(StreamMarks.append(
                                 client.log(), found, found.getSpec().getPartitions()))
-                        .handle((marks, failure) -> {
-                            if (failure != null) {
-                                throw unanswered(failure);
-                            }
-                            List<Long> times = marks.stream()
-                                    .map(Log.Saved::appendTimeMs)
-                                    .sorted()
-                                    .toList();
-                            return new Cut(
-                                    found.getId(),
-                                    Instant.ofEpochMilli(times.get(times.size() / 2)),
-                                    marks.stream().map(Log.Saved::offset).toList(),
-                                    found.getLossesAccepted());
-                        }));
+                        .exceptionally(failure -> {
+                            throw unanswered(failure);
+                        })
+                        .thenCompose(marks -> pin(client, found, marks, validFor).thenApply(pinned -> at(found, marks))));
+    }
+
+    private static Cut at(Dataset dataset, List<Log.Saved> marks) {
+        List<Long> times = marks.stream().map(Log.Saved::appendTimeMs).sorted().toList();
+        return new Cut(
+                dataset.getId(),
+                Instant.ofEpochMilli(times.get(times.size() / 2)),
+                marks.stream().map(Log.Saved::offset).toList(),
+                dataset.getLossesAccepted());
+    }
+
+    private static CompletableFuture<?> pin(TarnClient client, Dataset dataset, List<Log.Saved> marks, Duration validFor) {
+        if (validFor.isZero() || !States.inFormat(client.admin().state(), 4)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        PinCut.Builder pin = PinCut.newBuilder()
+                .addAllCut(marks.stream().map(Log.Saved::offset).toList())
+                .setTimeMs(marks.stream().mapToLong(Log.Saved::appendTimeMs).min().orElseThrow())
+                .setValidMs(validFor.toMillis());
+        return client.admin()
+                .submit(Command.newBuilder()
+                        .setDataset(dataset.getSpec().getName())
+                        .setDatasetId(dataset.getId())
+                        .setPinCut(pin)
+                        .build())
+                .exceptionally(failure -> {
+                    TarnException cause = TarnException.from(failure);
+                    throw cause.code() == ErrorCode.OUTCOME_UNKNOWN
+                            ? new TarnException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "No controller has pinned the cut. Try again, or take one that a checkpoint may outdate, with --valid-for 0s",
+                                    cause)
+                            : cause;
+                });
     }
 
     /** The time on the log's clock at some moment during this call. It needs the write right on the dataset. */

@@ -49,11 +49,8 @@ final class Route {
         if (States.version(dataset, version).filter(kept -> !kept.getRollback()).isEmpty()) {
             return -1;
         }
-        return dataset.getVersionsList().stream()
-                .mapToLong(Version::getNumber)
-                .filter(number -> number < version)
-                .max()
-                .orElse(-1);
+        // One further back may be a push that a rollback rejected.
+        return States.version(dataset, version - 1).map(Version::getNumber).orElse(-1L);
     }
 
     boolean hasPush(long version) {

@@ -9,8 +9,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 
-/** What one attempt at a task wrote, all of it saved. It counts only if it is handed to {@link PushJob#seal}. */
-public record TaskResult(long attempt, boolean compressed, List<Written> partitions) implements Serializable {
+/**
+ * What one attempt at a task wrote, all of it saved. It counts only if it is handed to {@link PushJob#seal}.
+ *
+ * @param rowsChecksum the same for the same rows, in any order and under any dictionary
+ */
+public record TaskResult(long attempt, boolean compressed, long rowsChecksum, List<Written> partitions) implements Serializable {
     /** The attempt's blocks in a partition lie below {@code endOffset}. */
     public record Written(int partition, BlockTotals totals, long endOffset) implements Serializable {}
 
@@ -36,6 +40,6 @@ public record TaskResult(long attempt, boolean compressed, List<Written> partiti
         for (int partition = 0; partition < partitions; partition++) {
             manifest.addPartitions(totals[partition].toManifest(endOffsets[partition]));
         }
-        return manifest.build();
+        return manifest.setRowsChecksum(results.stream().mapToLong(TaskResult::rowsChecksum).sum()).build();
     }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.Log;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockBuilder;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ public final class TaskWriter {
     private final BlockSender sender;
     private final KeyPlacement placement;
     private final Coding coding;
+    private final boolean compressed;
     private final long attempt;
     private final long blockBytes;
     private final @Nullable BlockBuilder[] blocks;
@@ -42,6 +45,9 @@ public final class TaskWriter {
 
     /** Guarded by itself. */
     private final Runs runs;
+
+    /** Of the rows before compression. A dictionary is trained on a sample, so two runs store the same rows differently. */
+    private final LongAdder rawChecksum = new LongAdder();
 
     private final AtomicLongArray endOffsets;
     /** Blocks that aren't saved yet, plus one until {@link #finish}. */
@@ -72,6 +78,7 @@ public final class TaskWriter {
     private TaskWriter(BlockSender sender, PushTarget target, long attempt, long bufferBytes, int partitions) {
         this.placement = target.placement();
         this.coding = target.coding();
+        this.compressed = target.dictionary() != null;
         this.sender = sender;
         this.attempt = attempt;
         this.blockBytes = bufferBytes / partitions / BLOCKS_PER_SHARE;
@@ -106,6 +113,9 @@ public final class TaskWriter {
         }
         int partition = placement.partition(key);
         byte[] stored = coding.encode(value);
+        if (compressed) {
+            rawChecksum.add((KeyHash.of(key) | 1) * KeyHash.of(value));
+        }
         synchronized (locks[partition]) {
             return add(partition, key, stored);
         }
@@ -198,6 +208,9 @@ public final class TaskWriter {
                 written.add(new TaskResult.Written(partition, block.totals(), endOffsets.get(partition)));
             }
         }
-        return new TaskResult(attempt, coding.dictionary().isPresent(), List.copyOf(written));
+        long checksum = compressed
+                ? rawChecksum.sum()
+                : written.stream().mapToLong(part -> part.totals().checksum()).sum();
+        return new TaskResult(attempt, compressed, checksum, List.copyOf(written));
     }
 }

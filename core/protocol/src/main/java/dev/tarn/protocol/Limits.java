@@ -22,6 +22,8 @@ public final class Limits {
 
     /** Of one dataset. Each has a base on every replica. */
     public static final int KEPT_VERSIONS = 32;
+    /** How long a cut can be kept valid. The stream is not trimmed past it meanwhile. */
+    public static final int PIN_DAYS = 365;
 
     public static final int PARTITIONS = 16_384;
     /** Of a partition in one region. A read can choose among 64, which is all of them in three regions. */

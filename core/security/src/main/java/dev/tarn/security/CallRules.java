@@ -62,6 +62,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     OPEN_STREAM,
                     TAKE_IDS,
                     TAKE_EVENT_TIMES,
+                    PIN_CUT,
                     BEGIN_PUSH,
                     TOUCH_PUSH,
                     SEAL_PUSH,

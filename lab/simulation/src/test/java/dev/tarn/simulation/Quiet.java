@@ -122,7 +122,14 @@ final class Quiet {
 
     /** The same, up to its seal. */
     Written write(AsOf asOf, long stamp) {
-        PushJob job = await(PushJob.begin(client.tarn(), Rows.DATASET, asOf, 0));
+        return write(begin(asOf), stamp);
+    }
+
+    PushJob begin(AsOf asOf) {
+        return await(PushJob.begin(client.tarn(), Rows.DATASET, asOf, 0));
+    }
+
+    Written write(PushJob job, long stamp) {
         byte[] value = DatasetCodec.of(job.dataset()).values().fromJava(Rows.fields(stamp));
         TaskWriter writer = job.newTask(1 << 20);
         for (long key = 0; key < Rows.KEYS; key++) {

@@ -121,7 +121,10 @@ final class Cuts {
                                         askedMs
                                                 + ClockReading.median(survey.clocks())
                                                         .offsetMs())
-                                .thenCompose(resolved -> withIdWindow(survey.dataset, resolved)),
+                                .thenCompose(resolved -> withIdWindow(survey.dataset, resolved))
+                                .thenApply(resolved -> resolved.toBuilder()
+                                        .setCheckedVersion(States.newestVersion(survey.dataset).getNumber())
+                                        .build()),
                         loop);
     }
 

@@ -12,6 +12,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.KeptVersions;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
@@ -26,7 +27,7 @@ final class Pushes {
     private static final Logger LOG = LoggerFactory.getLogger(Pushes.class);
     private static final long ABANDONED_AFTER_MS = 60_000;
 
-    /** For a dataset that keeps one version: reads that began before a swap have long ended. */
+    /** For a version that is kept only through a swap: reads that began before a swap have long ended. */
     private static final long SWAP_MS = 60_000;
 
     private final Term term;
@@ -52,6 +53,7 @@ final class Pushes {
         Map<Long, Touch> writing = new HashMap<>();
         for (Dataset dataset : state.getDatasetsMap().values()) {
             retireOld(state, dataset);
+            retireRepeated(state, dataset);
             for (Push push : dataset.getPushesList()) {
                 if (push.getStage() == Push.Stage.WRITING) {
                     writing.put(push.getId(), checkTouched(dataset, push, nowMs));
@@ -130,7 +132,6 @@ final class Pushes {
                 .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure));
     }
 
-    /** Age is counted in heartbeats, which need no clock and are never early. A region that is behind may need the old base. */
     private void retireOld(ClusterState state, Dataset dataset) {
         DatasetSpec spec = dataset.getSpec();
         long afterMs = spec.getRetireMs() == 0 && spec.getKeep() == 1 ? SWAP_MS : spec.getRetireMs();
@@ -138,16 +139,28 @@ final class Pushes {
             return;
         }
         Version successor = dataset.getVersions(1);
-        long ageMs = (state.getHeartbeats() - successor.getActivatedHeartbeats())
-                * States.HEARTBEAT_MS
-                / state.getRegionsCount();
-        if (ageMs >= afterMs
-                && States.served(
-                        state, dataset.getId(), States.currentVersion(dataset).getActivatedOffset() + 1)) {
+        long replaced = dataset.getVersions(0).getReplacedHeartbeats();
+        if (mayRetire(state, dataset, replaced > 0 ? replaced : successor.getActivatedHeartbeats(), afterMs)) {
             term.once(
                     new Job("retire", dataset.getId()),
                     () -> term.command(about(dataset).setRetireBelow(successor.getNumber())));
         }
+    }
+
+    private void retireRepeated(ClusterState state, Dataset dataset) {
+        KeptVersions.surplusTwin(dataset)
+                .filter(_ -> mayRetire(state, dataset, States.currentVersion(dataset).getActivatedHeartbeats(), SWAP_MS))
+                .ifPresent(twin -> term.once(
+                        new Job("retire", dataset.getId()),
+                        () -> term.command(about(dataset).setRetireRepeated(twin.getNumber()))));
+    }
+
+    /** Age is counted in heartbeats, which need no clock and are never early. A region that is behind may need the old base. */
+    private static boolean mayRetire(ClusterState state, Dataset dataset, long sinceHeartbeats, long afterMs) {
+        long ageMs = (state.getHeartbeats() - sinceHeartbeats) * States.HEARTBEAT_MS / state.getRegionsCount();
+        return ageMs >= afterMs
+                && States.served(
+                        state, dataset.getId(), States.currentVersion(dataset).getActivatedOffset() + 1);
     }
 
     private static Command.Builder about(Dataset dataset) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClockError;
@@ -109,7 +108,6 @@ class DoubtfulCutsTest {
     }
 
     @Test
-    @KnownBug(value = "S63", failsWith = "a running push that hides the later write")
     void norByAVersionThatIsActivatedWhileThePushBegins() {
         write(DELETE);
         long datedMs = cluster.wallMs();

@@ -13,6 +13,7 @@ import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PartitionManifest;
+import dev.tarn.proto.PinCut;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.TryPush;
@@ -21,10 +22,14 @@ import dev.tarn.protocol.control.States;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Kept versions, rollbacks and canaries, through real controllers. Push ids count from 101, to tell them from numbers. */
 class ReleasesTest {
+    /** Pushes whose ids differ by a multiple of this have the same rows. */
+    private static final long SAME_ROWS = 100;
+
     private final FakeCluster cluster = new FakeCluster();
     private long lastCommand;
 
@@ -37,14 +42,14 @@ class ReleasesTest {
     }
 
     private void begin(long id) {
-        cluster.join(cluster.admin.append(Topic.stream(FakeCluster.DATASET_ID), 0, new byte[1]));
+        write();
         run(command().setBeginPush(BeginPush.newBuilder().setPushId(id).setNow(Nothing.getDefaultInstance())));
     }
 
     private void load(long id, boolean hold) {
         begin(id);
         SealPush.Builder seal = SealPush.newBuilder().setPushId(id).setHold(hold);
-        seal.getManifestBuilder().addPartitions(PartitionManifest.newBuilder().setKeys(1));
+        seal.getManifestBuilder().addPartitionsBuilder().setKeys(1).setChecksum(id % SAME_ROWS);
         run(command().setSealPush(seal));
     }
 
@@ -56,19 +61,38 @@ class ReleasesTest {
     }
 
     private void checkpoint(long id) {
+        checkpoint(id, current().getNumber());
+    }
+
+    private void checkpoint(long id, long of) {
+        write();
         cluster.loop.runFor(5_000);
         run(command()
                 .setBeginPush(BeginPush.newBuilder()
                         .setPushId(id)
                         .setTimeMs(cluster.wallMs())
-                        .setCheckpointOf(current().getNumber())));
+                        .setCheckpointOf(of)));
         SealPush.Builder seal = SealPush.newBuilder()
                 .setPushId(id)
                 .setConfirmed(true)
                 .addAllMinPosition(pushed(id).getCutList());
         seal.getManifestBuilder().addPartitions(PartitionManifest.getDefaultInstance());
         run(command().setSealPush(seal));
-        until(() -> current().getPushId() == id);
+        until(() -> pushed(id).getStage() == Push.Stage.ACTIVATED);
+    }
+
+    private long write() {
+        return cluster.join(cluster.admin.append(Topic.stream(FakeCluster.DATASET_ID), 0, new byte[1]));
+    }
+
+    private long pin(long validMs) {
+        long cut = write();
+        run(command()
+                .setPinCut(PinCut.newBuilder()
+                        .addCut(cut)
+                        .setTimeMs(cluster.wallMs())
+                        .setValidMs(validMs)));
+        return cut;
     }
 
     private void canary(long id, String region) {
@@ -135,6 +159,103 @@ class ReleasesTest {
     }
 
     @Test
+    void aRepeatedPushEvictsNothingAndIsRolledBackWithItsTwin() {
+        create(DatasetSpec.newBuilder());
+        push(101, 102, 202);
+        assertThat(kept()).containsExactly("1=101", "2=102", "3=202");
+        checkpoint(103);
+        canary(302, "west");
+        run(command().setReleasePush(302));
+        until(() -> current().getPushId() == 302);
+        assertThat(kept()).containsExactly("1=101", "4=103", "5=302");
+
+        run(rollBack());
+        assertThat(kept()).containsExactly("5=302", "6=101");
+    }
+
+    @Test
+    void aRepeatOfTheOnlyPushIsNotRolledBackToItsTwin() {
+        create(DatasetSpec.newBuilder());
+        push(101, 201);
+        assertThatThrownBy(() -> run(rollBack())).hasMessageContaining("same rows");
+        // Its cut is another, which may be what is wanted.
+        run(rollBack().setRollBackTo(1));
+        run(rollBack().setRollBackTo(2));
+        assertThatThrownBy(() -> run(rollBack())).hasMessageContaining("no earlier");
+    }
+
+    @Test
+    void aTwinTakesRoomBeyondTheKeptVersionsOnlyThroughTheSwap() {
+        create(DatasetSpec.newBuilder());
+        push(101, 102, 202);
+        cluster.loop.runFor(80_000);
+        assertThat(kept()).containsExactly("1=101", "3=202");
+    }
+
+    @Test
+    void checkpointsLeaveTheWayBackAndStillLetTheStreamBeTrimmed() {
+        create(DatasetSpec.newBuilder());
+        push(101, 102);
+        checkpoint(103);
+        checkpoint(104);
+        assertThat(kept()).containsExactly("1=101", "3=103", "4=104");
+        assertThat(cluster.dataset().getTrimList()).isEqualTo(pushed(101).getCutList());
+
+        checkpoint(105, 1);
+        assertThat(kept()).containsExactly("1=105", "3=103", "4=104");
+        assertThat(cluster.dataset().getTrimList()).isEqualTo(pushed(103).getCutList());
+        run(rollBack());
+        assertThat(kept()).containsExactly("4=104", "5=105");
+        assertThat(pushed(105).getOver()).isEqualTo(101);
+    }
+
+    @Test
+    void checkpointsDontPutOffARetirement() {
+        create(DatasetSpec.newBuilder().setRetireMs(30_000));
+        push(101, 102);
+        for (long id = 103; id < 111; id++) {
+            checkpoint(id);
+        }
+        assertThat(kept()).containsExactly("9=109", "10=110");
+    }
+
+    @Test
+    void noCheckpointPassesAPinUntilItEndsOrIsPushed() {
+        create(DatasetSpec.newBuilder());
+        push(101);
+        pin(20_000);
+        assertThatThrownBy(() -> checkpoint(102)).hasMessageContaining("tarn cut");
+        cluster.loop.runFor(20_000);
+        checkpoint(103);
+
+        long first = pin(1_000_000);
+        long second = pin(1_000_000);
+        pushAsOf(104, first);
+        assertThatThrownBy(() -> checkpoint(105)).hasMessageContaining("tarn cut");
+        pushAsOf(106, second);
+        checkpoint(107);
+    }
+
+    @Test
+    void manyPinsAreJoinedAndNoneIsLost() {
+        create(DatasetSpec.newBuilder());
+        List<Long> cuts = Stream.generate(() -> pin(1_000_000)).limit(30).toList();
+        assertThat(cluster.dataset().getPinsCount()).isLessThan(10);
+        assertThat(cluster.dataset().getPins(0).getCutList()).containsExactly(cuts.getFirst());
+        pushAsOf(101, cuts.get(28));
+        assertThatThrownBy(() -> checkpoint(102)).hasMessageContaining("tarn cut");
+        pushAsOf(103, cuts.get(29));
+        assertThat(cluster.dataset().getPinsList()).isEmpty();
+    }
+
+    private void pushAsOf(long id, long cut) {
+        BeginPush.Builder begin =
+                BeginPush.newBuilder().setPushId(id).setTaken(true).addCut(cut);
+        run(command().setBeginPush(begin.setTimeMs(cluster.wallMs())));
+        push(id);
+    }
+
+    @Test
     void aRejectedPushReturnsOnlyByName() {
         create(DatasetSpec.newBuilder().setKeep(4));
         push(101, 102, 103);
@@ -169,14 +290,11 @@ class ReleasesTest {
 
     @Test
     void anAcceptedLossLeavesNoCheckpointToRollBackTo() {
-        create(DatasetSpec.newBuilder().setKeep(3));
-        push(101);
-        checkpoint(102);
-        push(103);
+        create(DatasetSpec.newBuilder());
+        push(101, 102);
+        checkpoint(103, 1);
         run(command().setAcceptLoss(Nothing.getDefaultInstance()));
-        assertThat(kept()).containsExactly("1=101", "4=103");
-        run(rollBack());
-        assertThat(name(current())).isEqualTo("5=101");
+        assertThat(kept()).containsExactly("3=102");
     }
 
     @Test
@@ -220,7 +338,7 @@ class ReleasesTest {
 
     @Test
     void anAcceptedLossGoesBackToTheVersionBeneathACheckpoint() {
-        create(DatasetSpec.newBuilder().setKeep(3));
+        create(DatasetSpec.newBuilder());
         run(command().setOpenStream(Nothing.getDefaultInstance()));
         push(101, 102);
         checkpoint(103);

@@ -19,6 +19,8 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.control.KeptVersions;
+import dev.tarn.protocol.control.Pins;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.DatasetView;
@@ -75,22 +77,36 @@ final class Checkpointer {
                 REVIEW_MS,
                 () -> state.get().getDatasetsMap().values().stream()
                         .filter(dataset ->
-                                !busy.contains(dataset.getId()) && due(state.get(), dataset) && inCharge(dataset))
+                                !busy.contains(dataset.getId()) && due(state.get(), dataset).isPresent() && inCharge(dataset))
                         .sorted(Comparator.comparingLong(Dataset::getId))
                         .forEach(this::begin));
     }
 
-    /** A version's age is counted in heartbeats. One from format 1 has no count, and the records since bound it. */
-    static boolean due(ClusterState state, Dataset dataset) {
+    /** The version to make a checkpoint of. */
+    static Optional<Version> due(ClusterState state, Dataset dataset) {
+        if (!dataset.getStreamed()
+                || !States.inFormat(state, 3)
+                || dataset.getPushesList().stream().anyMatch(States::running)) {
+            return Optional.empty();
+        }
         Version current = States.currentVersion(dataset);
+        if (ageMs(state, current) >= intervalMs(dataset.getSpec())) {
+            return Optional.of(current);
+        }
+        // Checkpoints and repeats evict nothing, so the way back would hold on to the stream for good.
+        return dataset.getVersionsList().stream()
+                .filter(_ -> States.inFormat(state, 4) && KeptVersions.addsNoRows(dataset, current))
+                .filter(earlier -> !KeptVersions.alike(dataset, earlier, current))
+                .filter(earlier -> current.getAsOfMs() - earlier.getAsOfMs() >= intervalMs(dataset.getSpec()))
+                .min(Comparator.comparingLong(Version::getAsOfMs));
+    }
+
+    /** A version's age is counted in heartbeats. One from format 1 has no count, and the records since bound it. */
+    private static long ageMs(ClusterState state, Version current) {
         long heartbeats = Math.min(
                 state.getHeartbeats() - current.getActivatedHeartbeats(),
                 state.getNextOffset() - current.getActivatedOffset());
-        long ageMs = heartbeats * States.HEARTBEAT_MS / Math.max(1, state.getRegionsCount());
-        return dataset.getStreamed()
-                && States.inFormat(state, 3)
-                && ageMs >= intervalMs(dataset.getSpec())
-                && dataset.getPushesList().stream().noneMatch(States::running);
+        return heartbeats * States.HEARTBEAT_MS / Math.max(1, state.getRegionsCount());
     }
 
     private boolean inCharge(Dataset dataset) {
@@ -129,9 +145,14 @@ final class Checkpointer {
     private void begin(Dataset dataset, long logMs) {
         // Leaves room for a later push of older data, and spares the checkpoint the puts that have yet to expire.
         DatasetSpec spec = dataset.getSpec();
-        long asOfMs = Math.max(0, logMs - intervalMs(spec) / 2) - Math.max(spec.getRewindMs(), spec.getTtlMs());
-        if (asOfMs > States.currentVersion(dataset).getAsOfMs()) {
-            new Job(dataset).run(asOfMs);
+        long trailingMs = Math.max(0, logMs - intervalMs(spec) / 2) - Math.max(spec.getRewindMs(), spec.getTtlMs());
+        long latestMs = Math.min(trailingMs, Pins.latestCheckpointMs(state.get(), dataset));
+        Version current = States.currentVersion(dataset);
+        Version source = due(state.get(), dataset).orElse(current);
+        boolean earlier = !source.equals(current);
+        long asOfMs = earlier ? Math.min(latestMs, current.getAsOfMs()) : latestMs;
+        if (asOfMs - source.getAsOfMs() >= (earlier ? intervalMs(spec) : 1)) {
+            new Job(dataset).run(source, asOfMs);
         } else {
             activity.after(retryMs(spec) / 4, () -> busy.remove(dataset.getId()));
         }
@@ -151,13 +172,12 @@ final class Checkpointer {
             pushId = KeyHash.of(unique.getBytes(StandardCharsets.UTF_8)) | 1;
         }
 
-        void run(long asOfMs) {
-            Version current = States.currentVersion(dataset);
+        void run(Version source, long asOfMs) {
             BeginPush.Builder begin = BeginPush.newBuilder()
                     .setPushId(pushId)
                     .setRegion(node.region())
                     .setTimeMs(asOfMs)
-                    .setCheckpointOf(current.getNumber());
+                    .setCheckpointOf(source.getNumber());
             CompletableFuture<Reply> sealed = send(Command.newBuilder().setBeginPush(begin))
                     .thenComposeAsync(begun -> writeAll(), resources.loop())
                     .thenCompose(this::seal);

@@ -19,7 +19,7 @@ class CheckpointerTest {
                 .build();
         ClusterState.Builder busy =
                 ClusterState.newBuilder().setLogId(1).setRaisedFormat(3).setNextOffset(10_000);
-        assertThat(Checkpointer.due(busy.setHeartbeats(149).build(), dataset)).isFalse();
-        assertThat(Checkpointer.due(busy.setHeartbeats(150).build(), dataset)).isTrue();
+        assertThat(Checkpointer.due(busy.setHeartbeats(149).build(), dataset)).isEmpty();
+        assertThat(Checkpointer.due(busy.setHeartbeats(150).build(), dataset)).isPresent();
     }
 }

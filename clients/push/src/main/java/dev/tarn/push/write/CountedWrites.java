@@ -15,6 +15,7 @@ import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,7 +74,7 @@ public final class CountedWrites {
         Topic topic = Topic.stream(dataset);
         CountedWrites search = new CountedWrites(untilMs);
         changes.forEach(change -> search.missing.add(Label.of(change)));
-        List<Long> ends = await(Cut.take(client, dataset.getSpec().getName())).offsets();
+        List<Long> ends = await(Cut.take(client, dataset.getSpec().getName(), Duration.ZERO)).offsets();
         try (LogAdmin log = new KafkaLogAdmin(client.cluster())) {
             log.follow(client.admin().state().getMembers());
             List<Long> firsts = await(log.offsetsAt(topic, partitions, fromMs - CLOCK_SLACK_MS));

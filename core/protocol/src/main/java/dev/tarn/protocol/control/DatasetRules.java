@@ -146,7 +146,8 @@ final class DatasetRules {
             throw Rejections.conflict("The stream's topic is gone, so no replica could be rebuilt from it. Export "
                     + dataset.getSpec().getName() + ", and make it anew");
         }
-        dataset.setLossesAccepted(dataset.getLossesAccepted() + 1);
+        // No cut from before a loss can be pushed.
+        dataset.setLossesAccepted(dataset.getLossesAccepted() + 1).clearPins();
     }
 
     private static void checkReplicas(int replicas) {

@@ -46,27 +46,31 @@ final class PushRules {
         }
         boolean exported = States.inFormat(state, 3) && begin.hasExported();
         boolean restores = exported && !dataset.getStreamed() && !begin.hasNow() && !begin.hasTimeMs();
+        Version before = begin.hasCheckpointOf() && States.inFormat(state, 4)
+                ? States.version(dataset, begin.getCheckpointOf()).orElseThrow(PushRules::checkpointOutdated)
+                : States.newestVersion(dataset);
         long asOfMs = restores
-                ? Math.max(
-                        begin.getExported().getAsOfMs(),
-                        States.newestVersion(dataset).getAsOfMs())
-                : asOfMs(dataset, begin);
+                ? Math.max(begin.getExported().getAsOfMs(), before.getAsOfMs())
+                : asOfMs(dataset, before, begin);
         if (begin.getCutCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The push's cut doesn't cover the dataset's partitions");
         }
         // Data that is no older than the current version's reflects all that lies below that version's cut.
-        List<Long> cut = VersionRules.highest(
-                begin.getCutList(), States.newestVersion(dataset).getCutList());
+        List<Long> cut = VersionRules.highest(begin.getCutList(), before.getCutList());
         Push.Builder push = Push.newBuilder();
         if (begin.hasCheckpointOf()) {
-            checkCheckpoint(dataset, begin.getCheckpointOf());
+            checkCheckpoint(dataset, before, begin.getCheckpointOf());
+            Pins.checkCheckpoint(state, dataset, cut);
             push.setCheckpointOf(begin.getCheckpointOf()).setSnapshot(States.inFormat(state, 3));
         } else {
+            if (States.inFormat(state, 4) && !cut.equals(begin.getCutList())) {
+                checkRaise(begin, before);
+            }
             abortCheckpoint(dataset, "A push began");
             push.setOverStream(States.upgraded(state) && dataset.getStreamed());
         }
         if (States.upgraded(state)) {
-            describeStream(push, dataset, begin, cut);
+            describeStream(push, dataset, before, begin, cut);
         }
         if (exported) {
             // The rewind and the as-of time say nothing of which events an export holds.
@@ -88,10 +92,19 @@ final class PushRules {
                 .setTouchedOffset(offset));
     }
 
+    /** A controller has read what raising the cut to one version's would hide. Clients send a command again on UNAVAILABLE. */
+    private static void checkRaise(BeginPush begin, Version before) {
+        if (begin.hasCheckedVersion() && begin.getCheckedVersion() != before.getNumber()) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "Version " + before.getNumber() + " came while the push's cut was being checked; try again");
+        }
+    }
+
     /** What a replica needs to lay the stream over the push. A checkpoint takes it from the version that it is of. */
-    private static void describeStream(Push.Builder push, Dataset.Builder dataset, BeginPush begin, List<Long> cut) {
+    private static void describeStream(Push.Builder push, Dataset.Builder dataset, Version before, BeginPush begin, List<Long> cut) {
         if (begin.hasCheckpointOf()) {
-            Push source = States.push(dataset, States.currentVersion(dataset).getPushId())
+            Push source = States.push(dataset, before.getPushId())
                     .orElse(Push.getDefaultInstance());
             push.setOver(source.hasOver() ? source.getOver() : source.getId());
             if (source.hasEventsFromMs()) {
@@ -113,11 +126,14 @@ final class PushRules {
     }
 
     /** A checkpoint runs alone, and gives way to all else, so that it can't undo a push or a rollback. */
-    private static void checkCheckpoint(Dataset.Builder dataset, long version) {
-        if (States.currentVersion(dataset).getNumber() != version
-                || dataset.getPushesList().stream().anyMatch(States::running)) {
-            throw Rejections.conflict("Another version is served, or is on its way");
+    private static void checkCheckpoint(Dataset.Builder dataset, Version source, long version) {
+        if (source.getNumber() != version || dataset.getPushesList().stream().anyMatch(States::running)) {
+            throw checkpointOutdated();
         }
+    }
+
+    private static TarnException checkpointOutdated() {
+        return Rejections.conflict("Another version is served, or is on its way");
     }
 
     static void abortCheckpoint(Dataset.Builder dataset, String reason) {
@@ -146,8 +162,7 @@ final class PushRules {
         }
     }
 
-    private static long asOfMs(Dataset.Builder dataset, BeginPush begin) {
-        Version current = States.newestVersion(dataset);
+    private static long asOfMs(Dataset.Builder dataset, Version current, BeginPush begin) {
         if (begin.hasNow()) {
             // Controllers' clocks differ, and "now" is never older than a version, or a push that began earlier.
             return dataset.getPushesList().stream()

@@ -53,6 +53,7 @@ final class RollbackRules {
         if (!VersionRules.highest(added.getCutList(), current.getCutList()).equals(current.getCutList())) {
             VersionRules.abortOvertaken(dataset, added);
         }
+        VersionRules.evict(state, dataset);
         VersionRules.dropUnneeded(dataset);
     }
 
@@ -131,7 +132,11 @@ final class RollbackRules {
                                 .map(Version::getNumber)
                                 .toList() + ", not " + number));
         Version current = States.currentVersion(dataset);
-        if (pushBeneath(dataset, target) == pushBeneath(dataset, current)
+        boolean twin = KeptVersions.alike(dataset, target, current)
+                && target.getCutList().equals(current.getCutList())
+                && target.getAsOfMs() == current.getAsOfMs();
+        if (twin
+                || pushBeneath(dataset, target) == pushBeneath(dataset, current)
                 || (push(dataset, current).hasCheckpointOf()
                         && push(dataset, current).getCheckpointOf() == number)) {
             throw Rejections.conflict("Dataset " + name(dataset) + " already reads as version " + number);
@@ -149,6 +154,7 @@ final class RollbackRules {
                 .limit(dataset.getVersionsCount())
                 .map(Optional::get)
                 .filter(version -> firstServedAs(dataset, version) < firstServedAs(dataset, to))
+                .filter(version -> !KeptVersions.alike(dataset, version, to))
                 .findFirst();
     }
 
@@ -159,7 +165,7 @@ final class RollbackRules {
     }
 
     /** What was served before the version's base first was. So a second rollback never restores what the first rejected. */
-    private static Optional<Version> previous(Dataset.Builder dataset, Version current) {
+    static Optional<Version> previous(Dataset.Builder dataset, Version current) {
         if (current.hasPreviousPush()) {
             return dataset.getVersionsList().stream()
                     .filter(version -> version.getPushId() == current.getPreviousPush())
@@ -167,7 +173,7 @@ final class RollbackRules {
         }
         // Of format 1, or a first push.
         Optional<Version> before =
-                current.getRollback() || push(dataset, current).hasCheckpointOf()
+                current.getRollback() || KeptVersions.addsNoRows(dataset, current)
                         ? Optional.empty()
                         : States.version(dataset, current.getNumber() - 1);
         return before.filter(version -> version.getPushId() != 0);
@@ -178,6 +184,10 @@ final class RollbackRules {
         if (push(dataset, current).hasCheckpointOf()) {
             return Rejections.conflict(version
                     + " is a checkpoint of its stream, and no earlier push is kept. Push again to change the data");
+        }
+        if (push(dataset, current).getRepeats() != 0 && !current.getRollback()) {
+            return Rejections.conflict(version + " has the same rows as the push before it, and no earlier push is kept."
+                    + " Push again to change the data. To undo only its as-of time, name that version with --to");
         }
         return Rejections.conflict(
                 current.getRollback()

@@ -8,6 +8,7 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -18,9 +19,6 @@ import java.util.stream.Stream;
  * aborts those that it overtakes, and a rollback only lowers the bar.
  */
 final class VersionRules {
-    /** Replicas that lag need the previous version through a swap. A dataset that keeps one retires it soon after. */
-    private static final int FEWEST_KEPT = 2;
-
     /** So that a pusher can still learn what became of its push. */
     private static final int ENDED_PUSHES_KEPT = 8;
 
@@ -38,6 +36,33 @@ final class VersionRules {
                 || !States.readyToActivate(state, push.getId())) {
             throw Rejections.conflict("The push is not ready to be activated");
         }
+        if (push.hasCheckpointOf()
+                && push.getCheckpointOf() != States.currentVersion(dataset).getNumber()
+                && States.inFormat(state, 4)) {
+            rebaseEarlier(dataset, push);
+        } else {
+            serve(state, dataset, offset, push);
+        }
+        dropUnneeded(dataset);
+        TopicRules.noteForgotten(state, dataset);
+        state.putDatasets(activate.getDataset(), stamped(state, dataset, offset).build());
+    }
+
+    private static void rebaseEarlier(Dataset.Builder dataset, Push checkpoint) {
+        Optional<Version> kept = States.version(dataset, checkpoint.getCheckpointOf());
+        if (kept.isEmpty()) {
+            PushRules.abortCheckpoint(dataset, "Its version was retired");
+            return;
+        }
+        KeptVersions.rebase(dataset, kept.get(), checkpoint);
+        PushRules.replace(
+                dataset, checkpoint.toBuilder().setStage(Push.Stage.ACTIVATED).setVersion(kept.get().getNumber()));
+    }
+
+    private static void serve(ClusterState.Builder state, Dataset.Builder dataset, long offset, Push sealed) {
+        Push push = States.inFormat(state, 4)
+                ? sealed.toBuilder().setRepeats(KeptVersions.repeatedBy(dataset, sealed)).build()
+                : sealed;
         if (dataset.hasCanary() && !CanaryRules.onTrial(dataset, push.getId())) {
             PushRules.abort(
                     state,
@@ -57,13 +82,20 @@ final class VersionRules {
             dataset.clearCanary().addVersions(version);
             PushRules.replace(
                     dataset, push.toBuilder().setStage(Push.Stage.ACTIVATED).setVersion(version.getNumber()));
+            Pins.release(state, dataset, push);
         } else {
             CanaryRules.begin(dataset, push, version);
         }
         abortOvertaken(dataset, version);
-        dropUnneeded(dataset);
-        TopicRules.noteForgotten(state, dataset);
-        state.putDatasets(activate.getDataset(), stamped(state, dataset, offset).build());
+        evict(state, dataset);
+    }
+
+    static void evict(ClusterState.Builder state, Dataset.Builder dataset) {
+        if (States.inFormat(state, 4)) {
+            KeptVersions.evict(dataset);
+        } else {
+            KeptVersions.evictOldest(dataset);
+        }
     }
 
     private static Version.Builder versionOf(ClusterState.Builder state, Dataset.Builder dataset, Push push) {
@@ -73,6 +105,10 @@ final class VersionRules {
                 .addAllCut(push.getCutList())
                 .addAllMinPosition(States.minPosition(push))
                 .setAsOfMs(push.getAsOfMs());
+        if (push.getRepeats() != 0 || (push.hasCheckpointOf() && States.inFormat(state, 4))) {
+            RollbackRules.previous(dataset, current).ifPresent(before -> version.setPreviousPush(before.getPushId()));
+            return version;
+        }
         if (push.hasCheckpointOf()) {
             return current.hasPreviousPush() ? version.setPreviousPush(current.getPreviousPush()) : version;
         }
@@ -110,7 +146,7 @@ final class VersionRules {
 
     /** Makes a kept version current again, as the successor of the newest. It then has only its new number. */
     static Version restore(Dataset.Builder dataset, long offset, Version kept, Version newest) {
-        Version restored = numbered(kept.toBuilder().setRollback(true), offset, newest);
+        Version restored = numbered(kept.toBuilder().setRollback(true).clearReplacedHeartbeats(), offset, newest);
         dataset.removeVersions(dataset.getVersionsList().indexOf(kept));
         dataset.addVersions(restored);
         return restored;
@@ -133,12 +169,8 @@ final class VersionRules {
         dropUnneeded(dataset);
     }
 
-    /** Retires old versions, forgets old pushes, and raises the trim mark to the lowest cut still needed. */
+    /** Forgets old pushes, and raises the trim mark to the lowest cut still needed. */
     static void dropUnneeded(Dataset.Builder dataset) {
-        while (dataset.getVersionsCount()
-                > Math.max(FEWEST_KEPT, dataset.getSpec().getKeep())) {
-            dataset.removeVersions(0);
-        }
         List<Push> needed = States.neededPushes(dataset);
         int excess = dataset.getPushesCount() - needed.size() - ENDED_PUSHES_KEPT;
         List<Push> pushes = new ArrayList<>();

@@ -167,6 +167,34 @@ class ControlFoldTest {
     }
 
     @Test
+    void anAcceptedLossLeadsRollbacksToThePushBeneathAnEarlierCheckpoint() {
+        Found.Builder found = Found.newBuilder().setLogId(1);
+        found.getMembersBuilder().addAllServingRegions(REGIONS);
+        // Only format 3 kept a push beside its checkpoint once another had replaced that.
+        fold(ControlFold.record(found.build(), 3));
+        Dataset.Builder keepsThree = dataset().toBuilder();
+        keepsThree.getSpecBuilder().setKeep(3);
+        state = state.toBuilder().putDatasets("people", keepsThree.build()).build();
+        run(begin(1, 100, 10));
+        finish(1);
+        run(checkpoint(2, 1));
+        Command.Builder seal = seal(2, 1000);
+        seal.getSealPushBuilder().addAllMinPosition(List.of(90L, 90L));
+        run(seal);
+        REGIONS.forEach(region -> heartbeat(region, 2L));
+        activate(2);
+        run(begin(3, 1000, 100));
+        finish(3);
+        fold(ControlFold.RAISE_FORMAT);
+
+        run(command().setAcceptLoss(NOTHING));
+
+        assertThat(dataset().getVersionsList()).extracting(Version::getPushId).containsExactly(1L, 3L);
+        run(command().setRollBackFrom(4));
+        assertThat(current().getPushId()).isOne();
+    }
+
+    @Test
     void anExportKeepsItsEventTimesWhateverItIsPushedAsOf() {
         Found.Builder found = Found.newBuilder().setLogId(1);
         found.getMembersBuilder().addAllServingRegions(REGIONS);
