@@ -3,18 +3,20 @@ package dev.tarn.push;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
-import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.batch.BlockTotals;
+import dev.tarn.protocol.batch.DeleteSeals;
+import dev.tarn.protocol.control.DeleteRules;
 import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** Has a replica of each partition add the served version's ordered deletes to a push, whose own tasks have ended. */
@@ -27,6 +29,8 @@ final class OrderedDeletes {
     private final Dataset dataset;
     private final Push push;
     private final boolean confirmed;
+    /** The pushes beneath the versions that were scanned. */
+    private final Set<Long> sources = ConcurrentHashMap.newKeySet();
     /** A partition has been given up, so the replicas of the others have had their time too. */
     private volatile boolean waitedOut;
 
@@ -56,27 +60,14 @@ final class OrderedDeletes {
         }
         return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused ->
-                        with(seal, parts.stream().map(CompletableFuture::join).toList()));
+                        deletes.with(seal, parts.stream().map(CompletableFuture::join).toList()));
     }
 
-    private static SealPush with(SealPush seal, List<RowPage> parts) {
-        SealPush.Builder whole = seal.toBuilder();
-        for (int partition = 0; partition < parts.size(); partition++) {
-            whole.addMinPosition(parts.get(partition).getPosition());
-            PartitionManifest deletes = parts.get(partition).getDeletes();
-            if (deletes.getKeys() > 0) {
-                PartitionManifest rows = seal.getManifest().getPartitions(partition);
-                whole.getManifestBuilder()
-                        .addAttempts(parts.get(partition).getAttempt())
-                        .setPartitions(
-                                partition,
-                                BlockTotals.of(rows)
-                                        .plus(BlockTotals.of(deletes))
-                                        .toManifest(deletes.getEndOffset())
-                                        .toBuilder()
-                                        .setDeletes(deletes.getKeys())
-                                        .setDeletesFrom(rows.getEndOffset()));
-            }
+    /** If the served push changed between two partitions, the seal names none, and the servers take the deletes again. */
+    private SealPush with(SealPush seal, List<RowPage> parts) {
+        SealPush.Builder whole = DeleteSeals.with(seal, parts);
+        if (sources.size() == 1) {
+            whole.setDeletesOf(sources.iterator().next());
         }
         return whole.build();
     }
@@ -85,6 +76,7 @@ final class OrderedDeletes {
     private CompletableFuture<RowPage> carry(int partition, int round) {
         Dataset now =
                 States.requireDataset(client.admin().state(), dataset.getSpec().getName(), dataset.getId());
+        sources.add(DeleteRules.source(now));
         return client.admin()
                 .scan(now, partition)
                 .carryDeletesTo(push.getId(), client.region(), push.getCut(partition))

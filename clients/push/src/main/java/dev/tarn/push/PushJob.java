@@ -309,7 +309,7 @@ public final class PushJob {
         Push push = push(state);
         return push.getStage() == Push.Stage.ACTIVATED
                 || (push.getHeld()
-                        && States.readyToActivate(state, push.getId())
+                        && States.readyToActivate(state, push)
                         && !PushSchemas.outdated(state.getDatasetsOrThrow(name()), push));
     }
 

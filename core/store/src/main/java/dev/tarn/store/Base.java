@@ -218,6 +218,17 @@ public final class Base implements AutoCloseable {
         sealed = opened;
     }
 
+    /** Whether it is sealed, and counts the blocks up to this manifest's end. */
+    public boolean sealedWith(PartitionManifest manifest) {
+        SealedBase base = sealed;
+        return base != null && base.endOffset() == manifest.getEndOffset();
+    }
+
+    /** Makes a closed base an unfinished one again, which keeps its blocks and can take more. */
+    public static void unseal(Path directory) {
+        Disk.delete(directory.resolve(INDEX));
+    }
+
     public Path directory() {
         return directory;
     }

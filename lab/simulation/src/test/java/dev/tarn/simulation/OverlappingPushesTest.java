@@ -4,15 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverlappingPushesTest {
     private static final long KEY = 100;
+    private static final long PUSHED_KEY = 1;
 
     @Test
     void aPushHasTheDeletesOfTheOneThatWasActivatedBeforeItsSeal() {
@@ -20,25 +22,78 @@ class OverlappingPushesTest {
     }
 
     @Test
-    @KnownBug(value = "W110", failsWith = "the key after the second push")
     void aPushHasTheDeletesOfOneThatIsActivatedAfterItsSeal() {
         playLatePut(true);
     }
 
+    @Test
+    void aPushLacksADeleteThatOneActivatedAfterItsSealHasEnded() {
+        Quiet.play(ordered(), quiet -> {
+            delete(quiet, PUSHED_KEY, 100);
+            PushJob first = hold(quiet, 10);
+            PushJob second = holdEmpty(quiet);
+            activate(quiet, first);
+            quiet.put(PUSHED_KEY, 50);
+            activate(quiet, second);
+            assertThat(quiet.read(PUSHED_KEY, ReadOptions.DEFAULT)).isEqualTo(50);
+        });
+    }
+
+    /** Some servers are away while the push is sealed anew, and come back with the base and deltas of its first seal. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPushHasTheDeletesOfTheVersionThatARollbackBringsBack(boolean serversAway) {
+        Quiet.play(ordered(), quiet -> {
+            activate(quiet, hold(quiet, 1));
+            delete(quiet, PUSHED_KEY, 100);
+            activate(quiet, hold(quiet, 10));
+            delete(quiet, KEY, 100);
+            PushJob last = holdEmpty(quiet);
+            quiet.put(PUSHED_KEY, 50);
+            quiet.runFor(5_000);
+            List<SimServer> away = serversAway ? quiet.world.servers("west") : List.of();
+            away.forEach(SimServer::crash);
+
+            quiet.await(quiet.admin().rollBack(Rows.DATASET));
+            activate(quiet, last);
+            away.forEach(SimServer::start);
+            quiet.put(KEY, 50);
+            quiet.runFor(20_000);
+            for (long key : List.of(PUSHED_KEY, KEY)) {
+                assertThat(quiet.world.servers.stream().map(server -> quiet.ask(server, key).stamp()))
+                        .containsOnly(Quiet.ABSENT);
+            }
+        });
+    }
+
+    private static DatasetSpec.Builder ordered() {
+        return DatasetSpec.newBuilder().setOrderBy("whole");
+    }
+
+    private static void delete(Quiet quiet, long key, long order) {
+        quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(RecordWrite.delete(key, order))))
+                .requireSaved();
+    }
+
+    private static PushJob holdEmpty(Quiet quiet) {
+        PushJob job = quiet.begin(AsOf.NOW);
+        quiet.await(job.commit(List.of(), PushJob.Option.HOLD, PushJob.Option.CONFIRM));
+        return job;
+    }
+
     /** The delete is late for the served version, and counts in the first push. */
     private static void playLatePut(boolean overlapping) {
-        Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
+        Quiet.play(ordered(), quiet -> {
             quiet.put(KEY, 100);
-            PushJob first = hold(quiet);
-            quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(RecordWrite.delete(KEY, 50L))))
-                    .requireSaved();
-            PushJob second = overlapping ? hold(quiet) : null;
+            PushJob first = hold(quiet, 1_000);
+            delete(quiet, KEY, 50);
+            PushJob second = overlapping ? hold(quiet, 1_000) : null;
             activate(quiet, first);
             quiet.put(KEY, 20);
             quiet.runFor(5_000);
             assertThat(quiet.read(KEY, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
 
-            activate(quiet, second == null ? hold(quiet) : second);
+            activate(quiet, second == null ? hold(quiet, 1_000) : second);
             quiet.put(KEY, 20);
             quiet.runFor(5_000);
             assertThat(quiet.read(KEY, ReadOptions.DEFAULT))
@@ -47,8 +102,8 @@ class OverlappingPushesTest {
         });
     }
 
-    private static PushJob hold(Quiet quiet) {
-        Quiet.Written push = quiet.write(AsOf.NOW, 1_000);
+    private static PushJob hold(Quiet quiet, long stamp) {
+        Quiet.Written push = quiet.write(AsOf.NOW, stamp);
         quiet.await(push.job().seal(push.tasks(), PushJob.Option.HOLD));
         quiet.await(push.job().awaitDone());
         return push.job();

@@ -20,7 +20,7 @@ final class Bounds {
 
     static void check(ClusterState state, Command command) {
         boolean large = switch (command.getActionCase()) {
-            case CREATE_DATASET, ADD_SCHEMA, PIN_CUT, BEGIN_PUSH, SEAL_PUSH, SET_MEMBERS -> true;
+            case CREATE_DATASET, ADD_SCHEMA, PIN_CUT, BEGIN_PUSH, SEAL_PUSH, RESEAL_PUSH, SET_MEMBERS -> true;
             default -> false;
         };
         Limits.check(

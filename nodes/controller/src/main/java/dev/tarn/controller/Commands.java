@@ -10,6 +10,7 @@ import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.LogNode;
+import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
@@ -73,7 +74,8 @@ final class Commands {
             case SEAL_PUSH ->
                 command.getSealPush().getMinPositionCount() == 0
                         ? append(command)
-                        : prepared(() -> checkPositions(command));
+                        : prepared(() -> checkPositions(command, command.getSealPush()));
+            case RESEAL_PUSH -> prepared(() -> checkPositions(command, command.getResealPush()));
             case ACCEPT_LOSS -> acceptLoss(command);
             case ADD_SCHEMA -> addSchema(command);
             case DELETE_DATASET ->
@@ -285,9 +287,8 @@ final class Commands {
                         loop);
     }
 
-    private CompletableFuture<Command> checkPositions(Command seal) {
-        return cuts.requireReached(dataset(seal), seal.getSealPush().getMinPositionList())
-                .thenApply(_ -> seal);
+    private CompletableFuture<Command> checkPositions(Command command, SealPush seal) {
+        return cuts.requireReached(dataset(command), seal.getMinPositionList()).thenApply(_ -> command);
     }
 
     private Dataset dataset(Command command) {

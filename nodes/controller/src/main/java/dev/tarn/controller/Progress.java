@@ -52,12 +52,12 @@ final class Progress {
             assessPartitions(dataset, progress);
             for (Push push : dataset.getPushesList()) {
                 Coverage coverage =
-                        push.getStage() == Push.Stage.SEALED ? coverage(dataset, push.getId()) : Coverage.TOO_FEW;
+                        push.getStage() == Push.Stage.SEALED ? coverage(dataset, States.sealId(push)) : Coverage.TOO_FEW;
                 if (coverage != Coverage.TOO_FEW) {
-                    long sinceMs = enoughSinceMs.getOrDefault(push.getId(), nowMs);
-                    stillEnough.put(push.getId(), sinceMs);
+                    long sinceMs = enoughSinceMs.getOrDefault(States.sealId(push), nowMs);
+                    stillEnough.put(States.sealId(push), sinceMs);
                     if (coverage == Coverage.ALL_LIVE || nowMs - sinceMs >= STRAGGLER_MS) {
-                        progress.addReadyPushes(push.getId());
+                        progress.addAllReadyPushes(States.readyIds(push));
                     } else {
                         waitingForStragglers = true;
                     }

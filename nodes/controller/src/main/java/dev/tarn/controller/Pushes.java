@@ -61,7 +61,7 @@ final class Pushes {
                     joinSchemas(dataset, push);
                 } else if (push.getStage() == Push.Stage.SEALED
                         && !push.getHeld()
-                        && States.readyToActivate(state, push.getId())) {
+                        && States.readyToActivate(state, push)) {
                     Activate.Builder activate = Activate.newBuilder()
                             .setDataset(dataset.getSpec().getName())
                             .setPushId(push.getId());

@@ -1,7 +1,6 @@
 package dev.tarn.server;
 
 import dev.tarn.log.StreamMarks;
-import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.CheckpointPart;
@@ -9,16 +8,13 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.Version;
 import dev.tarn.proto.WriteCheckpoint;
-import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.control.KeptVersions;
 import dev.tarn.protocol.control.Pins;
 import dev.tarn.protocol.control.States;
@@ -26,58 +22,46 @@ import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.work.Activity;
-import dev.tarn.server.work.Resources;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets the log of a dataset that streams but gets no push be trimmed, by pushing what its stream has come to. The server
- * that leads partition 0 in the first healthy region acts as the pusher, and a replica of each partition as a task. A
- * task that fails is tried again by itself, on the next replica. It is a push like any other from there on, so a second
- * pusher is refused and a dead one is aborted.
+ * Lets the log of a dataset that streams but gets no push be trimmed, by pushing what its stream has come to. It is a
+ * push like any other, so a second pusher is refused and a dead one is aborted.
  */
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
     private static final long DEFAULT_INTERVAL_MS = Duration.ofDays(7).toMillis();
     private static final long LONGEST_RETRY_MS = Duration.ofMinutes(10).toMillis();
     private static final long PART_TIMEOUT_MS = Duration.ofHours(1).toMillis();
-    private static final long COMMAND_TIMEOUT_MS = 30_000;
     private static final long REVIEW_MS = 1_000;
     private static final int PARTITIONS_AT_ONCE = 16;
-    private static final int TRIES_PER_PARTITION = 3;
 
-    private final NodeConfig node;
-    private final Resources resources;
+    private final Errands errands;
     private final Activity activity;
-    private final Supplier<ClusterState> state;
     private final Catalog catalog;
     private final Set<Long> busy = new HashSet<>();
 
-    Checkpointer(
-            NodeConfig node, Resources resources, Activity activity, Supplier<ClusterState> state, Catalog catalog) {
-        this.node = node;
-        this.resources = resources;
+    Checkpointer(Errands errands, Activity activity, Catalog catalog) {
+        this.errands = errands;
         this.activity = activity;
-        this.state = state;
         this.catalog = catalog;
     }
 
     void start() {
         activity.repeat(
                 REVIEW_MS,
-                () -> state.get().getDatasetsMap().values().stream()
+                () -> errands.state().getDatasetsMap().values().stream()
                         .filter(dataset ->
-                                !busy.contains(dataset.getId()) && due(state.get(), dataset).isPresent() && inCharge(dataset))
+                                !busy.contains(dataset.getId()) && due(errands.state(), dataset).isPresent() && errands.inCharge(dataset))
                         .sorted(Comparator.comparingLong(Dataset::getId))
                         .forEach(this::begin));
     }
@@ -109,17 +93,6 @@ final class Checkpointer {
         return heartbeats * States.HEARTBEAT_MS / Math.max(1, state.getRegionsCount());
     }
 
-    private boolean inCharge(Dataset dataset) {
-        return States.healthyRegions(state.get()).indexOf(node.region()) == 0
-                && replica(dataset, 0, 0).equals(Optional.of(node.name()));
-    }
-
-    /** The leader for turn 0, and then round the others. */
-    private Optional<String> replica(Dataset dataset, int partition, int turn) {
-        List<String> line = States.placement(dataset, node.region(), partition).getReplicasList();
-        return line.isEmpty() ? Optional.empty() : Optional.of(line.get(turn % line.size()));
-    }
-
     private static long intervalMs(DatasetSpec spec) {
         return spec.getCheckpointMs() > 0 ? spec.getCheckpointMs() : DEFAULT_INTERVAL_MS;
     }
@@ -137,7 +110,7 @@ final class Checkpointer {
         // An idle partition has no recent record to tell the log's time.
         busy.add(dataset.getId());
         activity.when(
-                StreamMarks.append(resources.log(), dataset, 1).getFirst(),
+                StreamMarks.append(errands.resources().log(), dataset, 1).getFirst(),
                 mark -> begin(dataset, mark.appendTimeMs()),
                 failure -> busy.remove(dataset.getId()));
     }
@@ -146,9 +119,9 @@ final class Checkpointer {
         // Leaves room for a later push of older data, and spares the checkpoint the puts that have yet to expire.
         DatasetSpec spec = dataset.getSpec();
         long trailingMs = Math.max(0, logMs - intervalMs(spec) / 2) - Math.max(spec.getRewindMs(), spec.getTtlMs());
-        long latestMs = Math.min(trailingMs, Pins.latestCheckpointMs(state.get(), dataset));
+        long latestMs = Math.min(trailingMs, Pins.latestCheckpointMs(errands.state(), dataset));
         Version current = States.currentVersion(dataset);
-        Version source = due(state.get(), dataset).orElse(current);
+        Version source = due(errands.state(), dataset).orElse(current);
         boolean earlier = !source.equals(current);
         long asOfMs = earlier ? Math.min(latestMs, current.getAsOfMs()) : latestMs;
         if (asOfMs - source.getAsOfMs() >= (earlier ? intervalMs(spec) : 1)) {
@@ -168,18 +141,18 @@ final class Checkpointer {
         Job(Dataset dataset) {
             this.dataset = dataset;
             String unique =
-                    dataset.getId() + "/" + node.name() + "/" + state.get().getNextOffset();
+                    dataset.getId() + "/" + errands.node().name() + "/" + errands.state().getNextOffset();
             pushId = KeyHash.of(unique.getBytes(StandardCharsets.UTF_8)) | 1;
         }
 
         void run(Version source, long asOfMs) {
             BeginPush.Builder begin = BeginPush.newBuilder()
                     .setPushId(pushId)
-                    .setRegion(node.region())
+                    .setRegion(errands.node().region())
                     .setTimeMs(asOfMs)
                     .setCheckpointOf(source.getNumber());
             CompletableFuture<Reply> sealed = send(Command.newBuilder().setBeginPush(begin))
-                    .thenComposeAsync(begun -> writeAll(), resources.loop())
+                    .thenComposeAsync(begun -> writeAll(), errands.resources().loop())
                     .thenCompose(this::seal);
             activity.when(sealed, done -> end(REVIEW_MS), this::failed);
         }
@@ -187,46 +160,18 @@ final class Checkpointer {
         private CompletableFuture<List<Task>> writeAll() {
             touching.repeat(
                     States.TOUCH_PUSH_MS, () -> send(Command.newBuilder().setTouchPush(pushId)));
-            List<CompletableFuture<Task>> parts = new ArrayList<>();
-            for (int i = 0; i < dataset.getSpec().getPartitions(); i++) {
-                int partition = i;
-                CompletableFuture<?> turn = i < PARTITIONS_AT_ONCE
-                        ? CompletableFuture.completedFuture(true)
-                        : parts.get(i - PARTITIONS_AT_ONCE);
-                parts.add(turn.thenCompose(_ -> write(partition, 0)));
-            }
-            return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-                    .thenApply(
-                            done -> parts.stream().map(CompletableFuture::join).toList());
+            return errands.inEachPartition(dataset, pushId, PARTITIONS_AT_ONCE, this::write);
         }
 
-        private CompletableFuture<Task> write(int partition, int turn) {
-            ClusterState latest = state.get();
-            String server = States.dataset(latest, dataset.getId())
-                    .flatMap(now -> replica(now, partition, turn))
-                    .orElseThrow(() -> new TarnException(ErrorCode.UNAVAILABLE, "A partition has no replica"));
+        private CompletableFuture<Task> write(String address, int partition, int turn) {
             long attempt = pushId + (long) turn * Limits.PARTITIONS + partition;
             WriteCheckpoint.Builder write = WriteCheckpoint.newBuilder()
                     .setAttempt(attempt)
                     .setDatasetId(dataset.getId())
                     .setPartition(partition)
                     .setPushId(pushId);
-            Call call = Call.newBuilder().setWriteCheckpoint(write).build();
-            return resources
-                    .live()
-                    .transport()
-                    .call(latest.getServersOrThrow(server).getAddress(), call, PART_TIMEOUT_MS)
-                    .thenApply(reply -> new Task(attempt, reply.getCheckpointPart()))
-                    .exceptionallyCompose(failure -> turn + 1 < TRIES_PER_PARTITION && isRunning()
-                            ? write(partition, turn + 1)
-                            : CompletableFuture.failedFuture(failure));
-        }
-
-        private boolean isRunning() {
-            return States.dataset(state.get(), dataset.getId())
-                    .flatMap(now -> States.push(now, pushId))
-                    .map(States::running)
-                    .orElse(true);
+            return errands.call(address, Call.newBuilder().setWriteCheckpoint(write), PART_TIMEOUT_MS)
+                    .thenApply(reply -> new Task(attempt, reply.getCheckpointPart()));
         }
 
         private CompletableFuture<Reply> seal(List<Task> parts) {
@@ -243,9 +188,7 @@ final class Checkpointer {
 
         private void failed(TarnException cause) {
             LOG.warn("A checkpoint of {} failed: {}", dataset.getSpec().getName(), cause.getMessage());
-            PushFailure.Builder failure = PushFailure.newBuilder().setMessage(cause.getMessage());
-            send(Command.newBuilder()
-                    .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure)));
+            errands.abort(dataset, pushId, cause.getMessage());
             end(retryMs(dataset.getSpec()));
         }
 
@@ -255,12 +198,7 @@ final class Checkpointer {
         }
 
         private CompletableFuture<Reply> send(Command.Builder command) {
-            command.setDataset(dataset.getSpec().getName()).setDatasetId(dataset.getId());
-            String controller = state.get().getRegionsOrThrow(node.region()).getControllerAddress();
-            return resources
-                    .live()
-                    .transport()
-                    .call(controller, Call.newBuilder().setCommand(command).build(), COMMAND_TIMEOUT_MS);
+            return errands.send(dataset, command);
         }
     }
 }

@@ -78,6 +78,7 @@ public final class ServerCore implements CallHandler {
     private final Replicas replicas;
     private final FeedServer feeds;
     private final Checkpointer checkpointer;
+    private final Resealer resealer;
     private final long startedMs;
     private volatile ServerReport lastReport = ServerReport.getDefaultInstance();
     private volatile boolean ready;
@@ -134,12 +135,10 @@ public final class ServerCore implements CallHandler {
                 reporter::sendSoon,
                 control::refresh));
         feeds = new FeedServer(resources, replicas, outbound, embedded);
+        Errands errands = new Errands(node, resources, control::state);
         checkpointer = new Checkpointer(
-                node,
-                resources,
-                activity.child(cause -> LOG.error("A checkpoint failed unexpectedly", cause)),
-                control::state,
-                catalog);
+                errands, activity.child(cause -> LOG.error("A checkpoint failed unexpectedly", cause)), catalog);
+        resealer = new Resealer(errands, activity.child(cause -> LOG.error("Resealing a push failed unexpectedly", cause)));
     }
 
     /**
@@ -192,6 +191,7 @@ public final class ServerCore implements CallHandler {
         activity.repeat(MEASURE_MS, this::measure);
         reporter.start();
         checkpointer.start();
+        resealer.start();
     }
 
     private void followMembers(Members members) {

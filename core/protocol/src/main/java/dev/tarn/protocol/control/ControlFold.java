@@ -196,6 +196,7 @@ public final class ControlFold {
                 OldPushes.adoptUnshown(dataset, command);
                 PushRules.seal(state, dataset, command.getSealPush());
             }
+            case RESEAL_PUSH -> DeleteRules.reseal(state, dataset, command.getResealPush());
             case RELEASE_PUSH -> PushRules.release(dataset, command.getReleasePush());
             case ABORT_PUSH -> PushRules.abort(state, dataset, offset, command.getAbortPush());
             case ROLL_BACK_FROM -> RollbackRules.rollBack(state, dataset, offset, command);

@@ -204,7 +204,7 @@ final class PushRules {
         }
         Push push = notAborted(dataset, seal.getPushId());
         if (push.getStage() != Push.Stage.WRITING) {
-            if (push.hasManifest() && !push.getManifest().equals(seal.getManifest())) {
+            if (push.hasManifest() && push.getSealId() == 0 && !push.getManifest().equals(seal.getManifest())) {
                 throw Rejections.conflict("The push is already sealed with another manifest");
             }
             return;
@@ -224,15 +224,15 @@ final class PushRules {
         if (!seal.getConfirmed()) {
             checkKeyCount(dataset, States.keys(seal.getManifest()));
         }
-        replace(
-                dataset,
+        Push.Builder sealed =
                 push.toBuilder()
                         .setStage(Push.Stage.SEALED)
                         .setManifest(seal.getManifest())
                         .addAllMinPosition(seal.getMinPositionList())
                         .setAddedKeys(push.hasOver() ? seal.getAddedKeys() : 0)
                         .setRestored(restored)
-                        .setHeld(seal.getHold()));
+                        .setHeld(seal.getHold());
+        replace(dataset, DeleteRules.sealed(state, dataset, sealed, seal));
     }
 
     static void checkKeyCount(DatasetOrBuilder dataset, long keys) {

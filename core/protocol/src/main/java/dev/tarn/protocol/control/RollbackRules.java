@@ -53,6 +53,7 @@ final class RollbackRules {
         if (!VersionRules.highest(added.getCutList(), current.getCutList()).equals(current.getCutList())) {
             VersionRules.abortOvertaken(dataset, added);
         }
+        DeleteRules.outdate(state, dataset);
         VersionRules.evict(state, dataset);
         VersionRules.dropUnneeded(dataset);
     }

@@ -118,6 +118,21 @@ public final class States {
                 .toList();
     }
 
+    /** Whether a push is ready as it is now sealed, and that seal is valid over the served version. */
+    public static boolean readyToActivate(ClusterStateOrBuilder state, Push push) {
+        return !push.getStaleDeletes() && readyToActivate(state, sealId(push));
+    }
+
+    /** Names a push together with its manifest. It is the push's id unless that was sealed anew. */
+    public static long sealId(Push push) {
+        return push.getSealId() != 0 ? push.getSealId() : push.getId();
+    }
+
+    /** What a push is reported as once it is ready. */
+    public static List<Long> readyIds(Push push) {
+        return push.getSealId() != 0 ? List.of(push.getId(), push.getSealId()) : List.of(push.getId());
+    }
+
     /** Whether a push is ready in all healthy regions, and in at least two if the cluster has two. */
     public static boolean readyToActivate(ClusterStateOrBuilder state, long pushId) {
         List<String> ready = state.getRegionsMap().keySet().stream()

@@ -33,7 +33,7 @@ final class VersionRules {
         if (push.getStage() != Push.Stage.SEALED
                 || push.getHeld()
                 || PushSchemas.outdated(dataset, push)
-                || !States.readyToActivate(state, push.getId())) {
+                || !States.readyToActivate(state, push)) {
             throw Rejections.conflict("The push is not ready to be activated");
         }
         if (push.hasCheckpointOf()
@@ -81,8 +81,9 @@ final class VersionRules {
         if (push.getCanaryRegion().isEmpty()) {
             dataset.clearCanary().addVersions(version);
             PushRules.replace(
-                    dataset, push.toBuilder().setStage(Push.Stage.ACTIVATED).setVersion(version.getNumber()));
+                    dataset, push.toBuilder().setStage(Push.Stage.ACTIVATED).setVersion(version.getNumber()).clearRows());
             Pins.release(state, dataset, push);
+            DeleteRules.outdate(state, dataset);
         } else {
             CanaryRules.begin(dataset, push, version);
         }
@@ -183,6 +184,7 @@ final class VersionRules {
                         .clearMinPosition()
                         .clearKeepFrom()
                         .clearManifest()
+                        .clearRows()
                         .build());
             }
         }

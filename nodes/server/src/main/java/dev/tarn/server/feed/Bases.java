@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 
 /** A replica's bases: one for each push that its dataset needs. */
 final class Bases {
@@ -88,8 +89,14 @@ final class Bases {
                 .reversed()
                 .forEach(version -> cuts.put(version.getPushId(), version.getCut(partition)));
         ImmutableMap.Builder<Long, Beneath> wanted = ImmutableMap.builder();
-        cuts.forEach((pushId, cut) -> beneath(pushId, cut).ifPresent(beneath -> wanted.put(pushId, beneath)));
-        return new HostedDeltas.Goal(wanted.buildOrThrow(), cuts.keySet());
+        cuts.forEach((pushId, cut) -> beneath(pushId, cut).ifPresent(beneath -> wanted.put(sealId(pushId), beneath)));
+        return new HostedDeltas.Goal(
+                wanted.buildOrThrow(), cuts.keySet().stream().map(this::sealId).collect(Collectors.toSet()));
+    }
+
+    /** Deltas rest on the deletes that a push carries, so those of an earlier seal are of no use. */
+    private long sealId(long pushId) {
+        return get(pushId).map(hosted -> States.sealId(hosted.push())).orElse(pushId);
     }
 
     /** Empty until the push's bases are whole here. */
@@ -117,7 +124,7 @@ final class Bases {
         int partition = replica.id().partition();
         return States.readableVersions(replica.dataset()).stream()
                 .flatMap(version -> deltas
-                        .ready(version.getPushId())
+                        .ready(sealId(version.getPushId()))
                         .map(layers -> new HeldVersion(version.getNumber(), layers, version.getMinPosition(partition)))
                         .stream())
                 .toList();
@@ -130,11 +137,11 @@ final class Bases {
                 .map(HostedBase::push)
                 .filter(push -> !(replica.halted() && States.running(push)))
                 .filter(push -> replica.hostedStream()
-                        .flatMap(stream -> stream.deltas.ready(push.getId()))
+                        .flatMap(stream -> stream.deltas.ready(States.sealId(push)))
                         .isPresent())
                 .filter(push -> replica.canAnswer(
                         push.getCut(partition), States.minPosition(push).get(partition)))
-                .map(Push::getId)
+                .flatMap(push -> States.readyIds(push).stream())
                 .toList();
     }
 

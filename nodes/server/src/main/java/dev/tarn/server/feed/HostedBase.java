@@ -59,19 +59,18 @@ final class HostedBase {
         activity = replica.life().child(this::crashed);
         slowWork = host.resources().slowWork();
         dir = host.disk().baseDir(replica.id(), push.getId());
-        open(false);
+        open(() -> {});
     }
 
-    private void open(boolean anew) {
+    /** @param first prepares its directory, in the job */
+    private void open(Runnable first) {
         long pushId = push.getId();
         Optional<SpareBase> spare = States.running(push) && !push.hasOver()
                 ? replica.owner().spares().take(replica.id())
                 : Optional.empty();
         activity.when(
                 replica.jobs().change(activity, host.resources().bulk().work(), () -> {
-                    if (anew) {
-                        host.disk().discard(dir);
-                    }
+                    first.run();
                     Path claimed = host.disk().claimBase(replica.id(), pushId);
                     Base opened = spare.isPresent() ? Base.openOver(claimed, spare.get()) : Base.open(claimed);
                     store = opened;
@@ -84,7 +83,7 @@ final class HostedBase {
                         replica.halt(Halt.because(cause.getMessage()));
                     } else {
                         replica.troubles().note("can't open a base", cause.getMessage());
-                        activity.after(RETRY_MS, () -> open(anew));
+                        activity.after(RETRY_MS, () -> open(first));
                     }
                 });
     }
@@ -103,6 +102,9 @@ final class HostedBase {
 
     void update(Push latest) {
         push = latest;
+        if (stage == Stage.WHOLE && hasEarlierSeal()) {
+            unseal();
+        }
         sealIfComplete();
     }
 
@@ -162,8 +164,25 @@ final class HostedBase {
     }
 
     private void becomeWhole() {
-        stage = Stage.WHOLE;
-        replica.basesChanged();
+        if (hasEarlierSeal()) {
+            unseal();
+        } else {
+            stage = Stage.WHOLE;
+            replica.basesChanged();
+        }
+    }
+
+    /** Whether the push has been sealed anew, with other deletes in this partition. */
+    private boolean hasEarlierSeal() {
+        return push.getSealId() != 0
+                && store().filter(base -> !base.sealedWith(push.getManifest().getPartitions(replica.id().partition())))
+                        .isPresent();
+    }
+
+    private void unseal() {
+        stage = Stage.OPENING;
+        syncing = false;
+        reopen(close(), () -> Base.unseal(dir));
     }
 
     private void reject(PushFailure cause) {
@@ -204,15 +223,18 @@ final class HostedBase {
         replica.basesChanged();
         CompletableFuture<Boolean> closed = close();
         if (replica.jobs().mayRebuild("a base", cause)) {
-            replica.life().when(closed, done -> startAnew(), failure -> startAnew());
+            reopen(closed, () -> host.disk().discard(dir));
         }
     }
 
-    private void startAnew() {
-        if (replica.base(push.getId()).filter(this::equals).isPresent()) {
-            activity = replica.life().child(this::crashed);
-            open(true);
-        }
+    private void reopen(CompletableFuture<Boolean> closed, Runnable first) {
+        Runnable again = () -> {
+            if (replica.base(push.getId()).filter(this::equals).isPresent()) {
+                activity = replica.life().child(this::crashed);
+                open(first);
+            }
+        };
+        replica.life().when(closed, done -> again.run(), failure -> again.run());
     }
 
     /** Stops taking blocks. */

@@ -53,7 +53,7 @@ final class HostedDeltas {
     private long grownBytes;
 
     /**
-     * @param wanted by push, the most urgent first
+     * @param wanted by each push's seal id, the most urgent first
      * @param kept the pushes whose files stay, though their bases may not be whole yet
      */
     record Goal(ImmutableMap<Long, Beneath> wanted, Set<Long> kept) {}

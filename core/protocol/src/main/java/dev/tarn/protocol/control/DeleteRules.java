@@ -1,0 +1,88 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.PushFailure;
+import dev.tarn.proto.SealPush;
+import java.util.List;
+
+/**
+ * The fold's rules, from format 4 on, for the ordered deletes that a push takes over. They must be those of the version that it
+ * replaces. So once another push is served they are <em>stale</em>, and it waits until the servers have sealed it anew.
+ */
+public final class DeleteRules {
+    private static final String OLD_PUSHER = "Another push came to be served while this one ran, so it lacks the right ordered"
+            + " deletes, and its pusher is of an earlier release. Push again";
+
+    private DeleteRules() {}
+
+    /** The push beneath the current version, or 0. Versions with the same one remember the same deletes. */
+    public static long source(DatasetOrBuilder dataset) {
+        return States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
+                .map(Push::getId)
+                .orElse(0L);
+    }
+
+    /** Call it once an activation or a rollback has changed the {@link #source}. */
+    static void outdate(ClusterState.Builder state, Dataset.Builder dataset) {
+        if (!States.inFormat(state, 4) || dataset.getSpec().getOrderBy().isEmpty() || !dataset.getStreamed()) {
+            return;
+        }
+        for (Push push : List.copyOf(dataset.getPushesList())) {
+            if (States.running(push) && !push.hasCheckpointOf() && !push.getRestored()) {
+                Push.Builder stale = push.toBuilder().setStaleDeletes(true);
+                if (!knowsItsRows(push)) {
+                    stale.setStage(Push.Stage.ABORTED)
+                            .setFailure(PushFailure.newBuilder().setMessage(OLD_PUSHER));
+                }
+                PushRules.replace(dataset, stale);
+            }
+        }
+    }
+
+    /** Completes a push that has just been given its manifest. */
+    static Push.Builder sealed(ClusterState.Builder state, Dataset.Builder dataset, Push.Builder push, SealPush seal) {
+        if (!States.inFormat(state, 4)) {
+            return push;
+        }
+        if (seal.hasRows()) {
+            if (seal.getRows().getPartitionsCount() != dataset.getSpec().getPartitions()) {
+                throw Rejections.invalid("The push's rows don't cover the dataset's partitions");
+            }
+            push.setRows(seal.getRows());
+        }
+        if (seal.hasDeletesOf()) {
+            push.setStaleDeletes(seal.getDeletesOf() != source(dataset));
+        }
+        if (push.getStaleDeletes() && !knowsItsRows(push.build())) {
+            throw Rejections.conflict(OLD_PUSHER);
+        }
+        return push;
+    }
+
+    static void reseal(ClusterState.Builder state, Dataset.Builder dataset, SealPush seal) {
+        Push push = PushRules.notAborted(dataset, seal.getPushId());
+        if (push.getStage() != Push.Stage.SEALED || !push.getStaleDeletes()) {
+            return;
+        }
+        if (seal.getDeletesOf() != source(dataset)) {
+            throw Rejections.conflict("Another push has come to be served meanwhile");
+        }
+        Push.Builder renewed = push.toBuilder()
+                .setManifest(seal.getManifest())
+                .clearMinPosition()
+                .addAllMinPosition(VersionRules.highest(States.minPosition(push), seal.getMinPositionList()));
+        if (!seal.getManifest().equals(push.getManifest())) {
+            renewed.setSealId(seal.getSealId());
+        }
+        PushRules.replace(dataset, sealed(state, dataset, renewed, seal));
+    }
+
+    /** Without that, the deletes that it has can't be taken out of its manifest. */
+    private static boolean knowsItsRows(Push push) {
+        return push.hasRows()
+                || push.getManifest().getPartitionsList().stream().allMatch(partition -> partition.getDeletes() == 0);
+    }
+}
