@@ -51,7 +51,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
 
     /** The fold finds a command's dataset by its name, so the id can't reach another. */
     private static void check(Caller caller, Command command) {
-        if (command.getBeginPush().hasCheckpointOf() || command.hasResealPush()) {
+        if (command.getBeginPush().hasCheckpointOf() || command.hasResealPush() || command.hasLossMarked()) {
             caller.requireNode();
         }
         if (command.hasRestoredAsShown()) {

@@ -106,8 +106,8 @@ final class Commands {
     }
 
     /**
-     * Padding lets the log go on, and no writer may get in that hasn't heard of the acceptance. Halted replicas keep writes
-     * out until then, so it comes first. Without any, only the log does, so it waits until the news has spread. Either way
+     * Padding lets the log go on, and no writer may get in that hasn't heard of the acceptance. Halted replicas, and then the
+     * control state, keep writes out until then, so it comes first. Without any, only the log does, so it waits until the news has spread. Either way
      * a heartbeat follows the control record, as a replica waits at one only for what was recorded before it.
      */
     private CompletableFuture<Long> acceptLoss(Command command) {
@@ -119,12 +119,13 @@ final class Commands {
             Dataset dataset = dataset(command);
             boolean padsFirst = States.lossReported(before, dataset.getId()) || !States.inFormat(before, 3);
             CompletableFuture<Long> recorded = padsFirst
-                    ? padding.padStream(before, dataset, losses).thenComposeAsync(_ -> append(command), loop)
+                    ? padding.padStream(before, dataset, losses).thenComposeAsync(_ -> append(command.toBuilder().setStreamPadded(true).build()), loop)
                     : append(command);
             return recorded.thenCompose(offset -> after(padsFirst ? 0 : States.LOSS_NEWS_MS)
-                    .thenCompose(_ ->
-                            padding.padStream(before, dataset, dataset(command).getLossesAccepted()))
-                    .thenApply(_ -> offset));
+                    .thenCompose(_ -> dataset(command).getLossUnmarked()
+                            ? padding.markLoss(log, dataset(command))
+                            : padding.padStream(before, dataset, dataset(command).getLossesAccepted())
+                                    .thenApply(_ -> offset)));
         });
     }
 

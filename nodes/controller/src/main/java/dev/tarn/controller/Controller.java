@@ -60,6 +60,7 @@ public final class Controller implements CallHandler, AutoCloseable {
     private final DatasetMeters datasetMeters;
     private final ControlLog log;
     private final Commands commands;
+    private final Padding padding;
     private final Standby standby;
     private final long notedOffset;
 
@@ -101,10 +102,11 @@ public final class Controller implements CallHandler, AutoCloseable {
                 admin,
                 new Founding(environment.log(), admin, witnesses, Memberships.of(cluster), new CompletableFuture<>()));
         wallClock = environment.wallClock();
+        padding = new Padding(loop, environment.log());
         commands = new Commands(
                 loop,
                 new Cuts(cluster, environment, log),
-                new Padding(loop, environment.log()),
+                padding,
                 new LastCopies(loop, environment.log()),
                 log,
                 admin,
@@ -298,7 +300,7 @@ public final class Controller implements CallHandler, AutoCloseable {
                 Term term = new Term(node.region(), number, loop, log);
                 Auditor auditor = new Auditor(term, loop, log, admin, ControllerMeters.repairs(meters));
                 manager = new RegionManager(
-                        term, loop, log, new Janitor(term, loop, log, admin, auditor), budget, servers);
+                        term, loop, log, new Janitor(term, loop, log, admin, auditor, padding), budget, servers);
             } else if (States.upgraded(state())) {
                 // The control log may need more copies in sync than it has. Only a controller with a term would see
                 // that.

@@ -42,6 +42,7 @@ final class Janitor {
     private final Map<Topic, Long> unknownSinceMs = new HashMap<>();
     private final Set<Topic> strays = new HashSet<>();
     private final Auditor auditor;
+    private final Padding padding;
     private long sweptMs;
 
     /** Of topics: those with records that nothing in the state accounts for, and those whose copies are moving. */
@@ -51,7 +52,8 @@ final class Janitor {
 
     private record Job(String action, Topic topic) {}
 
-    Janitor(Term term, Loop loop, ControlLog log, LogAdmin admin, Auditor auditor) {
+    Janitor(Term term, Loop loop, ControlLog log, LogAdmin admin, Auditor auditor, Padding padding) {
+        this.padding = padding;
         this.auditor = auditor;
         this.term = term;
         this.loop = loop;
@@ -76,6 +78,7 @@ final class Janitor {
             term.once(new Job("snapshot", Topic.CONTROL), log::snapshot);
         }
         log.state().getDatasetsMap().values().forEach(this::trim);
+        log.state().getDatasetsMap().values().forEach(this::finishAcceptance);
         log.state().getDatasetsMap().values().forEach(this::deleteForgotten);
         term.once(new Job("sweep", Topic.CONTROL), () -> admin.topics().thenAcceptAsync(this::sweep, loop));
     }
@@ -98,6 +101,13 @@ final class Janitor {
             term.once(
                     new Job("trim", topic),
                     () -> admin.trim(topic, marks).thenRunAsync(() -> trimmed.put(topic, marks), loop));
+        }
+    }
+
+    /** The controller that recorded it may have died. */
+    private void finishAcceptance(Dataset dataset) {
+        if (dataset.getLossUnmarked()) {
+            term.once(new Job("mark", Topic.stream(dataset.getId())), () -> padding.markLoss(log, dataset));
         }
     }
 

@@ -4,7 +4,9 @@ import dev.tarn.log.Log;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,17 @@ record Padding(Loop loop, Log log) {
             }
             return padded;
         });
+    }
+
+    /** Has a heartbeat follow the record of the dataset's last acceptance, and then lets writers in. Call it on the loop. */
+    CompletableFuture<Long> markLoss(ControlLog control, Dataset dataset) {
+        Command marked = Command.newBuilder()
+                .setDataset(dataset.getSpec().getName())
+                .setDatasetId(dataset.getId())
+                .setLossMarked(dataset.getLossesAccepted())
+                .build();
+        return padStream(control.state(), dataset, dataset.getLossesAccepted())
+                .thenComposeAsync(_ -> control.append(ControlFold.record(marked)), loop);
     }
 
     /** Appends the filler to a partition that has reached {@code end}, until it reaches {@code target}. */

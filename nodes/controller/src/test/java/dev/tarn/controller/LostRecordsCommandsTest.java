@@ -17,6 +17,7 @@ import dev.tarn.proto.SealPush;
 import dev.tarn.proto.SetDrained;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.WriteRefusals;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,22 @@ class LostRecordsCommandsTest {
         long end = end();
         cluster.join(accepted);
         assertThat(end()).isGreaterThan(end);
+        assertThat(record(end).getLossesAccepted()).isOne();
+    }
+
+    @Test
+    void writersWaitForThatHeartbeatIfItsControllerDies() throws InvalidProtocolBufferException {
+        halt();
+        cluster.connections.get("east-c1").setDelayMs(() -> 300);
+        var _ = cluster.send("east-c1", acceptLoss());
+        cluster.loop.runUntil(5_000, () -> cluster.dataset().getLossesAccepted() == 1);
+        cluster.paused.add("east-c1");
+        long end = end();
+        cluster.servers.values().forEach(server -> server.standing = replica -> replica);
+
+        String name = cluster.dataset().getSpec().getName();
+        cluster.loop.runUntil(20_000, () -> WriteRefusals.of(cluster.state(), name).isEmpty());
+        assertThat(end()).as("the stream's end once writers are let in").isGreaterThan(end);
         assertThat(record(end).getLossesAccepted()).isOne();
     }
 

@@ -188,7 +188,13 @@ public final class ControlFold {
                     RollbackRules.renewAfterLoss(dataset, offset);
                     HorizonRules.reset(dataset, offset);
                 }
+                if (States.inFormat(state, 4) && command.getStreamPadded()) {
+                    dataset.setLossUnmarked(true);
+                }
             }
+            case LOSS_MARKED ->
+                dataset.setLossUnmarked(
+                        dataset.getLossUnmarked() && command.getLossMarked() != dataset.getLossesAccepted());
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
             case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());

@@ -25,7 +25,10 @@ public final class WriteRefusals {
                 refuse(ErrorCode.UNAVAILABLE, name, dataset.getLogFault().getMessage());
             case STREAM_LOST ->
                 refuse(ErrorCode.CONFLICT, name, dataset.getLogFault().getMessage());
-            default -> byServers(state, name, dataset.getId());
+            default ->
+                dataset.getLossUnmarked()
+                        ? refuse(ErrorCode.UNAVAILABLE, name, "a loss of its log is being accepted. Try again in a moment")
+                        : byServers(state, name, dataset.getId());
         };
     }
 
