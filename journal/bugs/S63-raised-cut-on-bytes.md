@@ -1,4 +1,4 @@
-# S63: on a dataset of bytes, a cut by time was still raised past later writes (partly open)
+# S63: on a dataset of bytes, a cut by time was still raised past later writes
 
 **Found by** a tester, a model, who tried to break the fix of S10.
 
@@ -12,12 +12,12 @@ datasets of bytes skipped.
 
 **Options.** Dating a cut by its last mark would let one broker's wrong clock block pushes, and would not mend the cuts of earlier clients.
 
-**Limits.** The controller checks against the version that it knows, and the fold raises the cut to that of the version when the push is recorded. One that is activated
-in between is not checked, in a dataset of records either. That was read in the code, and then shown with a paused controller. No fix was tried: the command could name the version
-that was checked, and the fold refuse any other.
+**A version that came in between.** The controller checked against the version that it knew, and the fold raised the cut to that of the version when the push was
+recorded. That was read in the code, and then shown with a paused controller. The command now names the version that was checked. From format 4 on, the fold
+raises a cut to that of no other, and the client's resend is checked afresh. A cut that needs no raising passes, so most overlaps cost nothing.
 
 **Cost.** A push whose cut is raised reads the records in between. It was not timed.
 
-**Test.** `CutsTest.aCutOfBytesIsNeverRaisedPastAWriteFromAfterItsTime`, which failed before. `DoubtfulCutsTest.norByAVersionThatIsActivatedWhileThePushBegins` is expected to fail.
+**Test.** `CutsTest.aCutOfBytesIsNeverRaisedPastAWriteFromAfterItsTime`, which failed before. So did `DoubtfulCutsTest.norByAVersionThatIsActivatedWhileThePushBegins`.
 
 **Rerun.** Its script no longer shows it, in one run at d1e77f1e.

@@ -52,7 +52,10 @@ was sent again wrote a count of losses that was one too high, which only made re
 
 **Fix.** A heartbeat now follows the record in every case, and the count is what the fold makes of the command.
 
-**Limits.** Writers are let in once the halted replicas have heard and reported. If the controller dies just after the record, that can be before the resent command's heartbeat.
+**A controller that dies in between.** Writers were let in once the halted replicas had heard and reported, which could be before the resent command's heartbeat.
+From format 4 on the acceptance leaves a mark in the control state, under which writers are refused, until a controller records that heartbeat. The janitor does
+so if the command's controller doesn't. Replicas could instead wait at the first heartbeat until the acceptance is recorded, but one that is then refused would stop them for good.
+`LostRecordsCommandsTest.writersWaitForThatHeartbeatIfItsControllerDies` failed before.
 
 **Test.** `LostRecordsCommandsTest.aHeartbeatFollowsTheRecordOfAnAcceptance` and `anAcceptanceThatIsSentAgainCountsOnce`, which failed before.
 

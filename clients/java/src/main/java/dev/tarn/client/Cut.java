@@ -64,7 +64,8 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
                         .exceptionally(failure -> {
                             throw unanswered(failure);
                         })
-                        .thenCompose(marks -> pin(client, found, marks, validFor).thenApply(pinned -> at(found, marks))));
+                        .thenCompose(
+                                marks -> pin(client, found, marks, validFor).thenApply(pinned -> at(found, marks))));
     }
 
     private static Cut at(Dataset dataset, List<Log.Saved> marks) {
@@ -76,13 +77,15 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
                 dataset.getLossesAccepted());
     }
 
-    private static CompletableFuture<?> pin(TarnClient client, Dataset dataset, List<Log.Saved> marks, Duration validFor) {
+    private static CompletableFuture<?> pin(
+            TarnClient client, Dataset dataset, List<Log.Saved> marks, Duration validFor) {
         if (validFor.isZero() || !States.inFormat(client.admin().state(), 4)) {
             return CompletableFuture.completedFuture(null);
         }
         PinCut.Builder pin = PinCut.newBuilder()
                 .addAllCut(marks.stream().map(Log.Saved::offset).toList())
-                .setTimeMs(marks.stream().mapToLong(Log.Saved::appendTimeMs).min().orElseThrow())
+                .setTimeMs(
+                        marks.stream().mapToLong(Log.Saved::appendTimeMs).min().orElseThrow())
                 .setValidMs(validFor.toMillis());
         return client.admin()
                 .submit(Command.newBuilder()

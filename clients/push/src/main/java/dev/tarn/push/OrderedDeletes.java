@@ -59,8 +59,8 @@ final class OrderedDeletes {
             parts.add(turn.thenCompose(unused -> deletes.carry(partition, 1)));
         }
         return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-                .thenApply(unused ->
-                        deletes.with(seal, parts.stream().map(CompletableFuture::join).toList()));
+                .thenApply(unused -> deletes.with(
+                        seal, parts.stream().map(CompletableFuture::join).toList()));
     }
 
     /** If the served push changed between two partitions, the seal names none, and the servers take the deletes again. */

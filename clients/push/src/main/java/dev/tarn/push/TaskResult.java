@@ -14,7 +14,8 @@ import java.util.List;
  *
  * @param rowsChecksum the same for the same rows, in any order and under any dictionary
  */
-public record TaskResult(long attempt, boolean compressed, long rowsChecksum, List<Written> partitions) implements Serializable {
+public record TaskResult(long attempt, boolean compressed, long rowsChecksum, List<Written> partitions)
+        implements Serializable {
     /** The attempt's blocks in a partition lie below {@code endOffset}. */
     public record Written(int partition, BlockTotals totals, long endOffset) implements Serializable {}
 
@@ -40,6 +41,8 @@ public record TaskResult(long attempt, boolean compressed, long rowsChecksum, Li
         for (int partition = 0; partition < partitions; partition++) {
             manifest.addPartitions(totals[partition].toManifest(endOffsets[partition]));
         }
-        return manifest.setRowsChecksum(results.stream().mapToLong(TaskResult::rowsChecksum).sum()).build();
+        return manifest.setRowsChecksum(
+                        results.stream().mapToLong(TaskResult::rowsChecksum).sum())
+                .build();
     }
 }

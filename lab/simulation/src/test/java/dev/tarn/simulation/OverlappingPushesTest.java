@@ -60,7 +60,8 @@ class OverlappingPushesTest {
             quiet.put(KEY, 50);
             quiet.runFor(20_000);
             for (long key : List.of(PUSHED_KEY, KEY)) {
-                assertThat(quiet.world.servers.stream().map(server -> quiet.ask(server, key).stamp()))
+                assertThat(quiet.world.servers.stream()
+                                .map(server -> quiet.ask(server, key).stamp()))
                         .containsOnly(Quiet.ABSENT);
             }
         });

@@ -27,7 +27,10 @@ class WayBackTest {
         Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
             quiet.push(AsOf.NOW, 1);
             // Each push carries the delete under a key of its own.
-            quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(RecordWrite.delete(STREAMED_KEY, 50L))))
+            quiet.await(quiet.client
+                            .tarn()
+                            .records(Rows.DATASET)
+                            .writeAsync(List.of(RecordWrite.delete(STREAMED_KEY, 50L))))
                     .requireSaved();
             for (int run = 0; run < 3; run++) {
                 PushJob job = quiet.begin(AsOf.NOW);
@@ -83,13 +86,16 @@ class WayBackTest {
             Cut cut = quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET));
             quiet.put(3, 88);
             stream(quiet, 4 * CHECKPOINT_MS);
-            assertThat(States.currentVersion(quiet.dataset()).getNumber()).as("the version, a checkpoint").isEqualTo(2);
+            assertThat(States.currentVersion(quiet.dataset()).getNumber())
+                    .as("the version, a checkpoint")
+                    .isEqualTo(2);
             quiet.push(AsOf.cut(cut), 2);
             assertThat(read(quiet)).containsExactly(2L, 2L, 88L);
 
             Cut forgotten = quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET, Duration.ofMillis(CHECKPOINT_MS)));
             stream(quiet, 5 * CHECKPOINT_MS);
-            assertThat(quiet.dataset().getTrim(0)).isGreaterThan(forgotten.offsets().getFirst());
+            assertThat(quiet.dataset().getTrim(0))
+                    .isGreaterThan(forgotten.offsets().getFirst());
         });
     }
 
@@ -101,6 +107,8 @@ class WayBackTest {
     }
 
     private static List<Long> read(Quiet quiet) {
-        return List.of(1L, 2L, 3L).stream().map(key -> quiet.read(key, ReadOptions.DEFAULT)).toList();
+        return List.of(1L, 2L, 3L).stream()
+                .map(key -> quiet.read(key, ReadOptions.DEFAULT))
+                .toList();
     }
 }

@@ -119,12 +119,18 @@ final class Commands {
             Dataset dataset = dataset(command);
             boolean padsFirst = States.lossReported(before, dataset.getId()) || !States.inFormat(before, 3);
             CompletableFuture<Long> recorded = padsFirst
-                    ? padding.padStream(before, dataset, losses).thenComposeAsync(_ -> append(command.toBuilder().setStreamPadded(true).build()), loop)
+                    ? padding.padStream(before, dataset, losses)
+                            .thenComposeAsync(
+                                    _ -> append(command.toBuilder()
+                                            .setStreamPadded(true)
+                                            .build()),
+                                    loop)
                     : append(command);
             return recorded.thenCompose(offset -> after(padsFirst ? 0 : States.LOSS_NEWS_MS)
                     .thenCompose(_ -> dataset(command).getLossUnmarked()
                             ? padding.markLoss(log, dataset(command))
-                            : padding.padStream(before, dataset, dataset(command).getLossesAccepted())
+                            : padding.padStream(
+                                            before, dataset, dataset(command).getLossesAccepted())
                                     .thenApply(_ -> offset)));
         });
     }

@@ -123,7 +123,8 @@ final class Cuts {
                                                         .offsetMs())
                                 .thenCompose(resolved -> withIdWindow(survey.dataset, resolved))
                                 .thenApply(resolved -> resolved.toBuilder()
-                                        .setCheckedVersion(States.newestVersion(survey.dataset).getNumber())
+                                        .setCheckedVersion(States.newestVersion(survey.dataset)
+                                                .getNumber())
                                         .build()),
                         loop);
     }

@@ -51,8 +51,9 @@ final class Progress {
         for (Dataset dataset : new TreeMap<>(state.getDatasetsMap()).values()) {
             assessPartitions(dataset, progress);
             for (Push push : dataset.getPushesList()) {
-                Coverage coverage =
-                        push.getStage() == Push.Stage.SEALED ? coverage(dataset, States.sealId(push)) : Coverage.TOO_FEW;
+                Coverage coverage = push.getStage() == Push.Stage.SEALED
+                        ? coverage(dataset, States.sealId(push))
+                        : Coverage.TOO_FEW;
                 if (coverage != Coverage.TOO_FEW) {
                     long sinceMs = enoughSinceMs.getOrDefault(States.sealId(push), nowMs);
                     stillEnough.put(States.sealId(push), sinceMs);

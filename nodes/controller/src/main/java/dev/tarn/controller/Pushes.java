@@ -149,7 +149,8 @@ final class Pushes {
 
     private void retireRepeated(ClusterState state, Dataset dataset) {
         KeptVersions.surplusTwin(dataset)
-                .filter(_ -> mayRetire(state, dataset, States.currentVersion(dataset).getActivatedHeartbeats(), SWAP_MS))
+                .filter(_ ->
+                        mayRetire(state, dataset, States.currentVersion(dataset).getActivatedHeartbeats(), SWAP_MS))
                 .ifPresent(twin -> term.once(
                         new Job("retire", dataset.getId()),
                         () -> term.command(about(dataset).setRetireRepeated(twin.getNumber()))));

@@ -448,7 +448,11 @@ class ControllerTest {
     private void seal(long id) {
         Manifest.Builder manifest = Manifest.newBuilder()
                 .addAllPartitions(Collections.nCopies(
-                        PARTITIONS, PartitionManifest.newBuilder().setKeys(10).setChecksum(id).build()));
+                        PARTITIONS,
+                        PartitionManifest.newBuilder()
+                                .setKeys(10)
+                                .setChecksum(id)
+                                .build()));
         cluster.run(command().setSealPush(SealPush.newBuilder().setPushId(id).setManifest(manifest)));
     }
 

@@ -101,7 +101,8 @@ class LostRecordsCommandsTest {
         cluster.servers.values().forEach(server -> server.standing = replica -> replica);
 
         String name = cluster.dataset().getSpec().getName();
-        cluster.loop.runUntil(20_000, () -> WriteRefusals.of(cluster.state(), name).isEmpty());
+        cluster.loop.runUntil(
+                20_000, () -> WriteRefusals.of(cluster.state(), name).isEmpty());
         assertThat(end()).as("the stream's end once writers are let in").isGreaterThan(end);
         assertThat(record(end).getLossesAccepted()).isOne();
     }

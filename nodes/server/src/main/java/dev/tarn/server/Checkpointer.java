@@ -60,8 +60,9 @@ final class Checkpointer {
         activity.repeat(
                 REVIEW_MS,
                 () -> errands.state().getDatasetsMap().values().stream()
-                        .filter(dataset ->
-                                !busy.contains(dataset.getId()) && due(errands.state(), dataset).isPresent() && errands.inCharge(dataset))
+                        .filter(dataset -> !busy.contains(dataset.getId())
+                                && due(errands.state(), dataset).isPresent()
+                                && errands.inCharge(dataset))
                         .sorted(Comparator.comparingLong(Dataset::getId))
                         .forEach(this::begin));
     }
@@ -140,8 +141,8 @@ final class Checkpointer {
 
         Job(Dataset dataset) {
             this.dataset = dataset;
-            String unique =
-                    dataset.getId() + "/" + errands.node().name() + "/" + errands.state().getNextOffset();
+            String unique = dataset.getId() + "/" + errands.node().name() + "/"
+                    + errands.state().getNextOffset();
             pushId = KeyHash.of(unique.getBytes(StandardCharsets.UTF_8)) | 1;
         }
 

@@ -47,11 +47,13 @@ final class Resealer {
     }
 
     void start() {
-        activity.repeat(REVIEW_MS, () -> errands.state().getDatasetsMap().values().forEach(dataset -> {
-            if (due(dataset).isPresent() && busy.add(dataset.getId())) {
-                work(dataset.getId(), 1);
-            }
-        }));
+        activity.repeat(
+                REVIEW_MS,
+                () -> errands.state().getDatasetsMap().values().forEach(dataset -> {
+                    if (due(dataset).isPresent() && busy.add(dataset.getId())) {
+                        work(dataset.getId(), 1);
+                    }
+                }));
     }
 
     /** One that isn't held comes first, since somebody waits for it. */
@@ -70,8 +72,12 @@ final class Resealer {
             return;
         }
         activity.when(reseal(dataset, push), _ -> activity.after(REVIEW_MS, () -> work(datasetId, 1)), cause -> {
-            LOG.warn("A push to {} has yet to take over the ordered deletes: {}", dataset.getSpec().getName(), cause.getMessage());
-            if (round >= ROUNDS_FOR_A_LOST_VERSION && dataset.getLogFault().getKind() == LogFault.Kind.RECORDS_MISSING) {
+            LOG.warn(
+                    "A push to {} has yet to take over the ordered deletes: {}",
+                    dataset.getSpec().getName(),
+                    cause.getMessage());
+            if (round >= ROUNDS_FOR_A_LOST_VERSION
+                    && dataset.getLogFault().getKind() == LogFault.Kind.RECORDS_MISSING) {
                 errands.abort(
                         dataset,
                         push.getId(),
@@ -101,7 +107,8 @@ final class Resealer {
                     follow(address, scan, last);
                     return last;
                 })
-                .thenCompose(parts -> errands.send(dataset, Command.newBuilder().setResealPush(DeleteSeals.with(rows, parts))));
+                .thenCompose(parts ->
+                        errands.send(dataset, Command.newBuilder().setResealPush(DeleteSeals.with(rows, parts))));
     }
 
     /** A chain of composed futures would grow with the pages. */
@@ -123,7 +130,8 @@ final class Resealer {
     }
 
     private long newId() {
-        String unique = errands.node().name() + "/" + errands.resources().machine().processId() + "/" + ids.incrementAndGet();
+        String unique =
+                errands.node().name() + "/" + errands.resources().machine().processId() + "/" + ids.incrementAndGet();
         return KeyHash.of(unique.getBytes(StandardCharsets.UTF_8)) | 1;
     }
 }

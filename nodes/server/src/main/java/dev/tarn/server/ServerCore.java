@@ -138,7 +138,8 @@ public final class ServerCore implements CallHandler {
         Errands errands = new Errands(node, resources, control::state);
         checkpointer = new Checkpointer(
                 errands, activity.child(cause -> LOG.error("A checkpoint failed unexpectedly", cause)), catalog);
-        resealer = new Resealer(errands, activity.child(cause -> LOG.error("Resealing a push failed unexpectedly", cause)));
+        resealer = new Resealer(
+                errands, activity.child(cause -> LOG.error("Resealing a push failed unexpectedly", cause)));
     }
 
     /**

@@ -74,7 +74,8 @@ public final class CountedWrites {
         Topic topic = Topic.stream(dataset);
         CountedWrites search = new CountedWrites(untilMs);
         changes.forEach(change -> search.missing.add(Label.of(change)));
-        List<Long> ends = await(Cut.take(client, dataset.getSpec().getName(), Duration.ZERO)).offsets();
+        List<Long> ends = await(Cut.take(client, dataset.getSpec().getName(), Duration.ZERO))
+                .offsets();
         try (LogAdmin log = new KafkaLogAdmin(client.cluster())) {
             log.follow(client.admin().state().getMembers());
             List<Long> firsts = await(log.offsetsAt(topic, partitions, fromMs - CLOCK_SLACK_MS));

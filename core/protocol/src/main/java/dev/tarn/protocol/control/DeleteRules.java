@@ -13,8 +13,9 @@ import java.util.List;
  * replaces. So once another push is served they are <em>stale</em>, and it waits until the servers have sealed it anew.
  */
 public final class DeleteRules {
-    private static final String OLD_PUSHER = "Another push came to be served while this one ran, so it lacks the right ordered"
-            + " deletes, and its pusher is of an earlier release. Push again";
+    private static final String OLD_PUSHER =
+            "Another push came to be served while this one ran, so it lacks the right ordered"
+                    + " deletes, and its pusher is of an earlier release. Push again";
 
     private DeleteRules() {}
 

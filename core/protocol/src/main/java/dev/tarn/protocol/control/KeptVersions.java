@@ -74,7 +74,8 @@ public final class KeptVersions {
     static void evict(Dataset.Builder dataset) {
         long swappedOut = predecessorAlike(dataset).map(Version::getNumber).orElse(-1L);
         for (Version version : List.copyOf(dataset.getVersionsList())) {
-            if (version.getNumber() != swappedOut && newestAlike(dataset, version).getNumber() > version.getNumber()) {
+            if (version.getNumber() != swappedOut
+                    && newestAlike(dataset, version).getNumber() > version.getNumber()) {
                 dropForNewer(dataset, version.getNumber());
             }
         }
@@ -111,7 +112,8 @@ public final class KeptVersions {
         return start.getNumber() == 0
                 && !alike(dataset, start, States.currentVersion(dataset))
                 && dataset.getVersionsList().stream()
-                        .noneMatch(version -> version.hasPreviousPush() && version.getPreviousPush() == start.getPushId());
+                        .noneMatch(
+                                version -> version.hasPreviousPush() && version.getPreviousPush() == start.getPushId());
     }
 
     private static void dropForNewer(Dataset.Builder dataset, long number) {

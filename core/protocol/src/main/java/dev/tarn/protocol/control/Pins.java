@@ -33,8 +33,10 @@ public final class Pins {
         if (asked.getCutCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The cut doesn't cover the dataset's partitions");
         }
-        if (asked.getValidMs() <= 0 || asked.getValidMs() > Duration.ofDays(Limits.PIN_DAYS).toMillis()) {
-            throw Rejections.invalid("A cut can be kept valid for more than 0 s, and up to " + Limits.PIN_DAYS + " days");
+        if (asked.getValidMs() <= 0
+                || asked.getValidMs() > Duration.ofDays(Limits.PIN_DAYS).toMillis()) {
+            throw Rejections.invalid(
+                    "A cut can be kept valid for more than 0 s, and up to " + Limits.PIN_DAYS + " days");
         }
         long heartbeats = (asked.getValidMs() / States.HEARTBEAT_MS + 1) * Math.max(1, state.getRegionsCount());
         Pin pin = Pin.newBuilder()
@@ -53,7 +55,8 @@ public final class Pins {
         }
         dataset.clearPins().addAllPins(pins);
         if (dataset.getPushesList().stream()
-                .anyMatch(push -> push.hasCheckpointOf() && States.running(push) && passes(dataset, push.getCutList(), pin))) {
+                .anyMatch(push ->
+                        push.hasCheckpointOf() && States.running(push) && passes(dataset, push.getCutList(), pin))) {
             PushRules.abortCheckpoint(dataset, "A job took an earlier cut");
         }
     }
@@ -68,7 +71,8 @@ public final class Pins {
     static void release(ClusterState.Builder state, Dataset.Builder dataset, Push served) {
         Version current = States.currentVersion(dataset);
         List<Pin> rest = live(state, dataset).stream()
-                .filter(pin -> served.hasCheckpointOf() || !(current.getCutList().equals(lastCut(pin)) || outdates(current, pin)))
+                .filter(pin -> served.hasCheckpointOf()
+                        || !(current.getCutList().equals(lastCut(pin)) || outdates(current, pin)))
                 .toList();
         dataset.clearPins().addAllPins(rest);
     }
@@ -88,7 +92,8 @@ public final class Pins {
     private static void joinClosest(List<Pin> pins) {
         int at = Collections.min(
                 IntStream.range(0, pins.size() - 1).boxed().toList(),
-                Comparator.comparingLong(i -> lastTimeMs(pins.get(i + 1)) - pins.get(i).getTimeMs()));
+                Comparator.comparingLong(
+                        i -> lastTimeMs(pins.get(i + 1)) - pins.get(i).getTimeMs()));
         Pin first = pins.get(at);
         Pin second = pins.remove(at + 1);
         Pin.Builder joined = Pin.newBuilder()

@@ -102,10 +102,10 @@ final class PushRules {
     }
 
     /** What a replica needs to lay the stream over the push. A checkpoint takes it from the version that it is of. */
-    private static void describeStream(Push.Builder push, Dataset.Builder dataset, Version before, BeginPush begin, List<Long> cut) {
+    private static void describeStream(
+            Push.Builder push, Dataset.Builder dataset, Version before, BeginPush begin, List<Long> cut) {
         if (begin.hasCheckpointOf()) {
-            Push source = States.push(dataset, before.getPushId())
-                    .orElse(Push.getDefaultInstance());
+            Push source = States.push(dataset, before.getPushId()).orElse(Push.getDefaultInstance());
             push.setOver(source.hasOver() ? source.getOver() : source.getId());
             if (source.hasEventsFromMs()) {
                 push.setEventsFromMs(source.getEventsFromMs());
@@ -204,7 +204,9 @@ final class PushRules {
         }
         Push push = notAborted(dataset, seal.getPushId());
         if (push.getStage() != Push.Stage.WRITING) {
-            if (push.hasManifest() && push.getSealId() == 0 && !push.getManifest().equals(seal.getManifest())) {
+            if (push.hasManifest()
+                    && push.getSealId() == 0
+                    && !push.getManifest().equals(seal.getManifest())) {
                 throw Rejections.conflict("The push is already sealed with another manifest");
             }
             return;
@@ -224,14 +226,13 @@ final class PushRules {
         if (!seal.getConfirmed()) {
             checkKeyCount(dataset, States.keys(seal.getManifest()));
         }
-        Push.Builder sealed =
-                push.toBuilder()
-                        .setStage(Push.Stage.SEALED)
-                        .setManifest(seal.getManifest())
-                        .addAllMinPosition(seal.getMinPositionList())
-                        .setAddedKeys(push.hasOver() ? seal.getAddedKeys() : 0)
-                        .setRestored(restored)
-                        .setHeld(seal.getHold());
+        Push.Builder sealed = push.toBuilder()
+                .setStage(Push.Stage.SEALED)
+                .setManifest(seal.getManifest())
+                .addAllMinPosition(seal.getMinPositionList())
+                .setAddedKeys(push.hasOver() ? seal.getAddedKeys() : 0)
+                .setRestored(restored)
+                .setHeld(seal.getHold());
         replace(dataset, DeleteRules.sealed(state, dataset, sealed, seal));
     }
 

@@ -173,10 +173,9 @@ final class RollbackRules {
                     .reduce((earlier, later) -> later);
         }
         // Of format 1, or a first push.
-        Optional<Version> before =
-                current.getRollback() || KeptVersions.addsNoRows(dataset, current)
-                        ? Optional.empty()
-                        : States.version(dataset, current.getNumber() - 1);
+        Optional<Version> before = current.getRollback() || KeptVersions.addsNoRows(dataset, current)
+                ? Optional.empty()
+                : States.version(dataset, current.getNumber() - 1);
         return before.filter(version -> version.getPushId() != 0);
     }
 
@@ -187,8 +186,9 @@ final class RollbackRules {
                     + " is a checkpoint of its stream, and no earlier push is kept. Push again to change the data");
         }
         if (push(dataset, current).getRepeats() != 0 && !current.getRollback()) {
-            return Rejections.conflict(version + " has the same rows as the push before it, and no earlier push is kept."
-                    + " Push again to change the data. To undo only its as-of time, name that version with --to");
+            return Rejections.conflict(
+                    version + " has the same rows as the push before it, and no earlier push is kept."
+                            + " Push again to change the data. To undo only its as-of time, name that version with --to");
         }
         return Rejections.conflict(
                 current.getRollback()

@@ -56,12 +56,17 @@ final class VersionRules {
         }
         KeptVersions.rebase(dataset, kept.get(), checkpoint);
         PushRules.replace(
-                dataset, checkpoint.toBuilder().setStage(Push.Stage.ACTIVATED).setVersion(kept.get().getNumber()));
+                dataset,
+                checkpoint.toBuilder()
+                        .setStage(Push.Stage.ACTIVATED)
+                        .setVersion(kept.get().getNumber()));
     }
 
     private static void serve(ClusterState.Builder state, Dataset.Builder dataset, long offset, Push sealed) {
         Push push = States.inFormat(state, 4)
-                ? sealed.toBuilder().setRepeats(KeptVersions.repeatedBy(dataset, sealed)).build()
+                ? sealed.toBuilder()
+                        .setRepeats(KeptVersions.repeatedBy(dataset, sealed))
+                        .build()
                 : sealed;
         if (dataset.hasCanary() && !CanaryRules.onTrial(dataset, push.getId())) {
             PushRules.abort(
@@ -81,7 +86,11 @@ final class VersionRules {
         if (push.getCanaryRegion().isEmpty()) {
             dataset.clearCanary().addVersions(version);
             PushRules.replace(
-                    dataset, push.toBuilder().setStage(Push.Stage.ACTIVATED).setVersion(version.getNumber()).clearRows());
+                    dataset,
+                    push.toBuilder()
+                            .setStage(Push.Stage.ACTIVATED)
+                            .setVersion(version.getNumber())
+                            .clearRows());
             Pins.release(state, dataset, push);
             DeleteRules.outdate(state, dataset);
         } else {

@@ -27,7 +27,10 @@ public final class WriteRefusals {
                 refuse(ErrorCode.CONFLICT, name, dataset.getLogFault().getMessage());
             default ->
                 dataset.getLossUnmarked()
-                        ? refuse(ErrorCode.UNAVAILABLE, name, "a loss of its log is being accepted. Try again in a moment")
+                        ? refuse(
+                                ErrorCode.UNAVAILABLE,
+                                name,
+                                "a loss of its log is being accepted. Try again in a moment")
                         : byServers(state, name, dataset.getId());
         };
     }

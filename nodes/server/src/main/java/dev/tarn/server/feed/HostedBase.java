@@ -175,7 +175,8 @@ final class HostedBase {
     /** Whether the push has been sealed anew, with other deletes in this partition. */
     private boolean hasEarlierSeal() {
         return push.getSealId() != 0
-                && store().filter(base -> !base.sealedWith(push.getManifest().getPartitions(replica.id().partition())))
+                && store().filter(base -> !base.sealedWith(
+                                push.getManifest().getPartitions(replica.id().partition())))
                         .isPresent();
     }
 
