@@ -1,6 +1,7 @@
 package dev.tarn.client;
 
 import static dev.tarn.client.TarnClient.await;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
@@ -126,7 +128,11 @@ public final class RecordDataset {
 
     public CompletableFuture<Scores> scoreAsync(
             List<?> keys, String field, View.Metric metric, float[] query, ReadOptions options) {
-        return read(keys, new View.Score(field, metric, query.clone()), options).thenApply(Scores::of);
+        View wanted = new View.Score(field, metric, query.clone());
+        Function<Dataset, List<byte[]>> encoder = encoder(keys, wanted);
+        AtomicReference<List<byte[]>> encoded = new AtomicReference<>(List.of());
+        return reader.read(name, dataset -> encoded.updateAndGet(before -> encoder.apply(dataset)), wanted, options)
+                .thenApply(raw -> Scores.of(raw, requireNonNull(encoded.get())));
     }
 
     private CompletableFuture<ReadResult<byte[]>> read(List<?> keys, @Nullable View wanted, ReadOptions options) {

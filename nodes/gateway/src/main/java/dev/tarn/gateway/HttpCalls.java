@@ -1,5 +1,7 @@
 package dev.tarn.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.client.ReadOptions;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -49,13 +52,16 @@ record HttpCalls(Datasets datasets) {
                 Inputs.score(body.text("field"), body.has("metric") ? body.text("metric") : "dot", body.get("query"));
         Integer topK = body.has("top_k") ? body.count("top_k") : null;
         ReadOptions options = options(body);
-        return datasets.read(dataset, codec -> each("keys", keys, codec::fromJson), view, options)
+        AtomicReference<List<byte[]>> encoded = new AtomicReference<>(List.of());
+        return datasets.read(
+                        dataset, codec -> encoded.updateAndGet(_ -> each("keys", keys, codec::fromJson)), view, options)
                 .thenApply(result -> out -> {
                     GetDocument.start(result, options, out);
+                    Scores scores = Scores.of(result, requireNonNull(encoded.get()));
                     if (topK == null) {
-                        out.writeObjectField("scores", Scores.of(result).values());
+                        out.writeObjectField("scores", scores.values());
                     } else {
-                        writeTop(Scores.of(result).top(topK), keys, out);
+                        writeTop(scores.top(topK), keys, out);
                     }
                     out.writeEndObject();
                 });

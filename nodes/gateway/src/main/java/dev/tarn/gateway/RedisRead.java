@@ -154,15 +154,7 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
     private static RedisRead score(RedisCommand command) {
         List<byte[]> keys = command.from(3);
         View view = Inputs.score(command.text(0), command.text(1), Json.parse(command.bytes(2)));
-        return described(keys, view, "scores", RedisRead::scoreOf);
-    }
-
-    private static @Nullable Float scoreOf(Found found) {
-        ReadResult<byte[]> all = found.result();
-        List<byte @Nullable []> one = all.values().subList(found.index(), found.index() + 1);
-        return Scores.of(new ReadResult<>(one, all.version(), all.lagMs(), all.dataset()))
-                .values()
-                .getFirst();
+        return described(keys, view, "scores", found -> Scores.decode(found.value()));
     }
 
     /** A reply with the version, lag and session of the read. */
