@@ -1,4 +1,4 @@
-# S58: a DELETE that a frozen gateway held deleted a later dataset of that name (partly open)
+# S58: a DELETE that a frozen gateway held deleted a later dataset of that name
 
 **Found by** a tester, a model.
 
@@ -41,3 +41,26 @@ closing on, sends the very bytes of a new request. A late `PUT` still creates an
 `aDeletionThatHasWaitedBrieflySparesALaterDataset` is expected to fail. What a proxy holds back has no test, as a gateway sees only a new request.
 
 **Rerun.** The late `DELETE` and `PUT` got 409 on both kinds of connection, and the saved row stayed. With no change during the freeze, they succeeded.
+
+## Revisions replace both checks (release 0.4.0)
+
+**Problem.** Both checks guessed from outside whether a request was still meant, and each left a gap: under 3 s, or behind a proxy.
+
+**Fix.** `GET /v1/datasets/NAME` gives a revision: the dataset's id, its schemas, and a count of renewals. A `DELETE`, or a `PUT` that changes the schema, names it in
+`If-Match` or gets 428. The command carries it, and the fold refuses any other, so no clock is involved. Python, the Java admin and the command line read it
+themselves, and read it again after a refusal, which is safe because their caller is still waiting. `Arrivals` and the 3 s rule are gone.
+
+Java and the command line had the same kind of fault. A creation or a schema whose outcome was unknown could land after a deletion or a later schema.
+
+**Options.**
+
+- The id alone would end S58 as it was found. But a caller whose `drop()` timed out may define the dataset again, which changes nothing, and write to it. The late
+  `DELETE` would still match. So a definition that names the current revision renews it, even if it changes nothing else.
+- Renewing on every `PUT` would protect `curl` too, but an application that defines its datasets at each start would keep outdating an operator's revision.
+- A control offset as the revision needs no new state for datasets, but it differs at each read, and an `ETag` should not.
+
+**Cost.** `define` and `drop` make two requests, each of which waits for a current control state. Python clients of 0.3.0 can no longer delete or redefine. Until a cluster is in
+format 4, the fold checks only the id, and a controller the number of schemas.
+
+**Test.** `RevisionsTest` for the fold, `LateChangesTest` for HTTP, `AdminAnswersTest` for Java, and `test_late_copies_of_definitions_and_deletions_change_nothing`, in which
+Python's requests are held back as by a proxy and then sent to a real cluster.

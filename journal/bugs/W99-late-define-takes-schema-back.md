@@ -1,4 +1,4 @@
-# W99: a late copy of a definition took the schema back (partly open)
+# W99: a late copy of a definition took the schema back
 
 **Found by** a tester, a model.
 
@@ -17,3 +17,6 @@ For a caller whose closing never arrives, a definition that has waited for over 
 
 **Test.** `LateChangesTest`, which fails without the check, as its `norDoesItTakeALaterSchemaBack` does without the refusal, and `AdminAnswersTest.aDefinitionThatIsNoLongerWantedChangesNothing`, which is of a new call. No test holds a command
 up after the check. The tester's script no longer shows it.
+
+**Release 0.4.0.** A definition now names the revision that its caller read, and the checks above are gone. [S58](S58-late-delete-hits-successor.md#revisions-replace-both-checks-release-040) has
+the design and the tests. A definition with another partition count or placement used to succeed and change neither, and is now refused.

@@ -25,10 +25,12 @@ class Gateway:
         self.outcomes = list(outcomes)
         self.hosts: list[str] = []
         self.bodies: list[Any] = []
+        self.conditions: list[str | None] = []
 
     def __call__(self, request: httpx.Request) -> httpx.Response:
         self.hosts.append(request.url.host.removesuffix(".invalid"))
-        self.bodies.append(json.loads(request.content))
+        self.bodies.append(json.loads(request.content or "null"))
+        self.conditions.append(request.headers.get("if-match"))
         outcome = self.outcomes.pop(0)
         if isinstance(outcome, Exception):
             raise outcome
@@ -51,6 +53,19 @@ def test_get_many_keeps_order_version_and_lag() -> None:
     batch = gateway.client().records("d").get_many([2**63 - 1, ("a", 1)], fields=["n"])
     assert batch == tarn.Batch([{"n": 1}, None], 2, 40)
     assert gateway.bodies == [{"keys": [2**63 - 1, ["a", 1]], "fields": ["n"]}]
+
+
+def test_a_definition_names_the_revision_and_reads_it_again_if_it_was_outdated() -> None:
+    absent = httpx.Response(404, json={"revision": "none-5", "error": {"code": "NOT_FOUND", "message": "why"}})
+    gateway = Gateway(absent, error(412, "REVISION_OUTDATED"), ok(revision="r2"), ok(dataset="d"))
+    gateway.client().raw("d").define(None)
+    assert gateway.conditions == [None, '"none-5"', None, '"r2"']
+
+
+def test_a_gateway_of_the_last_release_is_asked_without_a_revision() -> None:
+    gateway = Gateway(error(405, "INVALID"), ok(deleted="d"))
+    gateway.client().raw("d").drop()
+    assert gateway.conditions == [None, None]
 
 
 def test_values_that_json_lacks_are_sent_exactly() -> None:

@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 from collections.abc import Callable
+from contextlib import closing
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from typing import Any
@@ -15,6 +16,7 @@ import pandas as pd
 import pytest
 
 import tarn
+from tarn._http import Address, Connections, Message, NoAnswerError, Response
 
 Create = Callable[..., str]
 FLOATS = {"type": "array", "items": "float"}
@@ -150,6 +152,44 @@ def test_a_dataset_is_defined_once_and_dropped(client: tarn.Client) -> None:
     rows.drop()
     with pytest.raises(tarn.TarnError, match="NOT_FOUND"):
         rows.drop()
+
+
+def test_late_copies_of_definitions_and_deletions_change_nothing(gateway: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    """As from a proxy that holds a request back, and passes no closing on."""
+    held: list[tuple[Address, Message]] = []
+    send = Connections.send
+
+    def hold(connections: Connections, address: Address, message: Message) -> Response:
+        if message.method == "GET":
+            return send(connections, address, message)
+        held.append((address, message))
+        raise NoAnswerError(TimeoutError(), maybe_sent=True)
+
+    def in_vain(call: Callable[[], None]) -> None:
+        with monkeypatch.context() as patch, pytest.raises(tarn.TarnError):
+            patch.setattr(Connections, "send", hold)
+            call()
+
+    def define(*columns: str, partitions: int = 1) -> None:
+        fields = [{"name": name, "type": "long", "default": 0} for name in ("id", *columns)]
+        rows.define(["id"], {"type": "record", "name": "Row", "fields": fields}, partitions=partitions)
+
+    def late() -> list[int]:
+        with closing(Connections(None, 40)) as connections:
+            return [connections.send(*request).status for request in held]
+
+    with tarn.Client(gateway) as client:
+        rows = client.records("python-late")
+        in_vain(lambda: define("a"))
+        define("a", "b")
+        in_vain(rows.drop)
+        in_vain(lambda: define("a"))
+        define("a", "b")
+        assert late() == [412] * 3
+        with pytest.raises(tarn.TarnError, match="has 1 partitions, not 2"):
+            define("a", "b", partitions=2)
+        rows.drop()
+        assert late() == [412, 404, 412]
 
 
 def test_a_held_push_is_read_by_its_id_and_a_canary_in_its_region(client: tarn.Client, create: Create) -> None:

@@ -9,7 +9,7 @@ from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
 from ._errors import TarnError
-from ._http import Message
+from ._http import Message, Response
 from ._types import Add, Append, Arrays, Batch, Delete, Key, Metric, Put, Ranked, Ranking, Record, Set, V, Value, Write
 from ._values import to_base64, to_json
 
@@ -20,9 +20,9 @@ JSON = "application/json"
 ARROW = "application/vnd.apache.arrow.stream"
 
 _ENCODER = json.JSONEncoder(separators=(",", ":"))
-_ON_THE_DATASET = {"define": "PUT", "drop": "DELETE"}
+_ON_THE_DATASET = {"describe": "GET", "define": "PUT", "drop": "DELETE"}
 # The member by which a gateway's answer is known, where it isn't "session".
-_SESSIONLESS = {"define": "dataset", "drop": "deleted", "cut": "cut"}
+_SESSIONLESS = {"describe": "revision", "define": "dataset", "drop": "deleted", "cut": "cut"}
 
 
 @dataclass(frozen=True)
@@ -34,6 +34,14 @@ class Call(Generic[T]):
     body: Document
     parse: Callable[[Document], T]
     read_arrow: Callable[[bytes], list[Document]] | None = None
+    revision: str | None = None
+
+    @property
+    def needs_revision(self) -> bool:
+        return self.action in ("define", "drop")
+
+    def read_revision(self) -> "Call[str | None]":
+        return Call(self.dataset, "describe", {}, lambda reply: reply["revision"])
 
     @property
     def takes_session(self) -> bool:
@@ -57,7 +65,9 @@ class Request:
     def message(self) -> Message:
         first = self.calls[0]
         accept = ARROW if first.read_arrow else JSON
-        return Message(_ON_THE_DATASET.get(first.action, "POST"), self._path(), accept, self._content())
+        method = _ON_THE_DATASET.get(first.action, "POST")
+        content = b"" if method == "GET" else self._content()
+        return Message(method, self._path(), accept, content, first.revision and f'"{first.revision}"')
 
     def _path(self) -> str:
         first = self.calls[0]
@@ -71,8 +81,17 @@ class Request:
         gets = [{"dataset": call.dataset, **body} for call, body in zip(self.calls, bodies, strict=True)]
         return _ENCODER.encode({"gets": gets} if len(gets) > 1 else bodies[0]).encode()
 
-    def replies(self, content: bytes) -> list[Document]:
-        """One for each call. Raises ValueError, KeyError or TypeError if it isn't a gateway's answer."""
+    def replies(self, response: Response) -> list[Document] | None:
+        """One for each call, or None for an error. Raises ValueError, KeyError or TypeError if it is no gateway's."""
+        status, content = response
+        if status // 100 != 2:
+            # A name without a dataset has a revision too. A gateway of release 0.3.0 has none, and asks for none.
+            if self.calls[0].action != "describe" or status not in (404, 405):
+                return None
+            document = json.loads(content)
+            if status == 405 and "error" in document:
+                return [{"revision": None}]
+            return [document] if "revision" in document else None
         if read_arrow := self.calls[0].read_arrow:
             replies = read_arrow(content)
         else:

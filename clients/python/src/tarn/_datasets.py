@@ -5,12 +5,13 @@ from __future__ import annotations
 import asyncio
 import functools
 import threading
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, asynccontextmanager, contextmanager, nullcontext
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._calls import Call, Calls, Document, Request, T
+from ._errors import TarnError
 from ._owners import Owned, this_loop, this_process
 from ._types import Key, V
 
@@ -18,10 +19,12 @@ if TYPE_CHECKING:
     from ._clients import AsyncClient, Client
 
 P = ParamSpec("P")
+R = TypeVar("R")
 D = TypeVar("D", bound="_Handle[Any]")
 
 _NEW_SESSION = ""
 _OTHER_LOOP_S = 0.001
+_REVISION_RETRIES = 10
 
 
 class _Handle(Generic[V]):
@@ -73,11 +76,36 @@ def gets(reads: Iterable[Read[D]], make: Callable[..., Call[Any]]) -> Exchange[D
     return Exchange(parts)
 
 
+def _revision_attempts() -> Iterator[AbstractContextManager[None]]:
+    """A change whose revision was outdated did nothing, and its caller still wants it, so it is tried again."""
+
+    @contextmanager
+    def unless_outdated() -> Iterator[None]:
+        try:
+            yield
+        except TarnError as error:
+            if error.code != "REVISION_OUTDATED":
+                raise
+
+    for _ in range(_REVISION_RETRIES):
+        yield unless_outdated()
+    yield nullcontext()
+
+
 def _blocking(make: Callable[Concatenate[Calls[V], P], Call[T]]) -> Callable[Concatenate[Dataset[V], P], T]:
     @functools.wraps(make, assigned=("__name__", "__doc__"))
     def method(self: Dataset[V], /, *args: P.args, **kwargs: P.kwargs) -> T:
-        result: T = self._client._run(Exchange([(self, make(self._calls, *args, **kwargs))]))[0]
-        return result
+        def run(call: Call[R]) -> R:
+            result: R = self._client._run(Exchange([(self, call)]))[0]
+            return result
+
+        call = make(self._calls, *args, **kwargs)
+        if not call.needs_revision:
+            return run(call)
+        for attempt in _revision_attempts():
+            with attempt:
+                return run(replace(call, revision=run(call.read_revision())))
+        raise AssertionError("The last attempt raises")
 
     return method
 
@@ -87,8 +115,17 @@ def _awaitable(
 ) -> Callable[Concatenate[AsyncDataset[V], P], Coroutine[Any, Any, T]]:
     @functools.wraps(make, assigned=("__name__", "__doc__"))
     async def method(self: AsyncDataset[V], /, *args: P.args, **kwargs: P.kwargs) -> T:
-        result: T = (await self._client._run(Exchange([(self, make(self._calls, *args, **kwargs))])))[0]
-        return result
+        async def run(call: Call[R]) -> R:
+            result: R = (await self._client._run(Exchange([(self, call)])))[0]
+            return result
+
+        call = make(self._calls, *args, **kwargs)
+        if not call.needs_revision:
+            return await run(call)
+        for attempt in _revision_attempts():
+            with attempt:
+                return await run(replace(call, revision=await run(call.read_revision())))
+        raise AssertionError("The last attempt raises")
 
     return method
 

@@ -43,8 +43,7 @@ class Attempt:
     def read(self, response: Response) -> list[Document]:
         self.gateway.answered, self.gateway.silent_since = time.monotonic(), None
         try:
-            if response.status // 100 == 2:
-                replies = self.request.replies(response.content)
+            if replies := self.request.replies(response):
                 self.gateway.rest(0)
                 return replies
             error = json.loads(response.content)["error"]

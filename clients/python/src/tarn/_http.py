@@ -55,6 +55,7 @@ class Message(NamedTuple):
     path: str
     accept: str
     content: bytes
+    if_match: str | None = None
 
 
 class Response(NamedTuple):
@@ -201,8 +202,10 @@ class _Pool(Generic[C]):
     def _encode(self, address: Address, message: Message) -> bytes:
         authorization = self._credentials.authorization(address.url) if self._credentials else address.authorization
         login = f"authorization: {authorization}\r\n" if authorization else ""
+        condition = f"if-match: {message.if_match}\r\n" if message.if_match else ""
         head = (
             f"{message.method} {address.prefix}{message.path} HTTP/1.1\r\nhost: {address.authority}\r\n{login}"
+            f"{condition}"
             f"accept: {message.accept}\r\ncontent-type: application/json\r\ncontent-length: {len(message.content)}"
         )
         return b"%b\r\n\r\n%b" % (head.encode(), message.content)

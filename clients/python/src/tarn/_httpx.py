@@ -63,6 +63,8 @@ class AsyncHttpxConnections:
 
 def _arguments(address: Address, message: Message) -> dict[str, Any]:
     headers = {"content-type": "application/json", "accept": message.accept}
+    if message.if_match:
+        headers["if-match"] = message.if_match
     return {"method": message.method, "url": address.url + message.path, "content": message.content, "headers": headers}
 
 

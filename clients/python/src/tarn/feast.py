@@ -247,7 +247,13 @@ class TarnOnlineStore(OnlineStore):
         features = [{"name": feature.name, "type": ["null", "bytes"]} for feature in view.features]
         schema = {"type": "record", "name": "Features", "fields": fields + features}
         dataset = self._link(config).client.records(_dataset(config, view))
-        dataset.define([_KEY], schema, order_by=_TIME, partitions=config.online_store.partitions)
+        try:
+            dataset.define([_KEY], schema, order_by=_TIME, partitions=config.online_store.partitions)
+        except TarnError as error:
+            if error.code != "CONFLICT" or not config.online_store.partitions:
+                raise
+            # The count is only for new views.
+            dataset.define([_KEY], schema, order_by=_TIME)
 
     def _delete(self, config: RepoConfig, view: Any) -> None:
         self._link(config).forget(_dataset(config, view))

@@ -5,7 +5,6 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
-import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
@@ -23,19 +22,17 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.Revisions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
-import dev.tarn.records.DatasetCodec;
-import dev.tarn.records.Schemas;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +48,7 @@ public final class Admin {
     private final ControlView control;
     private final Commands commands;
     private final Transport transport;
+    private final Definitions definitions;
 
     Admin(Loop loop, ControlView control, Commands commands, Transport transport, Lifetime lifetime) {
         this.loop = loop;
@@ -58,11 +56,20 @@ public final class Admin {
         this.control = control;
         this.commands = commands;
         this.transport = transport;
+        definitions = new Definitions(control, commands, dataset -> awaitServed(dataset, 0, SERVED_TIMEOUT));
     }
 
     /** The control state as this client last saw it. */
     public ClusterState state() {
         return control.state();
+    }
+
+    /** The listener gets the present state and each that changes more than a heartbeat. It must not block. */
+    public void onState(Consumer<ClusterState> listener) {
+        loop.execute(() -> {
+            control.follower.addListener(listener);
+            listener.accept(state());
+        });
     }
 
     /** Completes with a state that is proven to have every change from before the call, or times out: UNAVAILABLE. */
@@ -109,69 +116,24 @@ public final class Admin {
 
     /** Completes once the healthy regions serve the new dataset. The schema is Avro's JSON for the whole row. */
     public CompletableFuture<Dataset> createDataset(DatasetSpec spec, @Nullable String schema) {
-        CreateDataset.Builder create = CreateDataset.newBuilder().setSpec(spec);
-        if (schema != null) {
-            create.setSchema(schema);
-        }
-        return submit(Command.newBuilder()
-                        .setDataset(spec.getName())
-                        .setDatasetId(newId())
-                        .setCreateDataset(create)
-                        .build())
-                .thenCompose(state -> awaitServed(spec.getName(), 0, SERVED_TIMEOUT));
+        return definitions.create(spec, schema);
     }
 
     /**
      * Creates the dataset unless it exists, and makes the last of the schemas its newest. So it can be repeated. One that
-     * exists keeps its settings, and fails with CONFLICT if its key or order differs.
+     * exists keeps its settings, and fails with CONFLICT if its key or order differs, or the partitions or placement that
+     * the spec gives.
      */
     public CompletableFuture<Dataset> defineDataset(DatasetSpec spec, List<String> schemas) {
-        return defineDataset(spec, schemas, Admin::alwaysWanted);
+        return definitions.define(spec, schemas);
     }
 
     /**
-     * The same on behalf of another, who may have given up and gone on since it asked.
-     *
-     * @param stillWanted is asked between reading the state and each change that rests on it, and fails to stop that
+     * The same for a caller that has read the name's {@link Revisions revision}. If that is outdated, it changes nothing, and
+     * fails with an {@link OutdatedRevisionException} unless the dataset is defined so already.
      */
-    public CompletableFuture<Dataset> defineDataset(
-            DatasetSpec spec, List<String> schemas, Supplier<CompletableFuture<?>> stillWanted) {
-        CompletableFuture<Dataset> defined =
-                findOrCreate(spec, schemas.isEmpty() ? null : schemas.get(0), found -> {}, stillWanted);
-        for (int i = 0; i < schemas.size(); i++) {
-            String schema = schemas.get(i);
-            boolean last = i == schemas.size() - 1;
-            defined = defined.thenCompose(dataset -> define(dataset, schema, last, stillWanted));
-        }
-        return defined;
-    }
-
-    private static CompletableFuture<?> alwaysWanted() {
-        return CompletableFuture.completedFuture(null);
-    }
-
-    /** Its command names the schemas that it follows, so that a late copy hides no later one. */
-    private CompletableFuture<Dataset> define(
-            Dataset dataset, String schema, boolean last, Supplier<CompletableFuture<?>> stillWanted) {
-        Schemas known = DatasetCodec.of(dataset).schemas();
-        String text = last ? known.asNewest(schema) : schema;
-        int id = dataset.getSchemasList().indexOf(text) + 1;
-        if (id > 0 && (!last || id == known.currentId())) {
-            return CompletableFuture.completedFuture(dataset);
-        }
-        Command.Builder add = Command.newBuilder().setAddSchema(text).setExtendsSchemas(dataset.getSchemasCount());
-        return stillWanted
-                .get()
-                .thenCompose(wanted -> commands.submit(dataset, add, Commands.TIMEOUT_MS))
-                .exceptionallyCompose(failure -> TarnException.from(failure).code() != ErrorCode.CONFLICT
-                        ? CompletableFuture.failedFuture(failure)
-                        : control.current(TarnClient.CONNECT_TIMEOUT_MS).thenCompose(state -> {
-                            Dataset now = States.requireDataset(
-                                    state, dataset.getSpec().getName(), dataset.getId());
-                            return now.getSchemasCount() > dataset.getSchemasCount()
-                                    ? define(now, schema, last, stillWanted)
-                                    : CompletableFuture.failedFuture(failure);
-                        }));
+    public CompletableFuture<Dataset> defineDataset(DatasetSpec spec, @Nullable String schema, String revision) {
+        return definitions.define(spec, schema, revision);
     }
 
     /**
@@ -179,80 +141,26 @@ public final class Admin {
      * refuse one that exists, before anything of it is changed.
      */
     public CompletableFuture<Dataset> restoreDataset(Definition saved, Consumer<Dataset> check) {
-        String name = saved.getSpec().getName();
-        CompletableFuture<Dataset> defined = findOrCreate(saved.getSpec(), null, check, Admin::alwaysWanted);
-        for (int i = 0; i < saved.getSchemasCount(); i++) {
-            String schema = saved.getSchemas(i);
-            boolean shown = !saved.getUnshownSchemasList().contains(i + 1);
-            defined = defined.thenCompose(dataset -> {
-                if (dataset.getSchemasList().contains(schema)) {
-                    return CompletableFuture.completedFuture(dataset);
-                }
-                if (States.inFormat(state(), 3) && States.neverLoaded(dataset)) {
-                    return change(
-                            name, Command.newBuilder().setAddSchema(schema).setRestoredAsShown(shown));
-                }
-                return shown ? addSchema(name, schema) : CompletableFuture.completedFuture(dataset);
-            });
-        }
-        return defined;
-    }
-
-    private CompletableFuture<Dataset> findOrCreate(
-            DatasetSpec spec,
-            @Nullable String schema,
-            Consumer<Dataset> check,
-            Supplier<CompletableFuture<?>> stillWanted) {
-        // It may find nothing to do, and then no controller checks what it saw.
-        return control.current(TarnClient.CONNECT_TIMEOUT_MS).thenCompose(state -> {
-            Dataset found = state.getDatasetsMap().get(spec.getName());
-            return found != null
-                    ? CompletableFuture.completedFuture(requireFitting(found, spec, check))
-                    : stillWanted.get().thenCompose(wanted -> createOrFind(spec, schema, check));
-        });
-    }
-
-    /** Another caller may have created it since this one looked. */
-    private CompletableFuture<Dataset> createOrFind(
-            DatasetSpec spec, @Nullable String schema, Consumer<Dataset> check) {
-        return createDataset(spec, schema)
-                .exceptionallyCompose(failure -> TarnException.from(failure).code() != ErrorCode.CONFLICT
-                        ? CompletableFuture.failedFuture(failure)
-                        : control.current(TarnClient.CONNECT_TIMEOUT_MS).thenCompose(state -> {
-                            Dataset found = state.getDatasetsMap().get(spec.getName());
-                            return found == null
-                                    ? CompletableFuture.failedFuture(failure)
-                                    : CompletableFuture.completedFuture(requireFitting(found, spec, check));
-                        }));
-    }
-
-    private static Dataset requireFitting(Dataset found, DatasetSpec spec, Consumer<Dataset> check) {
-        if (!found.getSpec().getKeyColumnsList().equals(spec.getKeyColumnsList())
-                || !found.getSpec().getOrderBy().equals(spec.getOrderBy())) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT, "A dataset named " + spec.getName() + " exists, with another key or order");
-        }
-        check.accept(found);
-        return found;
+        return definitions.restore(saved, check);
     }
 
     public CompletableFuture<Void> deleteDataset(String dataset) {
-        return describe(dataset).thenCompose(this::deleteDataset);
+        return describe(dataset).thenCompose(definitions::delete);
     }
 
     /** This very dataset, and not a newer one of its name. */
     public CompletableFuture<Void> deleteDataset(Dataset dataset) {
-        return submit(Command.newBuilder()
-                        .setDataset(dataset.getSpec().getName())
-                        .setDatasetId(dataset.getId())
-                        .setDeleteDataset(NOTHING)
-                        .build())
-                .thenAccept(state -> {});
+        return definitions.delete(dataset);
+    }
+
+    /** Fails with an {@link OutdatedRevisionException} unless the dataset has this {@link Revisions revision}. */
+    public CompletableFuture<Void> deleteDataset(String dataset, String revision) {
+        return definitions.delete(dataset, revision);
     }
 
     /** Registers a schema, unless the dataset has it already. An incompatible one is refused. */
     public CompletableFuture<Dataset> addSchema(String dataset, String schema) {
-        return change(dataset, Command.newBuilder().setAddSchema(schema));
+        return describe(dataset).thenCompose(found -> definitions.addSchema(found, schema));
     }
 
     public CompletableFuture<Dataset> beginPush(String dataset, BeginPush push) {

@@ -4,10 +4,12 @@ import static dev.tarn.client.FakeCluster.keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Revisions;
 import dev.tarn.records.DatasetCodec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -76,21 +78,45 @@ class AdminAnswersTest {
     }
 
     @Test
-    void aDefinitionThatIsNoLongerWantedChangesNothing() {
-        cluster.putDataset(2, RECORDS.toBuilder(), FIRST.toString(), SECOND.toString());
-        TarnException gone = new TarnException(ErrorCode.INVALID, "The caller has gone");
+    void aChangeWithAnOutdatedRevisionChangesNothing() {
+        cluster.putDataset(2, RECORDS.toBuilder(), FIRST.toString());
+        String read = Revisions.of(cluster.await(client.admin().describe("r")));
+        cluster.await(client.admin().addSchema("r", SECOND.toString()));
 
-        for (DatasetSpec spec :
-                List.of(RECORDS, RECORDS.toBuilder().setName("new").build())) {
-            cluster.assertFails(
-                    client.admin()
-                            .defineDataset(spec, List.of(FIRST.toString()), () -> CompletableFuture.failedFuture(gone)),
-                    ErrorCode.INVALID);
+        for (CompletableFuture<?> late : List.of(
+                client.admin().defineDataset(RECORDS, FIRST.toString(), read),
+                client.admin().defineDataset(RECORDS.toBuilder().setName("new").build(), null, read),
+                client.admin().deleteDataset("r", read))) {
+            assertThat(catchThrowable(() -> cluster.await(late))).hasMessageContaining("since its revision was read");
         }
 
-        assertThat(cluster.await(client.admin().describe("r")).getSchemasCount())
+        assertThat(cluster.await(client.admin().defineDataset(RECORDS, SECOND.toString(), read))
+                        .getSchemasCount())
                 .isEqualTo(2);
-        assertThat(client.admin().state().containsDatasets("new")).isFalse();
+        assertThat(cluster.commands).hasSize(1);
+    }
+
+    @Test
+    void everyChangeOfADefinitionNamesItsRevision() {
+        cluster.putDataset(2, RECORDS.toBuilder(), FIRST.toString());
+        String first = Revisions.of(cluster.await(client.admin().describe("r")));
+        String second = Revisions.of(cluster.await(client.admin().addSchema("r", SECOND.toString())));
+        cluster.await(client.admin().deleteDataset("r"));
+        String none = Revisions.of(client.admin().state(), "r");
+        cluster.await(client.admin()
+                .createDataset(RECORDS.toBuilder().setPartitions(1).build(), null));
+
+        assertThat(cluster.commands).extracting(Command::getIfRevision).containsExactly(first, second, none);
+    }
+
+    @Test
+    void aDefinitionWithAnotherPartitionCountIsRefused() {
+        cluster.putDataset(2, RECORDS.toBuilder().setPartitions(4), FIRST.toString());
+        DatasetSpec other = RECORDS.toBuilder().setPartitions(8).build();
+
+        assertThat(catchThrowable(() -> cluster.await(client.admin().defineDataset(other, List.of(SECOND.toString())))))
+                .hasMessageContaining("has 4 partitions, not 8");
+        assertThat(cluster.commands).isEmpty();
     }
 
     @Test
@@ -110,15 +136,11 @@ class AdminAnswersTest {
     }
 
     private CompletableFuture<Dataset> defineWhileAnotherCreates(DatasetSpec theirs) {
-        CompletableFuture<Boolean> lookedFor = new CompletableFuture<>();
-        CompletableFuture<Boolean> created = new CompletableFuture<>();
-        CompletableFuture<Dataset> defined = client.admin().defineDataset(RECORDS, List.of(FIRST.toString()), () -> {
-            lookedFor.complete(true);
-            return created;
-        });
-        cluster.await(lookedFor);
+        cluster.nodes("controller").forEach(node -> node.silent = true);
+        CompletableFuture<Dataset> defined = client.admin().defineDataset(RECORDS, List.of(FIRST.toString()));
+        cluster.loop.runFor(2000);
         cluster.putDataset(2, theirs.toBuilder(), FIRST.toString());
-        created.complete(true);
+        cluster.nodes("controller").forEach(node -> node.silent = false);
         return defined;
     }
 

@@ -1,33 +1,24 @@
 package dev.tarn.gateway;
 
-import dev.tarn.proto.Dataset;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.security.Caller;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What HTTP callers can do to the cluster beyond reading and writing. It checks no rights. */
 interface Catalog {
-    /** The datasets by name, as the gateway knew them at or before a time of its monotonic clock. */
-    record Snapshot(Map<String, Dataset> datasets, long atMs) {
-        Dataset get(String name) {
-            return datasets.getOrDefault(name, Dataset.getDefaultInstance());
-        }
-    }
+    /** It has every change from before the call. */
+    CompletableFuture<ClusterState> currentState();
 
-    Snapshot snapshot();
+    /** See {@link HeardDeletions#offsetAt}. */
+    long offsetAt(long nanos);
 
-    /**
-     * Creates the dataset, or gives the one that exists the schemas.
-     *
-     * @param stillWanted is asked once it is settled what a change applies to, and fails to stop that
-     */
-    CompletableFuture<?> define(DatasetSpec spec, List<String> schemas, Supplier<CompletableFuture<?>> stillWanted);
+    /** See {@link dev.tarn.client.Admin#defineDataset(DatasetSpec, String, String)}. */
+    CompletableFuture<?> define(DatasetSpec spec, @Nullable String schema, String revision);
 
-    /** Asks as {@link #define} does. */
-    CompletableFuture<?> delete(String dataset, Supplier<CompletableFuture<?>> stillWanted);
+    /** See {@link dev.tarn.client.Admin#deleteDataset(String, String)}. */
+    CompletableFuture<?> delete(String dataset, String revision);
 
     /** Where the dataset's stream ends now, as a push takes it for its as-of time. */
     CompletableFuture<String> cut(String dataset);

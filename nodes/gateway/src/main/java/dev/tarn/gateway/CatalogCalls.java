@@ -1,29 +1,70 @@
 package dev.tarn.gateway;
 
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED;
+import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_REQUIRED;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tarn.gateway.Catalog.Snapshot;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.CharMatcher;
+import dev.tarn.client.OutdatedRevisionException;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.protocol.control.Revisions;
 import dev.tarn.records.Json;
 import dev.tarn.security.Caller;
 import dev.tarn.security.Right;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The HTTP calls on a dataset as a whole, from the body of a request to the content of its answer. */
-record CatalogCalls(Catalog catalog, Caller caller, SocketChannel channel) {
-    /** Lets the event loop read what has come after the request. */
-    private static final long READ_ON_MS = 20;
-    /** Up to here another change is concurrent with a request, or came just before it and wasn't yet known here. */
-    private static final long LATE_MS = 3000;
+/**
+ * The HTTP calls on a dataset as a whole. A request may have been held up while its caller timed out and went on, so one
+ * that could undo another names the {@link Revisions revision} that its caller read.
+ *
+ * @param ifMatch the request's header of that name
+ */
+record CatalogCalls(
+        Catalog catalog,
+        Datasets datasets,
+        Caller caller,
+        Peer peer,
+        @Nullable String ifMatch) {
+    /** Avro allows comments in a schema. */
+    private static final ObjectMapper SCHEMAS = new ObjectMapper().enable(JsonParser.Feature.ALLOW_COMMENTS);
 
-    CompletableFuture<Json.Content> define(String dataset, JsonNode json, Snapshot arrival) {
+    /** Even a name without a dataset has a revision. */
+    CompletableFuture<HttpReply> describe(String name) {
+        caller.require(Right.READ, name);
+        return catalog.currentState().thenApply(state -> {
+            Dataset dataset = state.getDatasetsMap().get(name);
+            String revision = Revisions.of(state, name);
+            byte[] body = Json.write(out -> {
+                out.writeStartObject();
+                out.writeStringField("revision", revision);
+                if (dataset == null) {
+                    HttpReply.writeError(ErrorCode.NOT_FOUND.name(), "There is no dataset named " + name, out);
+                } else {
+                    writeDefinition(name, dataset, out);
+                }
+                out.writeEndObject();
+            });
+            String headers = "etag: \"" + revision + "\"\r\ncache-control: no-store\r\n";
+            return new HttpReply(dataset == null ? NOT_FOUND : OK, headers, Unpooled.wrappedBuffer(body));
+        });
+    }
+
+    CompletableFuture<Json.Content> define(String dataset, JsonNode json) {
         caller.require(Right.ADMIN, dataset);
         JsonObject body = new JsonObject(json, "key", "bytes", "schema", "partitions", "order_by", "place_by");
         List<String> key = body.has("key") ? body.texts("key") : List.of();
@@ -37,18 +78,22 @@ record CatalogCalls(Catalog catalog, Caller caller, SocketChannel channel) {
                 .setPartitions(body.has("partitions") ? body.count("partitions") : 0)
                 .setOrderBy(body.has("order_by") ? body.text("order_by") : "")
                 .build();
-        List<String> schemas = body.has("schema") ? List.of(body.get("schema").toString()) : List.of();
-        return catalog.define(spec, schemas, () -> stillMeant(dataset, arrival, CatalogCalls::definition))
+        String schema = body.has("schema") ? body.get("schema").toString() : null;
+        // Without a revision it may only create, and only if the name has lost no dataset since the request came.
+        String revision =
+                ifMatch != null ? revision(ifMatch) : Revisions.absentFrom(catalog.offsetAt(peer.heardNanos()));
+        return change(dataset, () -> catalog.define(spec, schema, revision))
                 .thenApply(done -> member("dataset", dataset));
     }
 
-    CompletableFuture<Json.Content> delete(String dataset, JsonNode json, Snapshot arrival) {
+    CompletableFuture<Json.Content> delete(String dataset, JsonNode json) {
         caller.require(Right.ADMIN, dataset);
         if (!new JsonObject(json, "confirm").flag("confirm")) {
             throw Inputs.invalid("To delete the dataset and all its data for good, send {\"confirm\": true}");
         }
-        return catalog.delete(dataset, () -> stillMeant(dataset, arrival, Dataset::getId))
-                .thenApply(done -> member("deleted", dataset));
+        // No dataset has this one.
+        String revision = ifMatch != null ? revision(ifMatch) : "";
+        return change(dataset, () -> catalog.delete(dataset, revision)).thenApply(done -> member("deleted", dataset));
     }
 
     CompletableFuture<Json.Content> cut(String dataset, JsonNode json) {
@@ -57,46 +102,64 @@ record CatalogCalls(Catalog catalog, Caller caller, SocketChannel channel) {
         return catalog.cut(dataset).thenApply(cut -> member("cut", cut));
     }
 
-    private static List<?> definition(Dataset dataset) {
-        return List.of(dataset.getId(), dataset.getSchemasCount(), dataset.getUnshownSchemasList());
-    }
-
-    /**
-     * A request names its dataset only by name, and may have been held up while its caller timed out and went on elsewhere.
-     * A delay on the way here shows only in the caller's closing. One in this gateway can be measured, which is needed as a
-     * dead machine closes nothing.
-     *
-     * @param target what the request would undo, if that has changed
-     */
-    private CompletableFuture<?> stillMeant(String dataset, Snapshot arrival, Function<Dataset, ?> target) {
-        return callerWaits().thenRun(() -> {
-            Snapshot now = catalog.snapshot();
-            long waitedMs = now.atMs() - arrival.atMs();
-            if (waitedMs > LATE_MS && !target.apply(now.get(dataset)).equals(target.apply(arrival.get(dataset)))) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT,
-                        "This request may have waited " + waitedMs / 1000 + " s at the gateway, and dataset " + dataset
-                                + " has changed meanwhile. If it is still wanted, send it again in a few seconds");
-            }
+    private CompletableFuture<?> change(String dataset, Supplier<CompletableFuture<?>> change) {
+        peer.requireWaiting();
+        return change.get().exceptionally(thrown -> {
+            TarnException failure = TarnException.from(thrown);
+            throw failure instanceof OutdatedRevisionException ? refusal(dataset) : failure;
         });
     }
 
-    private CompletableFuture<?> callerWaits() {
-        CompletableFuture<Void> waits = new CompletableFuture<>();
-        // In two steps: after a pause the first may be due before the loop has looked at its sockets again.
-        afterReading(() -> afterReading(() -> {
-            if (channel.isActive() && !channel.isInputShutdown()) {
-                waits.complete(null);
-            } else {
-                waits.completeExceptionally(Inputs.invalid(
-                        "The caller has closed its end of the connection. Keep it open until the answer comes"));
-            }
-        }));
-        return waits;
+    private TarnException refusal(String dataset) {
+        String wayOn = " GET /v1/datasets/" + dataset + ", and send its ETag as If-Match";
+        if (ifMatch != null) {
+            return new HttpReply.Refusal(
+                    PRECONDITION_FAILED,
+                    "REVISION_OUTDATED",
+                    Revisions.outdated(dataset) + ". If the change is still wanted," + wayOn);
+        }
+        return datasets.known(dataset).getId() != 0
+                ? new HttpReply.Refusal(
+                        PRECONDITION_REQUIRED,
+                        "REVISION_REQUIRED",
+                        "Deleting or redefining a dataset needs its revision, so that a late request can't undo a newer one."
+                                + wayOn)
+                : new TarnException(
+                        ErrorCode.CONFLICT,
+                        "Dataset " + dataset + " may have been deleted after this request reached the gateway."
+                                + " If it is still wanted, send it again");
     }
 
-    private void afterReading(Runnable task) {
-        channel.eventLoop().schedule(task, READ_ON_MS, TimeUnit.MILLISECONDS);
+    /** A proxy that compresses marks an ETag as weak. */
+    private static String revision(String ifMatch) {
+        String tag = CharMatcher.is('"').trimFrom(ifMatch.replaceFirst("^W/", ""));
+        if (!tag.matches("[0-9a-z-]+")) {
+            throw Inputs.invalid("If-Match takes one ETag of the dataset, not " + Inputs.quote(ifMatch));
+        }
+        return tag;
+    }
+
+    /** With the members of a PUT. */
+    private static void writeDefinition(String name, Dataset dataset, JsonGenerator out) throws IOException {
+        DatasetSpec spec = dataset.getSpec();
+        out.writeStringField("dataset", name);
+        if (spec.getKeyColumnsCount() == 0) {
+            out.writeBooleanField("bytes", true);
+        } else {
+            out.writeObjectField("key", spec.getKeyColumnsList());
+        }
+        out.writeNumberField("partitions", spec.getPartitions());
+        if (spec.getPlacingColumns() != 0) {
+            out.writeObjectField("place_by", spec.getKeyColumnsList().subList(0, spec.getPlacingColumns()));
+        }
+        if (!spec.getOrderBy().isEmpty()) {
+            out.writeStringField("order_by", spec.getOrderBy());
+        }
+        int shown = PushSchemas.newestShown(dataset);
+        if (shown > 0) {
+            out.writeFieldName("schema");
+            out.writeTree(SCHEMAS.readTree(dataset.getSchemas(shown - 1)));
+        }
     }
 
     private static Json.Content member(String name, String text) {

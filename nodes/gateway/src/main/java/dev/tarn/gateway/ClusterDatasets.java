@@ -7,7 +7,7 @@ import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
-import dev.tarn.net.ElapsedClock;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.get.View;
@@ -19,15 +19,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The datasets of a real cluster. */
-record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Datasets, Catalog {
+record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletions deletions)
+        implements Datasets, Catalog {
     private static final Duration CATCH_UP = Duration.ofSeconds(10);
 
     ClusterDatasets(TarnClient client) {
-        this(client, new OverviewCache(client));
+        this(client, new OverviewCache(client), new HeardDeletions());
+        client.admin().onState(deletions::note);
     }
 
     @Override
@@ -60,22 +61,23 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Da
     }
 
     @Override
-    public Snapshot snapshot() {
-        return new Snapshot(client.admin().state().getDatasetsMap(), ElapsedClock.nowNanos() / 1_000_000);
+    public CompletableFuture<ClusterState> currentState() {
+        return client.admin().currentState(CATCH_UP);
     }
 
     @Override
-    public CompletableFuture<?> define(
-            DatasetSpec spec, List<String> schemas, Supplier<CompletableFuture<?>> stillWanted) {
-        return client.admin().defineDataset(spec, schemas, stillWanted);
+    public long offsetAt(long nanos) {
+        return deletions.offsetAt(nanos);
     }
 
     @Override
-    public CompletableFuture<?> delete(String dataset, Supplier<CompletableFuture<?>> stillWanted) {
-        return client.admin()
-                .describe(dataset)
-                .thenCompose(found ->
-                        stillWanted.get().thenCompose(_ -> client.admin().deleteDataset(found)));
+    public CompletableFuture<?> define(DatasetSpec spec, @Nullable String schema, String revision) {
+        return client.admin().defineDataset(spec, schema, revision);
+    }
+
+    @Override
+    public CompletableFuture<?> delete(String dataset, String revision) {
+        return client.admin().deleteDataset(dataset, revision);
     }
 
     @Override

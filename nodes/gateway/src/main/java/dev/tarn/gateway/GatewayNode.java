@@ -27,7 +27,8 @@ public final class GatewayNode implements RunningNode {
         NettyLanes lanes = new NettyLanes(transport, Runtime.getRuntime().availableProcessors());
         client = TarnClient.start(cluster, region, transport.loop(), transport, lanes.lanes(), log, new SecureRandom());
         datasets = new ClusterDatasets(client);
-        listeners = new Listeners(lanes.shareThreads(), datasets, GatewayLimits.DEFAULT, Tls.of(cluster), metrics);
+        listeners = new Listeners(
+                lanes.shareThreads(), datasets, Peer::new, GatewayLimits.DEFAULT, Tls.of(cluster), metrics);
     }
 
     public static GatewayNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {

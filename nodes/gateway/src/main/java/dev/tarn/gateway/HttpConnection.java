@@ -2,7 +2,6 @@ package dev.tarn.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tarn.gateway.Catalog.Snapshot;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -27,30 +26,21 @@ import org.jspecify.annotations.Nullable;
 
 /** HTTP/1.1. Pipelined requests are carried out one after another. */
 final class HttpConnection extends Connection<HttpConnection.Request> {
-    /**
-     * Without a body, it stands for a client that waits for leave to send one.
-     *
-     * @param arrival only for a PUT or DELETE
-     */
-    record Request(
-            HttpRequest head,
-            byte @Nullable [] body,
-            @Nullable Snapshot arrival) {}
+    /** Without a body, it stands for a client that waits for leave to send one. */
+    record Request(HttpRequest head, byte @Nullable [] body) {}
 
     private final HttpRouter router;
-    private final Arrivals arrivals;
     private final Assembler assembler = new Assembler();
 
     HttpConnection(
             SocketChannel channel,
+            Peer peer,
             Resources resources,
             Datasets datasets,
             Catalog catalog,
-            Arrivals arrivals,
             BrowserGuard guard) {
         super(channel, resources);
-        this.arrivals = arrivals;
-        router = new HttpRouter(channel, resources, room, datasets, catalog, guard);
+        router = new HttpRouter(channel, peer, resources, room, datasets, catalog, guard);
     }
 
     void start() {
@@ -71,7 +61,7 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
         if (!keepAlive) {
             endAfterReply();
         }
-        return router.answer(head, body, request.arrival())
+        return router.answer(head, body)
                 .thenApply(reply -> reply.encode(keepAlive, !head.method().equals(HttpMethod.HEAD)));
     }
 
@@ -89,7 +79,6 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
     /** Netty's aggregator would send its 100 and 413 at once, ahead of the replies to earlier requests. */
     private final class Assembler extends SimpleChannelInboundHandler<HttpObject> {
         private @Nullable HttpRequest head;
-        private @Nullable Snapshot arrival;
         private ByteArrayOutputStream body = new ByteArrayOutputStream();
 
         @Override
@@ -125,9 +114,8 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
                 router.admit(request);
             }
             head = request;
-            arrival = HttpRouter.changesDataset(request) ? arrivals.earliest() : null;
             if (HttpUtil.is100ContinueExpected(request)) {
-                receive(new Request(request, null, null));
+                receive(new Request(request, null));
             }
         }
 
@@ -136,9 +124,8 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
             checkSize((long) body.size() + bytes.readableBytes());
             bytes.readBytes(body, bytes.readableBytes());
             if (part instanceof LastHttpContent && head != null) {
-                receive(new Request(head, body.toByteArray(), arrival));
+                receive(new Request(head, body.toByteArray()));
                 head = null;
-                arrival = null;
                 body = new ByteArrayOutputStream();
             }
         }

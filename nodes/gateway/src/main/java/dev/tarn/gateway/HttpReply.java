@@ -2,6 +2,7 @@ package dev.tarn.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
@@ -10,6 +11,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
 
 /**
  * An answer, by default in JSON.
@@ -18,6 +20,20 @@ import io.netty.handler.codec.http.HttpResponseStatus;
  */
 record HttpReply(HttpResponseStatus status, String type, String extraHeaders, ByteBuf body) {
     static final String JSON = "application/json";
+
+    /** A conflict for which HTTP has a status of its own. */
+    static final class Refusal extends TarnException {
+        private static final long serialVersionUID = 1;
+
+        private final int status;
+        private final String name;
+
+        Refusal(HttpResponseStatus status, String name, String message) {
+            super(ErrorCode.CONFLICT, message);
+            this.status = status.code();
+            this.name = name;
+        }
+    }
 
     HttpReply(HttpResponseStatus status, String extraHeaders, ByteBuf body) {
         this(status, JSON, extraHeaders, body);
@@ -30,7 +46,10 @@ record HttpReply(HttpResponseStatus status, String type, String extraHeaders, By
     static HttpReply error(TarnException failure) {
         String challenge =
                 failure.code() == ErrorCode.UNAUTHENTICATED ? "www-authenticate: Basic realm=\"tarn\"\r\n" : "";
-        return new HttpReply(status(failure.code()), challenge, errorBody(failure));
+        HttpResponseStatus status = failure instanceof Refusal refusal
+                ? HttpResponseStatus.valueOf(refusal.status)
+                : status(failure.code());
+        return new HttpReply(status, challenge, errorBody(failure));
     }
 
     static HttpReply wrongMethod(String allowed) {
@@ -73,13 +92,20 @@ record HttpReply(HttpResponseStatus status, String type, String extraHeaders, By
     }
 
     private static ByteBuf errorBody(TarnException failure) {
+        String code = failure instanceof Refusal refusal
+                ? refusal.name
+                : failure.code().name();
         return Unpooled.wrappedBuffer(Json.write(json -> {
             json.writeStartObject();
-            json.writeObjectFieldStart("error");
-            json.writeStringField("code", failure.code().name());
-            json.writeStringField("message", failure.getMessage());
-            json.writeEndObject();
+            writeError(code, failure.getMessage(), json);
             json.writeEndObject();
         }));
+    }
+
+    static void writeError(String code, String message, JsonGenerator json) throws IOException {
+        json.writeObjectFieldStart("error");
+        json.writeStringField("code", code);
+        json.writeStringField("message", message);
+        json.writeEndObject();
     }
 }

@@ -1,11 +1,9 @@
 package dev.tarn.gateway;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import dev.tarn.gateway.Catalog.Snapshot;
 import dev.tarn.gateway.arrow.ArrowStream;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -21,17 +19,19 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Takes one connection's HTTP requests, one at a time, to their calls, and encodes the answers. */
 final class HttpRouter {
     private static final String STATUS_PATH = "/v1/status";
     private static final Pattern CALL_PATH = Pattern.compile("/v1/(?:datasets/([^/]+)(?:/(get|score|write|cut))?|get)");
+    private static final Map<HttpMethod, String> ON_A_DATASET =
+            Map.of(HttpMethod.GET, "describe", HttpMethod.PUT, "define", HttpMethod.DELETE, "delete");
 
     private record Content(String type, Encoder encoder) {
         static Content json(Json.Content content) {
@@ -44,6 +44,7 @@ final class HttpRouter {
     }
 
     private final SocketChannel channel;
+    private final Peer peer;
     private final Resources resources;
     private final ReplyRoom room;
     private final Datasets datasets;
@@ -53,6 +54,7 @@ final class HttpRouter {
 
     HttpRouter(
             SocketChannel channel,
+            Peer peer,
             Resources resources,
             ReplyRoom room,
             Datasets datasets,
@@ -60,9 +62,10 @@ final class HttpRouter {
             BrowserGuard guard) {
         this.catalog = catalog;
         this.channel = channel;
+        this.peer = peer;
         this.resources = resources;
         this.room = room;
-        this.datasets = room.metered(datasets);
+        this.datasets = room.metered(new AwaitedDatasets(datasets, peer));
         this.guard = guard;
     }
 
@@ -75,20 +78,12 @@ final class HttpRouter {
                         .identify(resources.keyring);
     }
 
-    static boolean changesDataset(HttpRequest head) {
-        return head.method().equals(HttpMethod.PUT) || head.method().equals(HttpMethod.DELETE);
-    }
-
-    /**
-     * Never fails: a failure has its answer too.
-     *
-     * @param arrival for a request that {@link #changesDataset}
-     */
-    CompletableFuture<HttpReply> answer(HttpRequest head, byte[] body, @Nullable Snapshot arrival) {
+    /** Never fails: a failure has its answer too. */
+    CompletableFuture<HttpReply> answer(HttpRequest head, byte[] body) {
         long startNanos = System.nanoTime();
         call = "other";
         return completedFuture(body)
-                .thenCompose(content -> route(head, content, arrival))
+                .thenCompose(content -> route(head, content))
                 .handle((reply, thrown) -> {
                     TarnException failure = thrown == null ? null : TarnException.from(thrown);
                     resources.record("http", call, startNanos, failure);
@@ -96,7 +91,7 @@ final class HttpRouter {
                 });
     }
 
-    private CompletableFuture<HttpReply> route(HttpRequest head, byte[] body, @Nullable Snapshot arrival) {
+    private CompletableFuture<HttpReply> route(HttpRequest head, byte[] body) {
         String path = path(head);
         StaticFile file = StaticFile.at(path);
         if (file != null) {
@@ -121,36 +116,36 @@ final class HttpRouter {
         String dataset = match.group(1);
         String action = match.group(2);
         if (dataset != null && action == null) {
-            if (!changesDataset(head)) {
-                return completedFuture(HttpReply.wrongMethod("PUT, DELETE"));
+            if (!ON_A_DATASET.containsKey(head.method())) {
+                return completedFuture(HttpReply.wrongMethod("GET, PUT, DELETE"));
             }
-            call = head.method().equals(HttpMethod.PUT) ? "define" : "delete";
+            call = ON_A_DATASET.get(head.method());
         } else if (head.method().equals(HttpMethod.POST)) {
             call = action == null ? "get_several" : action;
         } else {
             return completedFuture(HttpReply.wrongMethod("POST"));
         }
         return completedFuture(body)
-                .thenComposeAsync(
-                        text -> invoke(caller, dataset, parse(text), wantsArrow(head), arrival),
-                        resources.parserFor(body.length));
+                .thenComposeAsync(text -> invoke(caller, dataset, parse(text), head), resources.parserFor(body.length));
     }
 
     private static JsonNode parse(byte[] body) {
         return body.length == 0 ? JsonNodeFactory.instance.objectNode() : Inputs.withBytes(Json.parse(body));
     }
 
-    private CompletableFuture<HttpReply> invoke(
-            Caller caller, String dataset, JsonNode body, boolean arrow, @Nullable Snapshot arrival) {
+    private CompletableFuture<HttpReply> invoke(Caller caller, String dataset, JsonNode body, HttpRequest head) {
+        boolean arrow = wantsArrow(head);
         HttpCalls calls = new HttpCalls(new PermittedDatasets(datasets, () -> caller));
-        CatalogCalls changes = new CatalogCalls(catalog, caller, channel);
+        CatalogCalls changes =
+                new CatalogCalls(catalog, datasets, caller, peer, head.headers().get(HttpHeaderNames.IF_MATCH));
         return switch (call) {
             case "get" -> read(() -> calls.get(dataset, body), get -> arrow ? arrow(List.of(get)) : Content.json(get));
             case "get_several" -> read(() -> calls.getSeveral(body), gets -> arrow ? arrow(gets) : several(gets));
             case "score" -> read(() -> calls.score(dataset, body), Content::json);
             case "cut" -> change(changes.cut(dataset, body));
-            case "define" -> change(changes.define(dataset, body, requireNonNull(arrival)));
-            case "delete" -> change(changes.delete(dataset, body, requireNonNull(arrival)));
+            case "describe" -> changes.describe(dataset);
+            case "define" -> change(changes.define(dataset, body));
+            case "delete" -> change(changes.delete(dataset, body));
             default -> change(calls.write(dataset, body));
         };
     }

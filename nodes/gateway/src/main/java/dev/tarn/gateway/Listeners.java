@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's sockets and threads. */
@@ -30,6 +31,7 @@ final class Listeners implements AutoCloseable {
     private final ChannelGroup listening = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final ChannelGroup connected = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Datasets datasets;
+    private final Function<SocketChannel, Peer> peers;
     private final @Nullable Tls tls;
     private final Resources resources;
 
@@ -37,11 +39,13 @@ final class Listeners implements AutoCloseable {
     Listeners(
             EventLoopGroup eventLoops,
             Datasets datasets,
+            Function<SocketChannel, Peer> peers,
             GatewayLimits limits,
             @Nullable Tls tls,
             MeterRegistry metrics) {
         this.eventLoops = eventLoops;
         this.datasets = datasets;
+        this.peers = peers;
         this.tls = tls;
         resources = new Resources(limits, tls == null ? null : tls.keyring(), metrics);
         eventLoops.scheduleWithFixedDelay(resources::sweep, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
@@ -51,15 +55,19 @@ final class Listeners implements AutoCloseable {
     int listenHttp(InetSocketAddress address, String ownHost, Catalog catalog) {
         BrowserGuard guard =
                 new BrowserGuard(!address.isUnresolved() && address.getAddress().isLoopbackAddress(), ownHost);
-        Arrivals arrivals = new Arrivals(catalog::snapshot);
-        eventLoops.scheduleWithFixedDelay(arrivals::tick, 0, Arrivals.TICK_MS, TimeUnit.MILLISECONDS);
         return listen(
-                address, channel -> new HttpConnection(channel, resources, datasets, catalog, arrivals, guard).start());
+                address,
+                channel ->
+                        new HttpConnection(channel, peers.apply(channel), resources, datasets, catalog, guard).start());
     }
 
     /** Returns the port. */
     int listenRedis(InetSocketAddress address, String ownHost) {
-        return listen(address, channel -> new RedisConnection(channel, resources, datasets, ownHost).start());
+        return listen(
+                address,
+                channel -> new RedisConnection(
+                                channel, resources, new AwaitedDatasets(datasets, peers.apply(channel)), ownHost)
+                        .start());
     }
 
     private int listen(InetSocketAddress address, Consumer<SocketChannel> accept) {

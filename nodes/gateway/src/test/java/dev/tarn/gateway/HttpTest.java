@@ -26,6 +26,15 @@ class HttpTest {
     private final TestGateway gateway = new TestGateway();
 
     @Test
+    void aRankingNamesEachKeyOnceHoweverItIsSpelled() throws IOException {
+        gateway.http(post("members/write", PUT));
+        gateway.http(post("members/write", PUT.replace("17", "18").replace("[1,0]", "[0,1]")));
+        assertThat(gateway.http(
+                        post("members/score", "{'keys':[17,'17',17,18],'field':'embedding','query':[2,1],'top_k':2}")))
+                .endsWith("'top':[{'key':17,'index':0,'score':2.0},{'key':18,'index':3,'score':1.0}]}");
+    }
+
+    @Test
     void writesReadsAndScores() throws IOException {
         assertThat(gateway.http(post("members/write", PUT)))
                 .startsWith("HTTP/1.1 200")
@@ -179,7 +188,10 @@ class HttpTest {
         assertFits(api, several.at("/responses/200/content/application~1json/schema"), body(postGets(gets)));
         assertThat(api.get("paths")).hasSize(8);
         assertThat(api.at("/components/schemas/Error/properties/error/properties/code/enum"))
-                .map(code -> ErrorCode.valueOf(code.asText()))
+                .map(JsonNode::asText)
+                .contains("REVISION_REQUIRED", "REVISION_OUTDATED")
+                .filteredOn(code -> !code.startsWith("REVISION_"))
+                .map(ErrorCode::valueOf)
                 .containsExactly(ErrorCode.values());
     }
 

@@ -1,132 +1,150 @@
 package dev.tarn.gateway;
 
+import static dev.tarn.gateway.TestGateway.command;
+import static dev.tarn.gateway.TestGateway.post;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.gateway.Catalog.Snapshot;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import java.io.IOException;
 import java.net.Socket;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Requests that are carried out after their caller has given up. Unless a test says so, no closing ever arrives. */
 class LateChangesTest {
-    private record Call(String method, String body) {}
-
-    private static final Call DELETE = new Call("DELETE", "{\"confirm\":true}");
-    private static final Call DEFINE = new Call("PUT", "{\"key\":[\"id\"]}");
-
     @AutoClose
     private final TestGateway gateway = new TestGateway();
 
+    @BeforeEach
+    void seeClosings() {
+        gateway.seesClosing = true;
+    }
+
     @ParameterizedTest
-    @CsvSource({"DELETE, confirm", "PUT, bytes"})
-    void aDatasetIsChangedOnlyForACallerThatStillWaits(String method, String flag) throws IOException {
-        String body = "{\"" + flag + "\":true}";
-        String request = method + " /v1/datasets/blobs HTTP/1.1\r\nConnection: close\r\nContent-Length: "
-                + body.length() + "\r\n\r\n" + body;
-        Dataset before = gateway.datasets.known("blobs");
-        // As at a gateway that was frozen, it goes on only once its caller has hung up.
-        try (Socket socket = TestGateway.send(gateway.httpPort, request)) {
-            socket.shutdownOutput();
-            gateway.datasets.woken.complete(null);
-            assertThat(answer(socket)).startsWith("HTTP/1.1 400").contains("has closed");
-        }
-        assertThat(gateway.datasets.known("blobs")).isEqualTo(before);
+    @ValueSource(strings = {"PUT", "DELETE"})
+    void aChangeNamesTheRevisionThatItsCallerRead(String method) throws IOException {
+        Dataset before = gateway.datasets.known("members");
+        assertThat(call(method, "members", null)).startsWith("HTTP/1.1 428").contains("REVISION_REQUIRED", "If-Match");
+        assertThat(call(method, "members", "*")).startsWith("HTTP/1.1 400");
+        assertThat(gateway.datasets.known("members")).isEqualTo(before);
 
-        try (Socket socket = TestGateway.send(gateway.httpPort, request)) {
-            assertThat(answer(socket)).startsWith("HTTP/1.1 200");
-        }
-        assertThat(gateway.datasets.known("blobs")).isNotEqualTo(before);
+        assertThat(call(method, "members", etag("members"))).startsWith("HTTP/1.1 200");
+        assertThat(gateway.datasets.known("members")).isNotEqualTo(before);
     }
 
-    @Test
-    void aCallerWhoseClosingNeverArrivesDeletesNoLaterDataset() throws IOException {
-        Dataset later = members().setId(9).build();
-        assertThat(afterAFreeze(DELETE, later)).startsWith("HTTP/1.1 409").contains("has changed meanwhile");
-        assertThat(gateway.datasets.known("members")).as("the later dataset").isEqualTo(later);
-    }
+    @ParameterizedTest
+    @ValueSource(strings = {"PUT", "DELETE"})
+    void aLateChangeSparesALaterDataset(String method) throws IOException {
+        String read = etag("members");
+        Dataset later = gateway.datasets.known("members").toBuilder().setId(9).build();
+        gateway.datasets.put("members", later);
 
-    @Test
-    void norDoesItTakeALaterSchemaBack() throws IOException {
-        Dataset later = members().addSchemas("a later one").build();
-        assertThat(afterAFreeze(DEFINE, later)).startsWith("HTTP/1.1 409");
+        assertThat(call(method, "members", read)).startsWith("HTTP/1.1 412").contains("REVISION_OUTDATED");
         assertThat(gateway.datasets.known("members")).isEqualTo(later);
     }
 
     @Test
-    @KnownBug(value = "S58", failsWith = "the dataset that was made during a short wait")
-    void aDeletionThatHasWaitedBrieflySparesALaterDataset() throws IOException {
-        Dataset later = members().setId(9).build();
-        afterAFreeze(DELETE, "members", () -> gateway.datasets.changeAfter(2_000, later));
-        assertThat(gateway.datasets.known("members"))
-                .as("the dataset that was made during a short wait")
-                .isEqualTo(later);
+    void aLateDefinitionTakesNoLaterSchemaBack() throws IOException {
+        String read = etag("members");
+        Dataset later =
+                gateway.datasets.known("members").toBuilder().addSchemas("{}").build();
+        gateway.datasets.put("members", later);
+
+        assertThat(call("PUT", "members", read)).startsWith("HTTP/1.1 412");
+        assertThat(gateway.datasets.known("members")).isEqualTo(later);
     }
 
     @Test
-    @KnownBug(value = "W113", failsWith = "the dataset that was deleted")
-    void aLateDefinitionBringsNoDeletedDatasetBack() throws IOException {
-        Dataset.Builder meanwhile = members();
-        meanwhile.getSpecBuilder().setName("brief");
-        afterAFreeze(DEFINE, "brief", () -> {
-            gateway.datasets.changeInAMinute(meanwhile.build());
-            gateway.datasets.deleteInAMinute("brief");
-        });
+    void aCreationMayNameTheRevisionOfItsFreeName() throws IOException {
+        String read = etag("brief");
+        comeAndGo("brief");
+
+        assertThat(call("PUT", "brief", read)).startsWith("HTTP/1.1 412");
+        assertThat(call("PUT", "brief", etag("brief"))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aLateDefinitionBringsNoDeletedDatasetBack() throws Exception {
+        CompletableFuture<Void> woken = gateway.freeze();
+        try (Socket late = TestGateway.send(gateway.httpPort, request("PUT", "brief", null));
+                Socket other = TestGateway.send(gateway.httpPort, request("PUT", "other", null))) {
+            Thread.sleep(50);
+            comeAndGo("brief");
+            woken.complete(null);
+            assertThat(answer(late)).startsWith("HTTP/1.1 409").contains("deleted after this request");
+            assertThat(answer(other)).startsWith("HTTP/1.1 200");
+        }
         assertThat(gateway.datasets.known("brief").getId())
                 .as("the dataset that was deleted")
                 .isZero();
+        assertThat(call("PUT", "brief", null)).startsWith("HTTP/1.1 200");
     }
 
     @Test
-    void aLateDeletionStillDeletesTheDatasetThatItMeant() throws IOException {
-        assertThat(afterAFreeze(DELETE, members().addSchemas("a later one").build()))
-                .startsWith("HTTP/1.1 200");
-    }
-
-    @Test
-    void aLateDefinitionIsCarriedOutIfNoOtherCameBetween() throws IOException {
-        assertThat(afterAFreeze(DEFINE, members().setStreamed(true).build())).startsWith("HTTP/1.1 200");
-    }
-
-    @Test
-    void aRequestCountsAsOldUntilAWokenGatewayHasRunForAWhile() {
-        Arrivals arrivals = new Arrivals(gateway.datasets::snapshot);
-        Snapshot before = gateway.datasets.snapshot();
-        for (int freezes = 0; freezes < 2; freezes++) {
-            gateway.datasets.changeInAMinute(members().setId(9 + freezes).build());
-            IntStream.range(0, 30).forEach(_ -> arrivals.tick());
-            assertThat(arrivals.earliest()).isEqualTo(before);
+    @EnabledOnOs(OS.LINUX)
+    void nothingIsChangedForACallerThatHasClosed() throws IOException {
+        Dataset before = gateway.datasets.known("members");
+        String[] http = {
+            post("blobs/write", "{'writes':[{'key':'k','value':'eA=='}]}"),
+            request("DELETE", "members", etag("members")),
+            request("PUT", "members", etag("members"))
+        };
+        for (String request : http) {
+            assertThat(afterClosing(gateway.httpPort, request))
+                    .startsWith("HTTP/1.1 400")
+                    .contains("has closed");
         }
-        IntStream.range(0, 11).forEach(_ -> arrivals.tick());
-        assertThat(arrivals.earliest()).isEqualTo(gateway.datasets.snapshot());
+        // More than the gateway reads before it answers.
+        String pipeline = command("SET", "blobs:k", "old").repeat(1500);
+        assertThat(afterClosing(gateway.redisPort, pipeline).lines())
+                .hasSize(1500)
+                .allMatch(reply -> reply.startsWith("-ERR The caller has closed"));
+
+        assertThat(gateway.datasets.known("members")).isEqualTo(before);
+        assertThat(gateway.redis(command("GET", "blobs:k"))).isEqualTo("$-1");
     }
 
-    private Dataset.Builder members() {
-        Dataset.Builder members = gateway.datasets.known("members").toBuilder();
-        members.getSpecBuilder().setName("members");
-        return members;
+    private void comeAndGo(String name) {
+        gateway.datasets.put(name, Dataset.newBuilder().setId(9).build());
+        gateway.datasets.remove(name);
     }
 
-    private String afterAFreeze(Call call, Dataset later) throws IOException {
-        return afterAFreeze(call, "members", () -> gateway.datasets.changeInAMinute(later));
-    }
-
-    /** The gateway has taken the request's head, as its leave to go on shows. The connection stays open. */
-    private String afterAFreeze(Call call, String name, Runnable meanwhile) throws IOException {
-        String head =
-                call.method() + " /v1/datasets/" + name + " HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\n"
-                        + "Content-Length: " + call.body().length() + "\r\n\r\n";
-        try (Socket socket = TestGateway.send(gateway.httpPort, head + call.body())) {
-            socket.getInputStream().skipNBytes("HTTP/1.1 100 Continue\r\n\r\n".length());
-            meanwhile.run();
-            gateway.datasets.woken.complete(null);
+    private String afterClosing(int port, String request) throws IOException {
+        CompletableFuture<Void> woken = gateway.freeze();
+        try (Socket socket = TestGateway.send(port, request)) {
+            socket.shutdownOutput();
+            woken.complete(null);
             return answer(socket);
         }
+    }
+
+    private String etag(String name) throws IOException {
+        return call("GET", name, null)
+                .split("etag: ", -1)[1]
+                .lines()
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private String call(String method, String name, String ifMatch) throws IOException {
+        try (Socket socket = TestGateway.send(gateway.httpPort, request(method, name, ifMatch))) {
+            return answer(socket);
+        }
+    }
+
+    private static String request(String method, String name, String ifMatch) {
+        String body = method.equals("DELETE") ? "{\"confirm\":true}" : "{\"key\":[\"id\"]}";
+        return method + " /v1/datasets/" + name + " HTTP/1.1\r\nConnection: close\r\n"
+                + (ifMatch == null ? "" : "If-Match: " + ifMatch + "\r\n")
+                + "Content-Length: " + body.length() + "\r\n\r\n" + body;
     }
 
     private static String answer(Socket socket) throws IOException {

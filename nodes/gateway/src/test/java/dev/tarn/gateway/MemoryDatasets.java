@@ -3,17 +3,21 @@ package dev.tarn.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.client.OutdatedRevisionException;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteRecords;
+import dev.tarn.proto.Change;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PackedValues;
+import dev.tarn.protocol.control.Revisions;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
@@ -33,7 +37,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** Stands in for a cluster with the datasets "members" and "blobs". Calls finish late, and out of order. */
 final class MemoryDatasets implements Datasets, Catalog {
@@ -46,8 +49,6 @@ final class MemoryDatasets implements Datasets, Catalog {
 
     final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
     final List<Session> writeSessions = new CopyOnWriteArrayList<>();
-    /** Changes of datasets wait for it. */
-    final CompletableFuture<Void> woken = new CompletableFuture<>();
 
     volatile ErrorCode failure;
     volatile int maxValueBytes = Integer.MAX_VALUE;
@@ -71,7 +72,8 @@ final class MemoryDatasets implements Datasets, Catalog {
     private final Map<List<Object>, byte[]> values = new HashMap<>();
     private final Random random = new Random(5);
     private Map<List<Object>, byte[]> shown = values;
-    private long nowMs;
+    private final List<Change> deletions = new ArrayList<>();
+    private final HeardDeletions heard = new HeardDeletions();
 
     /** Its key is "id". Each schema is the JSON of its other fields, with single quotes. */
     void putDataset(String name, String... schemas) {
@@ -134,42 +136,53 @@ final class MemoryDatasets implements Datasets, Catalog {
         return CompletableFuture.completedFuture(overview.toJson().toString().getBytes(UTF_8));
     }
 
-    /** As a gateway that was frozen for a minute finds it, without a moment in between. */
-    void changeInAMinute(Dataset later) {
-        changeAfter(60_000, later);
+    synchronized void put(String name, Dataset dataset) {
+        datasets.put(name, dataset);
     }
 
-    synchronized void changeAfter(long ms, Dataset later) {
-        nowMs += ms;
-        datasets.put(later.getSpec().getName(), later);
-    }
-
-    synchronized void deleteInAMinute(String name) {
-        nowMs += 60_000;
+    synchronized void remove(String name) {
         datasets.remove(name);
+        deletions.add(
+                Change.newBuilder().setTarget(name).setOffset(deletions.size()).build());
+        heard.note(state());
+    }
+
+    private synchronized ClusterState state() {
+        return ClusterState.newBuilder()
+                .putAllDatasets(datasets)
+                .addAllDeletions(deletions)
+                .setNextOffset(deletions.size())
+                .build();
     }
 
     @Override
-    public synchronized Snapshot snapshot() {
-        return new Snapshot(Map.copyOf(datasets), nowMs);
+    public CompletableFuture<ClusterState> currentState() {
+        return CompletableFuture.completedFuture(state());
     }
 
     @Override
-    public CompletableFuture<?> define(
-            DatasetSpec spec, List<String> schemas, Supplier<CompletableFuture<?>> stillWanted) {
-        return woken.thenCompose(_ -> stillWanted.get())
-                .thenRun(() -> datasets.put(
+    public long offsetAt(long nanos) {
+        return heard.offsetAt(nanos);
+    }
+
+    /** Each definition is a change. */
+    @Override
+    public CompletableFuture<?> define(DatasetSpec spec, String schema, String revision) {
+        return at(spec.getName(), revision)
+                .thenRun(() -> put(
                         spec.getName(),
-                        Dataset.newBuilder()
-                                .setId(4)
-                                .setSpec(spec)
-                                .addAllSchemas(schemas)
-                                .build()));
+                        Dataset.newBuilder().setId(4).setSpec(spec).build()));
     }
 
     @Override
-    public CompletableFuture<?> delete(String name, Supplier<CompletableFuture<?>> stillWanted) {
-        return woken.thenCompose(_ -> stillWanted.get()).thenRun(() -> datasets.remove(name));
+    public CompletableFuture<?> delete(String name, String revision) {
+        return at(name, revision).thenRun(() -> remove(name));
+    }
+
+    private CompletableFuture<?> at(String name, String revision) {
+        return Revisions.holds(state(), name, revision)
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new OutdatedRevisionException(name));
     }
 
     @Override

@@ -5,11 +5,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.tarn.net.Sockets;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Real listeners on free loopback ports, over datasets in memory. */
 final class TestGateway implements AutoCloseable {
@@ -21,6 +25,11 @@ final class TestGateway implements AutoCloseable {
     final int redisPort;
 
     final Listeners listeners;
+    /** Off unless a test is about that, since {@link #exchange} closes its end to learn where the replies end. */
+    volatile boolean seesClosing;
+
+    private final EventLoopGroup loops =
+            Sockets.eventLoops("tarn-gateway", Runtime.getRuntime().availableProcessors());
 
     TestGateway() {
         this(100, Duration.ofMinutes(1));
@@ -32,14 +41,36 @@ final class TestGateway implements AutoCloseable {
 
     TestGateway(int connections, Duration patience, int bufferBytes) {
         listeners = new Listeners(
-                Sockets.eventLoops("tarn-gateway", Runtime.getRuntime().availableProcessors()),
+                loops,
                 datasets,
+                channel -> new Peer(channel) {
+                    @Override
+                    void requireWaiting() {
+                        if (seesClosing) {
+                            super.requireWaiting();
+                        }
+                    }
+                },
                 new GatewayLimits(connections, bufferBytes, patience, patience.multipliedBy(2)),
                 null,
                 metrics);
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         httpPort = listeners.listenHttp(anyPort, "gateway.test", datasets);
         redisPort = listeners.listenRedis(anyPort, "gateway.test");
+    }
+
+    /** The gateway accepts and reads nothing until the result is completed. */
+    CompletableFuture<Void> freeze() {
+        CompletableFuture<Void> woken = new CompletableFuture<Void>().completeOnTimeout(null, 30, TimeUnit.SECONDS);
+        for (EventExecutor loop : loops) {
+            CompletableFuture<Void> frozen = new CompletableFuture<>();
+            loop.execute(() -> {
+                frozen.complete(null);
+                woken.join();
+            });
+            frozen.join();
+        }
+        return woken;
     }
 
     static Socket send(int port, String input) throws IOException {

@@ -15,6 +15,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.records.Json;
 import dev.tarn.security.Keyring;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
@@ -163,7 +164,16 @@ class CredentialsIT {
         assertThat(call("outsider", "POST", "get", gets.formatted("salaries"))).contains("lacks the read right");
         assertThat(call("outsider", "POST", "get", gets.formatted("public"))).startsWith("{\"results\"");
         assertThat(call("outsider", "DELETE", "datasets/public", confirm)).contains("lacks the admin right");
-        assertThat(call("admin", "DELETE", "datasets/public", confirm)).isEqualTo("{\"deleted\":\"public\"}");
+        assertThat(call("outsider", "GET", "datasets/salaries", "")).contains("lacks the read right");
+        HttpRequest.Builder delete = HttpRequest.newBuilder(
+                        cluster.gateway("east").resolve("/v1/datasets/public"))
+                .header(
+                        "If-Match",
+                        Json.parse(call("admin", "GET", "datasets/public", ""))
+                                .get("revision")
+                                .toString())
+                .method("DELETE", BodyPublishers.ofString(confirm));
+        assertThat(send(delete, password("admin"))).isEqualTo("{\"deleted\":\"public\"}");
     }
 
     @Test

@@ -149,9 +149,10 @@ public final class ControlFold {
         if (States.upgraded(state) && !Preconditions.admit(state, offset, command)) {
             return;
         }
+        Revisions.check(state, command);
         switch (command.getActionCase()) {
             case CREATE_DATASET -> DatasetRules.create(state, offset, command);
-            case DELETE_DATASET -> DatasetRules.delete(state, command);
+            case DELETE_DATASET -> DatasetRules.delete(state, offset, command);
             case DRAIN_REGION -> RegionRules.drainRegion(state, command.getDrainRegion());
             case DRAIN_SERVER -> RegionRules.drainServer(state, command.getDrainServer());
             case REMOVE_SERVER -> RegionRules.removeServer(state, command.getRemoveServer());
@@ -172,6 +173,7 @@ public final class ControlFold {
                     DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
                 }
             }
+            case RENEW_REVISION -> Revisions.renew(state, dataset);
             case OPEN_STREAM -> PushSchemas.openStream(dataset);
             case TAKE_IDS -> {
                 States.requireUpgraded(state, "A write with an id");

@@ -103,13 +103,14 @@ final class DatasetRules {
         }
     }
 
-    static void delete(ClusterState.Builder state, Command command) {
+    static void delete(ClusterState.Builder state, long offset, Command command) {
         if (!state.getRetiredIdsList().contains(command.getDatasetId())) {
             retire(
                     state,
                     States.requireDataset(state, command.getDataset(), command.getDatasetId())
                             .getId());
             state.removeDatasets(command.getDataset());
+            Revisions.noteDeletion(state, command.getDataset(), offset);
         }
     }
 
