@@ -15,10 +15,21 @@ its time from the wall clocks, so no cut by time falls there afterwards.
 If no log node has kept the time, the servers are asked. One that expires values keeps the time that was last confirmed on its own monotonic clock. A kept time
 is never taken below what the log had reached, as it was from a machine that had been frozen.
 
-**What has no fix.** Once the log's machines and those servers have all restarted, nothing has measured the outage. Most clocks two hours ahead then give every node
-the same disks and readings as an outage of two hours, after which values must be gone. One of the two cases must go wrong. Holding expiry back after each such
-restart would serve values past their time by the length of every real outage, for a whole time to live, to guard against a rarer fault. A third region's clock that disagrees is no
-evidence either, since one wrong clock must not matter. Nor can anything show clocks that stay wrong alike for good.
+**When nothing has kept the time.** Once the log's machines and those servers have all restarted, nothing has measured the outage. Most clocks two hours ahead then give every node
+the same disks and readings as an outage of two hours. A third region's clock that disagrees is no evidence, since one wrong clock must not matter. The first judgement was
+that one of the two cases must go wrong. But they aren't equal: early expiry destroys data, and late expiry is allowed.
+
+| Option | Why not, or why |
+|---|---|
+| Stay in doubt until the kernels report synchronized clocks, or an operator confirms | The kernels of sandboxes and many guests never report that, so each restart there would refuse pushes by time until someone ran a new command. And a kernel that follows a wrong time server reports it too |
+| Do that only after a long gap | Clocks that are ahead by less still expire values early by that much |
+| Record the outage as a past span of doubt | Pushes as of a time in an ordinary outage would be refused |
+| **Report where the unmeasured outage ended** | Chosen. The time stays confirmed, and only expiry heeds the mark |
+
+For one time to live after the mark, a leader counts only the time that it saw pass, as it does while the time is in doubt. By then every value from before the outage is
+old enough by any clock, so the hold ends without an operator. A node takes the mark from its peers before it first tells its time. Servers of 0.3.0 ignore it.
+
+After a real outage of all machines, values therefore outlive their time by up to the outage's length, and by no more than one time to live. On a system without Linux's boot id, every restart of the whole cluster counts as one.
 
 **Cost.** After a correction, pushes as of any earlier time since that start are refused. A virtual machine that was frozen while the whole log was down starts
 behind, and is in doubt for 5 minutes. `clock.gz` has four new fields, and a server's report one. A start after all the log's machines have restarted waits up to 2 s for a silent server.
@@ -26,4 +37,7 @@ behind, and is in doubt for 5 minutes. `clock.gz` has four new fields, and a ser
 **Test.** `TimekeepingTest.oneMachineThatStaysUpKeepsTheTimeThroughARestartWithWrongClocks` and
 `aCorrectionPutsAllTimesInDoubtSinceTheLogTookItsTimeFromTheClocks` fail without the fix. On real nodes the same restart now keeps all 30 values,
 and each log node shows `time in doubt`. `aServerThatStaysUpKeepsTheTimeThroughARestartOfAllTheLogsMachines` and
-`aMachineThatWasFrozenDoesNotTakeTheTimeBack` fail without their parts. `clocksThatAreAheadAlikeWhenAllMachinesRestartAreDoubted` is expected to fail. With every log node's boot id changed and the servers up, the same restart keeps all 30 values too.
+`aMachineThatWasFrozenDoesNotTakeTheTimeBack` fail without their parts. With every log node's boot id changed and the servers up, the same restart keeps all 30 values too.
+
+An expected failure had asked that the time stay unconfirmed after such a restart, which is the first option. `anOutageThatNothingMeasuredIsReportedByEveryNodeFromItsFirstAnswer` and
+`ClockWitnessTest.vouchesForNoSpanThatReachesIntoAnOutageThatNothingMeasured` replace it.

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Unset</b>, until a majority of regions answers. It then takes the log's time from a node that runs, or else
  *       the time on which a majority's wall clocks agree, and is confirmed. But a machine or a server that has stayed up has kept the time,
  *       and if the wall clocks differ from that, it goes on from there in doubt. With none of these, it guesses.
+ *       If nothing has kept the time, all nodes report the outage as unmeasured, and it ages no value.
  *   <li><b>Confirmed</b>: it follows the majority within {@link #TOLERANCE_MS}, and runs on by itself without one.
  *   <li><b>In doubt</b>: the majority differs, or there has been none. If the majority comes round, the times were right
  *       all along. Otherwise the time is corrected, and the span in doubt is kept, so that no cut by time falls in it.
@@ -72,12 +73,14 @@ final class Timekeeping {
     private boolean everConfirmed;
     private @Nullable Long resumedOffsetMs;
     private long setMs;
+    private long unmeasuredUntilMs;
 
     /** @param saved this node's last report before it started, with the time that its machine has kept until now, if any */
     Timekeeping(IntSupplier majority, LongSupplier monotonicMs, ClockReport saved) {
         this.majority = majority;
         this.monotonicMs = monotonicMs;
         floorMs = Math.max(saved.getFloorMs(), saved.getLogMs());
+        unmeasuredUntilMs = saved.getUnmeasuredUntilMs();
         resumedOffsetMs = saved.hasKeptMs() ? saved.getKeptMs() - monotonicMs.getAsLong() : null;
         setMs = saved.hasSetMs() ? saved.getSetMs() : floorMs;
         steps = ClockSteps.NONE.with(saved.getStepsList());
@@ -108,6 +111,7 @@ final class Timekeeping {
     ClockReport report() {
         ClockReport.Builder report = ClockReport.newBuilder()
                 .setFloorMs(floorMs)
+                .setUnmeasuredUntilMs(unmeasuredUntilMs)
                 .setSetMs(setMs)
                 .setConfirmed(time != null && open == null)
                 .addAllSteps(steps.toList())
@@ -158,6 +162,11 @@ final class Timekeeping {
                 .min()
                 // A new log has no floor, and no record from before its first time either.
                 .orElse(Math.min(nowMs, floor));
+        learnOutages(all);
+        if (running.isEmpty() && kept.isEmpty() && floor > 0) {
+            // Clocks that are ahead alike look just like a longer outage.
+            unmeasuredUntilMs = Math.max(unmeasuredUntilMs, nowMs);
+        }
         // Nothing can now tell whether the times of an earlier run were right.
         closeDoubt(nowMs);
         if (resumes) {
@@ -198,6 +207,7 @@ final class Timekeeping {
     /** Call it about twice a second once the time is set. */
     void steer(List<Heard> heard) {
         SteeredTime own = time().orElseThrow();
+        learnOutages(heard);
         heard.stream()
                 .flatMap(node -> node.report.getDoubtsList().stream())
                 .filter(ClockDoubt::hasUntilMs)
@@ -254,6 +264,10 @@ final class Timekeeping {
         confirmedAtMs = nowMs;
         everConfirmed = true;
         corrected = false;
+    }
+
+    private void learnOutages(List<Heard> heard) {
+        heard.forEach(node -> unmeasuredUntilMs = Math.max(unmeasuredUntilMs, node.report.getUnmeasuredUntilMs()));
     }
 
     private Optional<ClockReading> agreedWall(List<Heard> heard) {

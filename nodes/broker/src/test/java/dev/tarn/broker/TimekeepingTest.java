@@ -260,14 +260,36 @@ class TimekeepingTest {
     }
 
     @Test
-    @KnownBug(value = "O6", failsWith = "a wrong time is confirmed")
-    void clocksThatAreAheadAlikeWhenAllMachinesRestartAreDoubted() {
+    void anOutageThatNothingMeasuredIsReportedByEveryNodeFromItsFirstAnswer() {
         startAll();
+        nodes.forEach(Node::restartProcess);
+        run(1_000);
+        assertThat(nodes).allMatch(node -> node.report().getUnmeasuredUntilMs() == 0);
+
         nodes.forEach(node -> node.wallErrorMs = HOUR_MS);
+        long wrongMs = EPOCH_MS + nowMs + HOUR_MS;
+        west.up = false;
+        east.start();
+        central.start();
+        run(60_000);
+        nodes.stream().filter(node -> node.up).forEach(Node::restartProcess);
+        run(1_000);
+        west.start();
+        run(ROUND_MS);
+        for (Node node : nodes) {
+            assertThat(node.keeping.time()).isPresent();
+            assertThat(node.report().getUnmeasuredUntilMs()).isBetween(wrongMs, wrongMs + 1_000);
+        }
+    }
+
+    @Test
+    void anOutageThatAServerMeasuredIsNotReported() {
         startAll();
-        assertThat(east.keeping.report().getConfirmed() && east.errorMs() > Timekeeping.TOLERANCE_MS)
-                .as("a wrong time is confirmed")
-                .isFalse();
+        keptByServers = List.of(new ClockReading(EPOCH_MS, ERROR_MS));
+        nodes.forEach(node -> node.up = false);
+        run(HOUR_MS);
+        startAll();
+        assertThat(nodes).allMatch(node -> node.report().getUnmeasuredUntilMs() == 0);
     }
 
     @ParameterizedTest

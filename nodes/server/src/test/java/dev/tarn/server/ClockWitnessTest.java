@@ -13,10 +13,12 @@ class ClockWitnessTest {
 
     private final VirtualLoop loop = new VirtualLoop();
     private long errorMs;
+    private long unmeasuredUntilMs;
     private final ClockWitness witness = new ClockWitness(
             loop,
             _ -> CompletableFuture.completedFuture(ClockReport.newBuilder()
                     .setLogMs(EPOCH_MS + loop.nowMs() + errorMs)
+                    .setUnmeasuredUntilMs(unmeasuredUntilMs)
                     .setConfirmed(errorMs == 0)
                     .build()));
 
@@ -31,6 +33,18 @@ class ClockWitnessTest {
         assertThat(witness.keptMs().orElseThrow() - loop.nowMs()).isBetween(EPOCH_MS - 10, EPOCH_MS + 10);
         loop.runFor(600_000);
         assertThat(witness.keptMs()).isEmpty();
+    }
+
+    /** Leaders then count only the time that they see pass. */
+    @Test
+    void vouchesForNoSpanThatReachesIntoAnOutageThatNothingMeasured() {
+        unmeasuredUntilMs = EPOCH_MS + loop.nowMs();
+        use();
+        witness.undoubtedFor(1);
+        loop.runFor(100);
+
+        assertThat(witness.undoubtedFor(31_000)).isEmpty();
+        assertThat(witness.undoubtedFor(29_000)).isPresent();
     }
 
     private void use() {

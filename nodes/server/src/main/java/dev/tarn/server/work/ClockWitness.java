@@ -75,12 +75,13 @@ public final class ClockWitness {
         logNodes.accept(recorded);
     }
 
-    /** The latest that the log's time can be now, if it has been in no doubt for so long. */
+    /** The latest that the log's time can be now, if it has been in no doubt and measured without a break for so long. */
     public OptionalLong undoubtedFor(long spanMs) {
         refresh();
         long timeMs = loop.nowMs() + reading.offsetMs();
         boolean sure = isCurrent()
                 && report.getConfirmed()
+                && (report.getUnmeasuredUntilMs() == 0 || report.getUnmeasuredUntilMs() < timeMs - spanMs)
                 && report.getDoubtsList().stream()
                         .allMatch(doubt -> doubt.hasUntilMs() && doubt.getUntilMs() < timeMs - spanMs);
         return sure ? OptionalLong.of(timeMs + reading.errorMs() + TOLERANCE_MS) : OptionalLong.empty();
