@@ -8,13 +8,14 @@ three disks. With the error on one node alone, that node led with its empty copy
 **Cause.** Kafka 4.4.0 takes any `IOException` during a segment's recovery for corruption, and empties the segment (KAFKA-21629). Writing its note of the producers
 is part of that recovery. Tarn has each copy's last segment recovered at every start, after the guard has judged the copy whole, and never looked again.
 
-Reading the same code for the rest of this kind found four more ways.
+Reading the same code for the rest of this kind found five more ways.
 
 | Where | What an I/O error did |
 |---|---|
 | The metadata log | Kafka recovers all of it at every start, through the same `catch`. A voter then voted on an empty log |
 | A read that ends early or gives wrong bytes once | Kafka takes it for a torn write, and cuts the segment there |
 | A log that fails to open | Kafka leaves it out and goes on, until another thread ends the process. The inventory could drop the copy meanwhile |
+| A file that can't be looked at | Kafka takes it for missing. It then opens the log without that segment, begins it anew, or sets it aside as a stray for lack of a topic id |
 | Tarn's own inspection | A copy that couldn't be read counted as lacking until the next start, so three such nodes waited for each other. A failed read of the ballot marked the disk as lost for good |
 
 **Options.**
@@ -31,8 +32,8 @@ Reading the same code for the rest of this kind found four more ways.
 [whole-disks.md](../whole-disks.md) rejected a log filter for truncations, since it rests on a message's text and on a level. A turbo filter runs before
 the level is looked at, and a test pins the texts. Kafka may still drop a torn write, but only bytes that Tarn's own reader can't read either.
 
-**The second look** doesn't depend on the filter. Before the broker leads or follows, each copy must be open up to the end that the inventory lists and the inspection
-found. A voter's metadata log must reach the stamp's offset before it votes. Otherwise the node ends, and its next start repairs the copy from the others. So one damaged copy can't lead.
+**The second look** doesn't depend on the filter. Before the broker leads or follows, each copy must be open with its topic's id, all its segments, and the range that the inventory lists and the inspection
+found. The first draft compared only the ends, which misses a hidden older segment. A voter's metadata log must reach the stamp's offset before it votes. Otherwise the node ends, and its next start repairs the copy from the others. So one damaged copy can't lead.
 A copy that seemed to lack files is inspected again while the node waits, and a disk counts as lost only if two readings say so.
 
 **Cost.** A node ends on a passing error, and must be started again. The filter is in place only while Kafka opens its logs.

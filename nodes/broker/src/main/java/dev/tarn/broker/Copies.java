@@ -1,11 +1,12 @@
 package dev.tarn.broker;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.tarn.broker.copy.Condition;
 import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.Inspector;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
+import dev.tarn.broker.copy.Segment;
 import dev.tarn.broker.copy.Tail;
 import dev.tarn.proto.CopyPart;
 import dev.tarn.proto.DiskPhase;
@@ -15,7 +16,6 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -65,20 +65,31 @@ final class Copies {
         }
     }
 
-    /** Throws unless Kafka has opened each copy with all that the inventory lists, and all that its inspection found. */
-    void checkOpened(Collection<UnifiedLog> opened) {
-        Map<TopicPartition, Long> missing =
-                new HashMap<>(Maps.transformValues(disk.inventory().copies(), Held::end));
-        inspected
-                .keySet()
-                .forEach(partition -> missing.merge(partition, tail(partition).end(), Math::max));
-        for (UnifiedLog log : opened) {
-            missing.computeIfPresent(log.topicPartition(), (_, end) -> log.logEndOffset() < end ? end : null);
+    /**
+     * Throws unless Kafka has found all that the inspection did, which covers the inventory. Kafka takes a file that it can't
+     * look at for one that isn't there.
+     */
+    void checkOpened(UnifiedLog log) {
+        if (inspected.get(log.topicPartition()) instanceof Condition.Whole whole
+                && !(log.topicId().equals(Optional.of(whole.topicId()))
+                        && log.logStartOffset() <= whole.start()
+                        && log.logEndOffset() >= whole.end()
+                        && Segment.areAllOpen(log))) {
+            throw notOpened(Set.of(log.topicPartition()));
         }
+    }
+
+    void checkAllOpened(Set<TopicPartition> opened) {
+        Set<TopicPartition> missing =
+                Sets.difference(Sets.union(disk.inventory().copies().keySet(), partitions()), opened);
         if (!missing.isEmpty()) {
-            throw new IllegalStateException("Kafka didn't open these copies up to their ends: " + missing
-                    + ". Check the disk, and start the node again. It then repairs them before it serves");
+            throw notOpened(missing);
         }
+    }
+
+    private static IllegalStateException notOpened(Set<TopicPartition> copies) {
+        return new IllegalStateException("Kafka didn't open these copies whole: " + copies
+                + ". Check the disk, and start the node again. It repairs what they lack before it serves");
     }
 
     void inspect(TopicPartition partition) throws IOException {

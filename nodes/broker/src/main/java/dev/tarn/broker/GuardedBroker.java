@@ -5,14 +5,13 @@ import dev.tarn.log.KafkaLayout;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.Function;
 import kafka.server.BrokerServer;
@@ -43,12 +42,11 @@ final class GuardedBroker extends BrokerServer {
         /** Called once, just before the logs are opened. */
         void prepareFiles() throws IOException;
 
-        /**
-         * Called once they are open, before the broker leads or follows. If this throws, the node ends.
-         *
-         * @param opened with those that Kafka has set aside, since they are no longer this broker's
-         */
-        void checkOpened(Collection<UnifiedLog> opened);
+        /** Called for each log once it is open, before Kafka may set it aside. If this throws, the node ends. */
+        void checkOpened(UnifiedLog log);
+
+        /** The same once they are all open, before the broker leads or follows. */
+        void checkAllOpened(Set<TopicPartition> opened);
 
         /** How far the log's records are known to be saved. */
         long savedEnd(UnifiedLog log);
@@ -230,14 +228,15 @@ final class GuardedBroker extends BrokerServer {
         @Override
         public void loadLogs(LogConfig defaults, Map<String, LogConfig> topics, Function<UnifiedLog, Boolean> isStray)
                 throws Exception {
-            Collection<UnifiedLog> opened = new ConcurrentLinkedQueue<>();
+            Set<TopicPartition> opened = ConcurrentHashMap.newKeySet();
             try (var _ = RecoveryVeto.impose()) {
                 super.loadLogs(defaults, topics, log -> {
-                    opened.add(log);
+                    rules.checkOpened(log);
+                    opened.add(log.topicPartition());
                     return isStray.apply(log);
                 });
             }
-            rules.checkOpened(opened);
+            rules.checkAllOpened(opened);
         }
 
         @Override

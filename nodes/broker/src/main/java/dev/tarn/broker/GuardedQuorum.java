@@ -1,6 +1,7 @@
 package dev.tarn.broker;
 
 import com.google.common.reflect.Reflection;
+import dev.tarn.broker.copy.Segment;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.apache.kafka.raft.RaftLog;
 import org.apache.kafka.raft.RaftMessageQueue;
 import org.apache.kafka.server.ServerSocketFactory;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,9 @@ final class GuardedQuorum extends SharedServer {
         if (end < heldEnd) {
             throw new IllegalStateException("Kafka opened the metadata log up to offset " + end + ", and it reached "
                     + heldEnd + ". The node's next start copies it from the others");
+        }
+        if (!Segment.areAllOpen((UnifiedLog) Fields.get(manager.raftLog(), "log"))) {
+            throw new IllegalStateException("Kafka met an I/O error as it listed its metadata. Start the node again");
         }
         KafkaRaftClient<?> raft = manager.client();
         Fields.set(raft, "log", mended(manager.raftLog(), raft));

@@ -4,9 +4,9 @@ import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
 import dev.tarn.log.Topic;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
@@ -46,8 +46,13 @@ final class Refusals implements GuardedBroker.Rules {
     }
 
     @Override
-    public void checkOpened(Collection<UnifiedLog> opened) {
-        node.copies().checkOpened(opened);
+    public void checkOpened(UnifiedLog log) {
+        node.copies().checkOpened(log);
+    }
+
+    @Override
+    public void checkAllOpened(Set<TopicPartition> opened) {
+        node.copies().checkAllOpened(opened);
     }
 
     @Override

@@ -11,7 +11,9 @@ import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
 import dev.tarn.broker.copy.Condition;
 import dev.tarn.broker.copy.CopyFolder;
+import dev.tarn.broker.copy.Inspector;
 import dev.tarn.broker.copy.Inventory.Held;
+import dev.tarn.broker.copy.Segment;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
@@ -89,7 +92,7 @@ class RecoveryVetoTest {
 
         Files.delete(obstacle);
         try (UnifiedLog log = openGuarded()) {
-            copies.checkOpened(List.of(log));
+            copies.checkOpened(log);
             assertThat(log.logEndOffset()).isEqualTo(END);
         }
     }
@@ -138,18 +141,45 @@ class RecoveryVetoTest {
 
         try (UnifiedLog log = open()) {
             assertThat(file).isEmptyFile();
-            assertThatThrownBy(() -> copies.checkOpened(List.of(log))).hasMessageContaining("tarn-topic-0=10");
+            assertThatThrownBy(() -> copies.checkOpened(log)).hasMessageContaining("whole: [tarn-topic-0]");
         }
         assertThat(obstacle).exists();
     }
 
     @Test
     void soIsOneThatIsMissingOrLacksWhatTheInventoryDoesNotListYet() throws IOException {
-        assertThatThrownBy(() -> copies.checkOpened(List.of())).hasMessageContaining("tarn-topic-0=10");
+        assertThatThrownBy(() -> copies.checkAllOpened(Set.of())).hasMessageContaining("whole: [tarn-topic-0]");
         try (UnifiedLog log = openGuarded()) {
             log.truncateTo(END - 1);
-            assertThatThrownBy(() -> copies.checkOpened(List.of(log))).hasMessageContaining("tarn-topic-0=10");
+            assertThatThrownBy(() -> copies.checkOpened(log)).hasMessageContaining("whole: [tarn-topic-0]");
         }
+    }
+
+    @Test
+    void soIsOneWhoseOlderSegmentOrTopicIdKafkaDidNotSee() throws IOException {
+        try (UnifiedLog log = open()) {
+            for (int i = 0; i < 2; i++) {
+                log.roll();
+                log.appendAsLeader(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[20])), 1);
+            }
+        }
+        copies.inspectAll();
+        Path identity = copy.dir().resolve("partition.metadata");
+        for (Path hidden : List.of(file, copy.segments().get(1).file(), identity)) {
+            Path away = Files.move(hidden, copy.parent().resolve("away"));
+            try (UnifiedLog log = open(Optional.empty())) {
+                Files.move(away, hidden);
+                assertThatThrownBy(() -> copies.checkOpened(log)).hasMessageContaining("whole: [tarn-topic-0]");
+            }
+        }
+    }
+
+    @Test
+    void theSegmentThatKafkaBeginsWhenItSeesNoneHidesNoRecords() throws IOException {
+        Files.createFile(Segment.in(copy.dir(), 4).file());
+
+        assertThat(Inspector.inspect(copy, Optional.of(new Held(ID, 4, END))))
+                .isEqualTo(new Condition.Whole(ID, 4, END));
     }
 
     @Test
@@ -180,6 +210,10 @@ class RecoveryVetoTest {
     }
 
     private UnifiedLog open() throws IOException {
+        return open(Optional.of(ID));
+    }
+
+    private UnifiedLog open(Optional<Uuid> id) throws IOException {
         return UnifiedLog.create(
                 copy.dir().toFile(),
                 new LogConfig(Map.of()),
@@ -193,6 +227,6 @@ class RecoveryVetoTest {
                 60_000,
                 new LogDirFailureChannel(1),
                 false,
-                Optional.of(ID));
+                id);
     }
 }

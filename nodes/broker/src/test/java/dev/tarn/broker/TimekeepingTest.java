@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tarn.broker.Timekeeping.Heard;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.ClockReading;
 import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClockReport;

@@ -40,6 +40,7 @@ public final class Inspector {
     }
 
     private Condition inspect() throws IOException {
+        dropFalseStart();
         List<Segment> segments = folder.segments();
         if (held.isEmpty() && (segments.isEmpty() || isUnused(segments))) {
             Utils.delete(folder.dir().toFile());
@@ -79,6 +80,21 @@ public final class Inspector {
             }
         }
         return found;
+    }
+
+    /**
+     * Kafka begins a log anew, in an empty segment, if an I/O error hides its files. The segment that really holds that offset
+     * would then pass for trimmed.
+     */
+    private void dropFalseStart() throws IOException {
+        List<Segment> segments = folder.segments();
+        for (int i = 1; i < segments.size(); i++) {
+            Segment segment = segments.get(i);
+            if (Files.size(segment.file()) == 0 && segments.get(i - 1).batchAt(segment.base()) != null) {
+                segment.delete();
+                return;
+            }
+        }
     }
 
     /** No later batch shows that the last one's epoch is wrong, and with that the copy could follow no leader. */

@@ -2,7 +2,9 @@ package dev.tarn.broker.copy;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,6 +16,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** One file of a Kafka log, whose first record has the offset {@code base}, and its two indexes. */
@@ -34,13 +38,23 @@ public record Segment(Path file, long base) {
 
     /** The files that are named by an offset and the suffix. */
     public static List<Segment> list(Path dir, String suffix) throws IOException {
-        try (Stream<Path> files = Files.isDirectory(dir) ? Files.list(dir) : Stream.empty()) {
+        try (Stream<Path> files = Files.notExists(dir) ? Stream.empty() : Files.list(dir)) {
             return files.filter(file -> file.getFileName().toString().matches("0\\d{19}.*"))
                     .filter(file -> file.toString().endsWith(suffix))
                     .map(file -> new Segment(
                             file, Long.parseLong(file.getFileName().toString().substring(0, 20))))
                     .sorted(Comparator.comparingLong(Segment::base))
                     .toList();
+        }
+    }
+
+    /** Whether Kafka knows of each segment in the log's folder. */
+    public static boolean areAllOpen(UnifiedLog log) {
+        try {
+            return Lists.transform(list(log.dir().toPath()), Segment::base)
+                    .equals(Lists.transform(log.logSegments(), LogSegment::baseOffset));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         }
     }
 
