@@ -48,16 +48,9 @@ public final class FilledColumns {
 
     /** For what a backup has of a key beyond its pushed row. */
     public void note(Delta delta) {
-        if (delta.hasRow()) {
-            noteRow(delta.getRow().getInline().toByteArray());
+        if (anyEmpty()) {
+            StreamRecords.asWrites(delta).forEach(this::note);
         }
-        delta.getChangesList().forEach(change -> {
-            if (change.hasSet()) {
-                noteUpdate(change.getSet().getName());
-            }
-            change.getTotalsList().forEach(total -> noteUpdate(total.getName()));
-            change.getItemsList().forEach(items -> noteUpdate(items.getName()));
-        });
     }
 
     void note(StreamRecord write) {

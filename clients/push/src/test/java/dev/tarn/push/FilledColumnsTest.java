@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Delta;
+import dev.tarn.proto.Part;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import java.util.List;
@@ -44,6 +47,15 @@ class FilledColumnsTest {
                 .setAdd(codec.updates().amounts(Json.parse("{\"views\": 1}")))
                 .build());
         assertThat(columns.empty()).containsExactly("trust");
+    }
+
+    @Test
+    void aBackupsStreamedRowMayBePacked() {
+        byte[] row = codec.values().fromJson(Json.parse("{\"items\": [" + "{\"a\": 1},".repeat(500) + "{}]}"));
+        ByteString packed = ByteString.copyFrom(PackedValues.tryPack(row).orElseThrow());
+        columns.note(
+                Delta.newBuilder().setRow(Part.newBuilder().setInline(packed)).build());
+        assertThat(columns.empty()).containsExactly("items.b", "trust", "views");
     }
 
     private void put(String json) {

@@ -36,9 +36,15 @@ final class Misfit extends TarnException {
     }
 
     static Misfit expected(Schema schema, @Nullable Object value) {
-        return Types.isUntyped(schema)
-                ? untyped()
-                : new Misfit("expects " + Types.describe(schema) + ", not " + show(value));
+        if (Types.isUntyped(schema)) {
+            return untyped();
+        }
+        String advice = switch (Kind.of(Types.nonNull(schema))) {
+            case DATE -> ". Write dates in ISO-8601, as 2030-01-31";
+            case TIMESTAMP, LOCAL_TIMESTAMP -> ". Write times in ISO-8601, as 2030-01-31T02:00:00";
+            default -> "";
+        };
+        return new Misfit("expects " + Types.describe(schema) + ", not " + show(value) + advice);
     }
 
     static Misfit untyped() {

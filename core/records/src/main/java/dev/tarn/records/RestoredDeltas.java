@@ -70,7 +70,7 @@ final class RestoredDeltas {
         });
     }
 
-    private static List<StreamRecord> asWrites(Delta delta) {
+    static List<StreamRecord> asWrites(Delta delta) {
         List<StreamRecord> writes = new ArrayList<>();
         if (delta.hasRow()) {
             byte[] row = inline(delta.getRow()).toByteArray();

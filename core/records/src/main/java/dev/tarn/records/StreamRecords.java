@@ -11,6 +11,7 @@ import dev.tarn.proto.StreamRecordOrBuilder;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.PackedValues;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 
@@ -78,6 +79,11 @@ public final class StreamRecords {
         schemaId(record.build(), codec)
                 .ifPresent(id -> record.setSchemaFingerprint(codec.schemas().fingerprint(id)));
         return record.setFormat(formatOf(record)).build();
+    }
+
+    /** A write for the row and for each change of what a backup has of a key. */
+    public static List<StreamRecord> asWrites(Delta delta) {
+        return RestoredDeltas.asWrites(delta);
     }
 
     /** A put's value. Throws if it is packed wrongly. */

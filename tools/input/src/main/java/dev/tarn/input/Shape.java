@@ -36,9 +36,10 @@ final class Shape {
     private static final int MAX_SHAPES = 50_000;
     private static final Pattern WITH_COMMA =
             Pattern.compile("-?(\\d+([.,\\h]\\d{3}){0,6},\\d+|\\d{1,3}(,\\d{3}){1,6}\\.\\d+)");
-    /** A sign that no parser takes, or what spreadsheets, R and databases write for a missing number. */
+    /** A sign or full-width digits that no parser takes, or what spreadsheets, R and databases write for a missing number. */
     private static final Pattern IN_PLACE_OF_NUMBER =
-            Pattern.compile("\u2212[\\d.]+|\\([\\d.]+\\)|[\\d.]+-|-|(?i:n/?a|null)|None|#[A-Z/0]+[!?]?");
+            Pattern.compile("\u2212[\\d.]+|\\([\\d.]+\\)|[\\d.]+-|-|(?i:n/?a|null)|None|#[A-Z/0]+[!?]?"
+                    + "|[-\uFF0D]?[\uFF10-\uFF19][\uFF10-\uFF19.\uFF0E]*");
 
     private static final int MAX_MARK_CHARS = 32;
     private static final int BIG_INTEGER_DIGITS = 38;

@@ -58,7 +58,7 @@ class TextInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"n/a", "NULL", "#DIV/0!", "(0.25)", "0.25-", "\u22120.25"})
+    @ValueSource(strings = {"n/a", "NULL", "#DIV/0!", "(0.25)", "0.25-", "\u22120.25", "\uFF10\uFF0E\uFF15"})
     void aStandInDoesntTurnNumbersIntoTextForGood(String cell) throws IOException {
         assertThatThrownBy(() -> load(keyedBy("id"), "id,x\n1,1.5\n2," + cell))
                 .hasMessageContainingAll("line 3", "'x'");
@@ -79,7 +79,8 @@ class TextInputTest {
                 {"type": "record", "name": "R", "fields": [
                   {"name": "id", "type": "long"}, {"name": "day", "type": {"type": "int", "logicalType": "date"}}]}""").build();
         assertThat(load(dataset, "id,day\n1,2024-01-31\n").rows()).containsValue("{'day':'2024-01-31'}");
-        assertThatThrownBy(() -> load(dataset, "id,day\n1,45322\n")).hasMessageContainingAll("'day'", "45322");
+        assertThatThrownBy(() -> load(dataset, "id,day\n1,45322\n"))
+                .hasMessageContainingAll("'day'", "45322", "ISO-8601");
     }
 
     @Test
