@@ -19,3 +19,6 @@ field. So the rename is refused, and nothing hangs or is lost.
 
 **Test.** `PushSchemasTest.aPushKeepsItsNewColumnsAndBringsBackNoneThatWasRemovedMeanwhile`, which failed before. It replaces a
 test that expected the abort.
+
+**Since 0.4.0.** Writers of 0.2.0 are [refused](../old-programs.md), but the rename still is too. Values that they saved earlier may have both fields.
+And embedded readers of 0.3.0 trace a field's first name through unshown schemas, so they would lose the renamed field's updates.

@@ -44,3 +44,5 @@ If that node runs, its next tick has the metadata. If it has crashed too, it mus
 which both failed before the fix. `rollback_loses_a_write.py` needs a write without west while east's only server is down, which is now
 refused. A copy that stops that server a moment later passes, with a snapshot of either age.
 `WitnessIT.theLogGoesOnWithoutTheRegionThatWasStoppedLast` fails without clean stops. `TestimonyTest` has the rules for those and for a region without servers.
+
+**Since 0.4.0.** A server from before 0.3.0 no longer counts as having kept a note. See [old programs](../old-programs.md).

@@ -20,3 +20,5 @@ Reports have one more field.
 
 **Test.** `TestimonyTest.norDoesAnotherServersControlStateMakeThemWitnesses`, and `LostNoteTest` for the server's part. The first failed before the fix.
 On real nodes the log now waits, and goes on with the write once west is back.
+
+**Since 0.4.0.** A server from before 0.3.0 is no longer a witness. See [old programs](../old-programs.md).

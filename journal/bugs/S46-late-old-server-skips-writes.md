@@ -19,3 +19,5 @@ still runs 0.2.0, this release can't change what it answers.
 
 **Test.** `RefetchTest.butNotOneWhoseServerWasUpgradedAfterTheClusterAndNoReadSeesIt`, which fails without it.
 The script shows nothing.
+
+**Since 0.4.0.** A server from before 0.3.0 now gets no control state, and may not start in a cluster of format 4. See [old programs](../old-programs.md).

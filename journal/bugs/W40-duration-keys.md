@@ -32,3 +32,17 @@ A copy of the tester's script that waits for the format to change, and judges th
 
 For what is left, `ReleasedKeysTest.itsRowsFromTheFirstReleaseAreStillFound` is expected to fail. The
 export's case there fails without its fix.
+
+## The refusal
+
+No rule can be right for both rows, but a read need not guess. The record that starts format 4, in a log that began in format 1, lists the pushes of each
+dataset whose key has a duration in the spelling of 0.2.0. While one of those, or the stream alone, lies beneath a version, servers fail a read that would say "absent".
+That reaches clients of 0.3.0 and embedded readers too. A restore of a `.backup` looks at each key, and marks its push if one has the old spelling.
+
+**Options.** The mark of [W96](W96-push-across-the-upgrade.md) would have needed no new field, but it travels with an export to Avro, which is the cure here.
+Refusing the restore of such a backup would leave no way to its rows once the cluster is gone.
+
+**Cost.** The state doesn't say when a dataset was created, so later datasets of such a cluster are in doubt too, until their next push.
+
+**Test.** `ReleasedKeysTest.soItsVersionsAreInDoubtUntilTheNextPush` replaces the expected failure, which asked for the old spelling.
+`FeedTest.noKeyIsCalledAbsentWhileItMayHaveAnotherSpelling` has the server's part, and `BackupIT` the restore and the way on.

@@ -94,3 +94,8 @@ But it is the refusal of the other case too. Ten seconds into any cut or outage 
 have to wait the lease out. That cost follows from the rule, and was not measured. It is worse than the bug, so the change was dropped.
 
 **Test.** `AcceptedLossTest.norOneWhoseWriterHasNotHeardEither` is expected to fail. It reads 10 after the session has written 11.
+
+## The refusal
+
+Writers from before 0.3.0 are now [refused](../old-programs.md), and stop writing once they reach an upgraded server or controller. One that never has can't be told from a writer of 0.3.0,
+which the manual says. The expected failure is gone, since its writer only stood for an old one. `OldProgramsTest` has the refusal.

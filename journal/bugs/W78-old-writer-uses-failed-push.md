@@ -18,3 +18,8 @@ making one. So those reads stay as they are, and the manual says so.
 
 **Left.** Such a row reads with a column that the others lack. The log could refuse the write, but 0.2.0 takes the last schema for shown, so one failed push could stop
 its writers. `UnshownSchemasTest.aFailedPushLeavesAllRowsTheSameColumns` is expected to fail.
+
+## The refusal
+
+Writers from before 0.3.0 are now [refused](../old-programs.md), and the log saves no write under an unshown schema. A row that was saved so earlier keeps its column, as it is a saved write.
+`LostOffsetsTest.aWriteUnderAFailedPushsSchemaIsNotSaved` replaces the expected failure, which only supposed such a row.

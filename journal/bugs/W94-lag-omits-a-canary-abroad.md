@@ -25,3 +25,5 @@ whose token it has shortened needs a server of one of those two. A server of 0.2
 
 **Rerun.** The checker's seed was not run again. On real processes, with a canary in east and only west's servers up, clients of both releases read the canary in east,
 and the version before in central. There the lag was under 0.7 s, and 23 s for the client of 0.2.0.
+
+**Since 0.4.0.** Servers and clients from before 0.3.0 are now refused. See [old programs](../old-programs.md).

@@ -21,3 +21,13 @@ which an earlier event must count. Refusing events over all of those would stop 
 asserted that one push is enough. `eventsAreRefusedForAPushThatRanAcrossTheUpgradeToTheSecondFormat` is expected to fail.
 
 **Rerun.** Its script no longer shows it, in one run.
+
+## The refusal
+
+The pushes that may have run across that upgrade are few, so refusing need not last for good. The record that starts format 4, in a log that began in
+format 1, marks each push that names no time, unless an earlier one in its dataset's list shows that format 1 had ended. Later pushes are not marked.
+Writers of 0.3.0 obey the mark too.
+
+**Cost.** Sound pushes as of `now` in such a cluster are marked as well, until they are replaced.
+
+**Test.** The expected failure above now passes unchanged.

@@ -2,9 +2,7 @@ package dev.tarn.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Push;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.avro.Schema;
@@ -50,20 +48,6 @@ class UnshownSchemasTest {
     void aValueThatNamesItKeepsItsColumn() {
         assertThat(cluster.await(read(OLD_ROW))).hasToString("{\"a\": 1}");
         assertThat(cluster.await(read(NEW_ROW))).hasToString("{\"a\": 1, \"b\": 7}");
-    }
-
-    /** A client of 0.2.0 may write under the last schema, whatever became of its push. */
-    @Test
-    @KnownBug(value = "W78", failsWith = "the columns of a row that was written after the push failed")
-    void aFailedPushLeavesAllRowsTheSameColumns() {
-        cluster.changeDataset(
-                "d",
-                dataset -> dataset.addPushes(
-                        Push.newBuilder().setId(9).setStage(Push.Stage.ABORTED).addSchemas(2)));
-        cluster.loop.runFor(1_000);
-        assertThat(cluster.await(read(NEW_ROW)).getSchema().getFields())
-                .as("the columns of a row that was written after the push failed")
-                .isEqualTo(cluster.await(read(OLD_ROW)).getSchema().getFields());
     }
 
     @Test

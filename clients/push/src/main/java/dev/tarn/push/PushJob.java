@@ -54,6 +54,7 @@ public final class PushJob {
     private final Dataset dataset;
     private final BlockSender sender;
     private final RestoredWriter restored;
+    private volatile boolean doubtfulKeys;
     /** By the seal that was asked for. A repeat must not carry them again, which would make another manifest. */
     private final Map<SealPush, SealPush> withDeletes = new ConcurrentHashMap<>();
 
@@ -146,6 +147,11 @@ public final class PushJob {
         TarnClient.await(restored.add(key, piece));
     }
 
+    /** For a backup that has keys which no read finds. The version then calls no key absent. */
+    public void doubtKeys() {
+        doubtfulKeys = true;
+    }
+
     /** {@link #seal} and then {@link #awaitDone}. */
     public CompletableFuture<PushResult> commit(Collection<TaskResult> results, Option... options) {
         return seal(results, options).thenCompose(unused -> awaitDone());
@@ -171,7 +177,9 @@ public final class PushJob {
 
     /** Throws if the seal would be refused for its key count. Call it before registering schemas, which keep their ids for good. */
     public void checkKeyCount(Collection<TaskResult> results, Option... options) {
-        Manifest manifest = TaskResult.manifest(target, results);
+        Manifest manifest = TaskResult.manifest(target, results).toBuilder()
+                .setDoubtfulKeys(doubtfulKeys)
+                .build();
         expected.check(States.keys(manifest));
         if (!List.of(options).contains(Option.CONFIRM)) {
             States.checkKeyCount(States.requireDataset(admin.state(), name(), target.datasetId()), manifest);

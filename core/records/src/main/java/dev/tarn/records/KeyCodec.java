@@ -150,6 +150,11 @@ public final class KeyCodec {
         return array;
     }
 
+    /** False for a stored key that no read asks for, as release 0.1.0 spelled its durations otherwise. */
+    public boolean isSpeltAsRead(byte[] key) {
+        return Arrays.equals(key, fromJson(toJson(key)));
+    }
+
     private Schema type(int column) {
         return Types.nonNull(fields.get().get(column).schema());
     }

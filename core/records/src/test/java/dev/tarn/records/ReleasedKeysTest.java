@@ -4,13 +4,17 @@ import static dev.tarn.records.Fixtures.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Found;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.StateFeed;
+import dev.tarn.protocol.migrate.DurationKeys;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -60,16 +64,38 @@ class ReleasedKeysTest {
     }
 
     @Test
-    @KnownBug(value = "W40", failsWith = "the key under which 0.1.0 stored the row")
-    void itsRowsFromTheFirstReleaseAreStillFound() {
+    void soItsVersionsAreInDoubtUntilTheNextPush() {
         create("old", 1);
-        String stored = key("old", 60_000L);
+        fold(ControlFold.record(Command.newBuilder()
+                .setDataset("old")
+                .setOpenStream(Nothing.getDefaultInstance())
+                .build()));
+        byte[] stored = key("old", 60_000L).getBytes(UTF_8);
+        ClusterState before = state;
         fold(ControlFold.record(FOUND, 2));
         fold(ControlFold.RAISE_FORMAT);
+        create("new", 2);
 
-        assertThat(key("old", 60_000L))
-                .as("the key under which 0.1.0 stored the row")
-                .isEqualTo(stored);
+        assertThat(keys("old").isSpeltAsRead(stored)).isFalse();
+        assertThat(keys("old").isSpeltAsRead("PT1M".getBytes(UTF_8))).isTrue();
+        assertThat(DurationKeys.doubtfulVersions(state.getDatasetsOrThrow("new")))
+                .isEmpty();
+        Dataset later = state.getDatasetsOrThrow("old").toBuilder()
+                .addPushes(Push.newBuilder().setId(7).setOver(0))
+                .addVersions(Version.newBuilder().setNumber(1).setPushId(7))
+                .addPushes(Push.newBuilder().setId(8))
+                .addVersions(Version.newBuilder().setNumber(2).setPushId(8))
+                .build();
+        assertThat(DurationKeys.doubtfulVersions(later))
+                .as("the stream and its checkpoint")
+                .containsOnly(0L, 1L);
+
+        state = before;
+        fold(ControlFold.record(FOUND.toBuilder().setKnownFormat(3).build(), 2));
+        fold(ControlFold.RAISE_FORMAT);
+        assertThat(DurationKeys.doubtfulVersions(state.getDatasetsOrThrow("old")))
+                .as("if it has kept its counts")
+                .isEmpty();
     }
 
     private void create(String name, long id) {

@@ -7,11 +7,8 @@ import dev.tarn.client.Cut;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
-import dev.tarn.client.TarnClient;
 import dev.tarn.client.WriteResult;
-import dev.tarn.known.KnownBug;
 import dev.tarn.push.AsOf;
-import dev.tarn.verify.history.Change;
 import dev.tarn.verify.history.Keys;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -136,30 +133,6 @@ class AcceptedLossTest {
                 assertThatThrownBy(() -> quiet.await(stale.getAsync(Keys.bytes(1), options)))
                         .hasStackTraceContaining("has caught up with the session");
             }
-        });
-    }
-
-    /** This log doesn't tell a writer what it has missed, so the writer stands for an earlier release's, which doesn't ask. */
-    @Test
-    @KnownBug(value = "W56", failsWith = "the session's own write")
-    void norOneWhoseWriterHasNotHeardEither() {
-        Quiet.play(quiet -> {
-            SimServer away = quiet.world.line("east", 0).getLast();
-            loseAndAcceptWithout(quiet, away);
-            quiet.world.nodes().forEach(SimNode::crash);
-            away.start();
-            quiet.runFor(15_000);
-            TarnClient stale = quiet.world.newClient("stale", "east").tarn();
-            Session session = new Session();
-            quiet.await(stale.records(Rows.DATASET).writeAsync(List.of(Rows.write(1, Change.PUT, 11)), session))
-                    .requireSaved();
-
-            long read = quiet.await(stale.raw(Rows.DATASET)
-                    .getAllAsync(List.of(Keys.bytes(1)), ReadOptions.in(session))
-                    .thenApply(
-                            answer -> Rows.decode(0, answer.values().getFirst()).whole())
-                    .exceptionally(_ -> Quiet.REFUSED));
-            assertThat(read).as("the session's own write").isIn(11L, Quiet.REFUSED);
         });
     }
 

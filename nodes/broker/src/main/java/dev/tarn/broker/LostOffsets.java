@@ -27,7 +27,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 /**
  * Gives no write an offset below a cut, as it would once the log has lost its end. No version would read that write.
  * Heartbeats still fill those offsets. It also tells a writer that asks whether it has missed a loss, after which its
- * offsets may be those of lost records. Any thread may call.
+ * offsets may be those of lost records. Its index of the datasets serves {@link UnshownSchemas} too. Any thread may call.
  */
 final class LostOffsets {
     private final KafkaLayout layout;
@@ -43,10 +43,12 @@ final class LostOffsets {
     private record Index(ClusterState state, Map<Long, Known> byId) {}
 
     /** @param losses those that were accepted, and one that is only reported */
-    private record Known(Dataset dataset, int losses) {
+    private record Known(Dataset dataset, int losses, UnshownSchemas unshown) {
         static Known of(ClusterState state, Dataset dataset) {
             return new Known(
-                    dataset, dataset.getLossesAccepted() + (States.lossReported(state, dataset.getId()) ? 1 : 0));
+                    dataset,
+                    dataset.getLossesAccepted() + (States.lossReported(state, dataset.getId()) ? 1 : 0),
+                    UnshownSchemas.of(dataset));
         }
     }
 
@@ -87,6 +89,10 @@ final class LostOffsets {
             if (end < cut && !areAll(records, StreamRecord::hasHeartbeat)) {
                 return Optional.of(refusal(partition, cut));
             }
+            Optional<ApiException> unshown = known.unshown().objection(records);
+            if (unshown.isPresent()) {
+                return unshown;
+            }
             losses = Math.max(losses, known.losses());
         }
         return losses > 0 && missesALoss(records, losses)
@@ -95,11 +101,15 @@ final class LostOffsets {
                 : Optional.empty();
     }
 
-    /** Tarn's clients compress no batch. */
     private static boolean missesALoss(MemoryRecords records, int losses) {
+        return any(records, record -> missesALoss(record, losses));
+    }
+
+    /** Tarn's clients compress no batch. */
+    static boolean any(MemoryRecords records, Predicate<Record> kind) {
         try {
             for (RecordBatch batch : records.batches()) {
-                if (!batch.isCompressed() && Iterables.any(batch, record -> missesALoss(record, losses))) {
+                if (!batch.isCompressed() && Iterables.any(batch, kind::test)) {
                     return true;
                 }
             }

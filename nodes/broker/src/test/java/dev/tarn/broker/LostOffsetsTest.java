@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.log.KafkaLayout;
@@ -11,6 +12,7 @@ import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
@@ -121,6 +123,28 @@ class LostOffsetsTest {
         start(empty);
         noted.learn(peer.getAcceptedLossesMap());
         assertThat(objection(10, knowsNone)).as("on a new disk").isPresent();
+    }
+
+    @Test
+    void aWriteUnderAFailedPushsSchemaIsNotSaved() {
+        Dataset.Builder dataset =
+                state.getDatasetsOrThrow("d").toBuilder().addSchemas("shown").addSchemas("failed");
+        StreamRecord old = WRITE.toBuilder()
+                .setSchemaFingerprint(KeyHash.of("failed".getBytes(UTF_8)))
+                .build();
+        StreamRecord sound = WRITE.toBuilder()
+                .setSchemaFingerprint(KeyHash.of("shown".getBytes(UTF_8)))
+                .build();
+        state = state.toBuilder()
+                .putDatasets("d", dataset.addUnshownSchemas(2).build())
+                .build();
+        assertThat(objection(10, sound, old)).containsInstanceOf(RetriableException.class);
+        assertThat(objection(10, sound, WRITE, HEARTBEAT)).isEmpty();
+
+        state = state.toBuilder()
+                .putDatasets("d", dataset.clearUnshownSchemas().build())
+                .build();
+        assertThat(objection(10, old)).isEmpty();
     }
 
     private Optional<ApiException> objection(long end, StreamRecord... records) {

@@ -14,6 +14,7 @@ import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -69,6 +70,20 @@ class FeedTest {
         rig.loop.runFor(500);
         assertThat(c.bytes(0, KEY)).isEqualTo(packed);
         assertThat(PackedValues.unpack(c.bytes(0, "plain"))).isEqualTo(packed);
+    }
+
+    @Test
+    void noKeyIsCalledAbsentWhileItMayHaveAnotherSpelling() {
+        rig.change(dataset -> dataset.addDoubtfulBases(0));
+        rig.put(KEY, "saved");
+        rig.loop.runFor(500);
+        assertThat(c.text(0, KEY)).isEqualTo("saved");
+        String other = Rig.keys(2).getLast();
+        assertThatThrownBy(() -> c.text(0, other)).hasStackTraceContaining("Push the dataset again");
+
+        rig.pushVersion(7, List.of(Map.entry(KEY, new byte[1])), "c");
+        assertThat(c.text(1, other)).isNull();
+        assertThatThrownBy(() -> c.text(0, other)).hasStackTraceContaining("Push the dataset again");
     }
 
     @Test

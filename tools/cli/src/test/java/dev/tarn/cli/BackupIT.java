@@ -12,8 +12,11 @@ import com.google.common.collect.ObjectArrays;
 import dev.tarn.cli.gateway.GatewayFixture;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
+import dev.tarn.input.BackupFile;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Definition;
+import dev.tarn.proto.Definitions;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.Json;
@@ -34,7 +37,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -190,6 +195,26 @@ class BackupIT {
 
         assertThat(cluster.run("push", "respelt", path("spelt.backup")).stderr())
                 .contains("spelling of keys");
+
+        asIfTheSecondReleaseHadTakenItOver(dir.resolve("spelt.backup"), dir.resolve("mixed.backup"));
+        cluster.tarn("push", "respelt", path("mixed.backup"));
+        assertThat(cluster.run("get", "respelt", "60000").stderr()).contains("may have a row from release 0.1.0");
+        cluster.tarn("export", "respelt", path("respelt.avro"));
+        cluster.tarn("push", "respelt", path("respelt.avro"), "--as-of=now");
+        assertThat(cluster.tarn("get", "respelt", "60000", "1").get("values")).hasToString("[{\"a\":1},null]");
+    }
+
+    private static void asIfTheSecondReleaseHadTakenItOver(Path backup, Path copy) throws IOException {
+        try (DataFileReader<Object> in = new DataFileReader<>(backup.toFile(), new GenericDatumReader<>());
+                DataFileWriter<Object> out = new DataFileWriter<>(new GenericDatumWriter<>())) {
+            Definition.Builder definition = Definitions.parseFrom(in.getMeta("tarn.backup")).getDatasets(0).toBuilder();
+            definition.getSpecBuilder().clearCountsDurations();
+            in.getMetaKeys().stream()
+                    .filter(key -> key.startsWith("tarn."))
+                    .forEach(key -> out.setMeta(key, in.getMeta(key)));
+            BackupFile.mark(definition.build(), out);
+            out.create(in.getSchema(), copy.toFile()).appendAllFrom(in, true);
+        }
     }
 
     @Test

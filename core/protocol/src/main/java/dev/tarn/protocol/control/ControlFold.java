@@ -66,9 +66,9 @@ public final class ControlFold {
                 case FOUND -> {
                     if (!States.upgraded(state)) {
                         MemberRules.found(next, offset, record.getFound());
-                        raise(next, record.getFormat());
                         DurationKeys.settle(next, record.getFound());
                         OldPushes.markRunningAsOfFirstFormat(next, record.getFound());
+                        raise(next, record.getFormat());
                     }
                 }
                 case PADDING -> next.setRewound(state.getRewound() || record.getPadding() >= state.getResumedOffset());
@@ -135,6 +135,10 @@ public final class ControlFold {
                                 dataset.toBuilder()
                                         .setTakesEventTimes(States.mayTakeEventTimes(state, dataset))
                                         .build()));
+            }
+            if (format >= 4 && !States.inFormat(state, 4) && state.getFoundedOffset() > 0) {
+                OldPushes.markDoubtful(state);
+                DurationKeys.markDoubtful(state);
             }
             state.setRaisedFormat(format);
         }

@@ -31,6 +31,22 @@ public final class OldPushes {
     }
 
     /**
+     * For the record that starts format 4, in a log that began in format 1. If release 0.2.0 ended that format, a push that
+     * ran at the time looks like a later one as of {@code now}. So each is marked that nothing shows to be later.
+     */
+    public static void markDoubtful(ClusterState.Builder state) {
+        state.build().getDatasetsMap().forEach((name, dataset) -> {
+            Dataset.Builder marked = dataset.toBuilder();
+            marked.getPushesBuilderList().stream()
+                    // Format 1 has neither, and pushes are listed in the order in which they began.
+                    .takeWhile(push -> !push.hasEventsFromMs() && !push.hasOver())
+                    .filter(push -> !push.hasEventsUnknownBeforeMs())
+                    .forEach(push -> push.setEventsUnknownBeforeMs(push.getAsOfMs()));
+            state.putDatasets(name, marked.build());
+        });
+    }
+
+    /**
      * Why an add or an append of an event at this time is refused, if it is. Format 1 didn't record whether a push was as of a time,
      * and so has the earlier events, or as of now. Either guess could give a wrong sum, in any push that may yet be served.
      */
@@ -42,7 +58,8 @@ public final class OldPushes {
                 .filter(ms -> eventMs < ms)
                 .map(ms -> TarnException.remote(
                         ErrorCode.CONFLICT,
-                        "Dataset " + name + " was pushed by release 0.1.0, which didn't record whether the push has the"
+                        "Dataset " + name
+                                + " may have been pushed by release 0.1.0, which didn't record whether the push has the"
                                 + " events before " + Instant.ofEpochMilli(ms)
                                 + ". Push it again until no such version is kept, or"
                                 + " leave the event time out of a write that should count"));

@@ -3,7 +3,6 @@ package dev.tarn.protocol.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.Activate;
 import dev.tarn.proto.BeginPush;
@@ -215,7 +214,6 @@ class ControlFoldTest {
     }
 
     @Test
-    @KnownBug(value = "W96", failsWith = "an event that the push may have")
     void eventsAreRefusedForAPushThatRanAcrossTheUpgradeToTheSecondFormat() {
         assertRefusesEventsOfAPushAcross(0);
     }

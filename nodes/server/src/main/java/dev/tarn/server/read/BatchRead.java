@@ -14,6 +14,7 @@ import dev.tarn.protocol.get.GetService.Exchange;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
+import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.records.UpdateCodec;
 import dev.tarn.server.read.PartitionReads.Held;
 import dev.tarn.server.replica.Catalog;
@@ -252,6 +253,9 @@ final class BatchRead {
             } else {
                 checked.write(slot, requireNonNull(replicas[key]));
             }
+        }
+        if (checked.hasAbsent() && source().doubtsAbsence(request.version()) && !isHandover()) {
+            throw DurationKeys.doubt(dataset());
         }
     }
 

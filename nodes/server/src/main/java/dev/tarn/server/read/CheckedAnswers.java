@@ -30,6 +30,7 @@ final class CheckedAnswers {
     private final Lane lane;
     private long valueBytes;
     private long examinedBytes;
+    private boolean hasAbsent;
 
     /** @param storedBytes what the reply holds already */
     CheckedAnswers(
@@ -147,7 +148,12 @@ final class CheckedAnswers {
         out.writeBytes(bytes, start, length);
     }
 
+    boolean hasAbsent() {
+        return hasAbsent;
+    }
+
     private void writeAbsent(long position) {
+        hasAbsent = true;
         ReplyCodec.writeAnswerHead(out, Outcome.ABSENT, position, 0);
     }
 

@@ -4,11 +4,13 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.records.DatasetCodec;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A dataset as one control state has it, with this server's replicas of it. Any thread may read it. */
@@ -17,6 +19,7 @@ public final class DatasetView {
     private final DatasetCodec codec;
     private final KeyPlacement placement;
     private final long currentVersion;
+    private final Set<Long> doubtfulVersions;
     private final DatasetReads reads;
     private final @Nullable Replica[] replicas;
     /** By version, and shared with later views. Only the current version's advances. */
@@ -37,6 +40,7 @@ public final class DatasetView {
         codec = DatasetCodec.of(dataset);
         placement = KeyPlacement.of(dataset.getSpec());
         currentVersion = States.currentVersion(dataset).getNumber();
+        doubtfulVersions = DurationKeys.doubtfulVersions(dataset);
         replicas = new Replica[dataset.getSpec().getPartitions()];
         held.forEach(replica -> replicas[replica.id().partition()] = replica);
         Map<Long, Freshness> before = previous == null ? Map.of() : previous.knownCurrent;
@@ -107,6 +111,12 @@ public final class DatasetView {
     /** The canary that has replaced this version in another region, if any. */
     public @Nullable CanaryAbroad canaryAbroadAfter(long version) {
         return canariesAbroad.get(version);
+    }
+
+    /** Whether a key that isn't found in that version may have a row under another spelling. */
+    public boolean doubtsAbsence(long version) {
+        // A replica may hold a new checkpoint a moment before this view lists it.
+        return !doubtfulVersions.isEmpty() && doubtfulVersions.contains(Math.min(version, currentVersion));
     }
 
     /** Whether streamed writes have a time to live. */

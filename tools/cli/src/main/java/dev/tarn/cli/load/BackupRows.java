@@ -9,11 +9,14 @@ import dev.tarn.proto.Definition;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.push.FilledColumns;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.Sample;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.KeyCodec;
 import java.util.List;
 
 /** Gives a push what a backup has, as it was stored. */
@@ -53,7 +56,12 @@ final class BackupRows {
 
     TaskResult write(FilledColumns columns) {
         TaskWriter task = job.newTask(Runtime.getRuntime().maxMemory() / 8);
+        boolean hasDurations = DurationKeys.speltAsText(job.dataset());
+        KeyCodec codec = DatasetCodec.of(job.dataset()).keys();
         file.readWhile(key -> {
+            if (hasDurations && !codec.isSpeltAsRead(key.getKey().toByteArray())) {
+                job.doubtKeys();
+            }
             keys += key.getContinues() ? 0 : 1;
             if (key.hasRow()) {
                 task.put(
