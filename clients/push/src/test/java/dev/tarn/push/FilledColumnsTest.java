@@ -53,8 +53,9 @@ class FilledColumnsTest {
     void aBackupsStreamedRowMayBePacked() {
         byte[] row = codec.values().fromJson(Json.parse("{\"items\": [" + "{\"a\": 1},".repeat(500) + "{}]}"));
         ByteString packed = ByteString.copyFrom(PackedValues.tryPack(row).orElseThrow());
-        columns.note(
-                Delta.newBuilder().setRow(Part.newBuilder().setInline(packed)).build());
+        columns.note(Delta.newBuilder()
+                .setRow(Part.newBuilder().setInline(packed).setSize(packed.size()))
+                .build());
         assertThat(columns.empty()).containsExactly("items.b", "trust", "views");
     }
 
