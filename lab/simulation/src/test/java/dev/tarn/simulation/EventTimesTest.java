@@ -27,10 +27,7 @@ class EventTimesTest {
                     PATIENCE_MS, "Creating a dataset", timed.start(world.shape.partitions(), checkpointMs));
             RandomSchedule.run(simulation);
             simulation.faults.heal();
-            // With the tiny sizes a copy moves 256 bytes at a time, and is slower than these writes.
-            if (!world.shape.sizes().equals(Shape.TINY)) {
-                simulation.replicas.awaitFresh(world.scheduler.nowMs(), PATIENCE_MS);
-            }
+            simulation.replicas.awaitFresh(world.scheduler.nowMs(), PATIENCE_MS);
             world.scheduler.await(PATIENCE_MS, "The last writes", timed.stop());
             simulation.replicas.awaitFresh(world.scheduler.nowMs(), PATIENCE_MS);
             world.scheduler.await(PATIENCE_MS, "Reading it back", timed.readBack());

@@ -12,10 +12,12 @@ import dev.tarn.server.work.Resources.Lane;
 import dev.tarn.store.FeedChunk;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds a replica with chunks from another's store: the live feed, a catch-up and a rebuild alike. */
 final class PeerReader {
     private static final long RETRY_MS = 50;
+    private static final long LAP_MS = 5_000;
 
     private final HostedReplica replica;
     private final Host host;
@@ -26,16 +28,22 @@ final class PeerReader {
     private final long backlogEnd;
 
     private Answer latest;
+    private @Nullable Lap lap;
 
     enum Ending {
         /** The peer is silent or stale, or its chunk could not be stored. */
         FAILED,
         COPIED,
+        /** The peer is in another region, and one chunk for each round trip gains too little on its stream. */
+        OUTRUN,
         /** The peer's chunks don't end at the position that is held. */
         NEEDS_LOG
     }
 
     private record Step(Answer answer, boolean taken) {}
+
+    /** Where this replica and its peer stood at a time. */
+    private record Lap(long startMs, long position, long peerPosition) {}
 
     /** A leader is followed while it stays fresh. Any other peer is copied until it has no more to give. */
     PeerReader(HostedReplica replica, Activity activity, Answer peer, boolean leader, Consumer<Ending> onEnd) {
@@ -145,11 +153,23 @@ final class PeerReader {
             onEnd.accept(Ending.NEEDS_LOG);
         } else if (!leader && (replica.position() >= latest.position() || canGoOnAlone())) {
             onEnd.accept(Ending.COPIED);
+        } else if (!leader && !replica.peers().inRegion().contains(address()) && isOutrun()) {
+            onEnd.accept(Ending.OUTRUN);
         } else if (!bulk && host.nowMs() - latest.freshAsOfMs() > Timing.STALE_MS) {
             onEnd.accept(Ending.FAILED);
         } else {
             next();
         }
+    }
+
+    /** True if the copy was under twice as fast as the stream. The backlog isn't judged, as the budget paces it. */
+    private boolean isOutrun() {
+        Lap last = lap;
+        if (replica.position() < backlogEnd || (last != null && host.nowMs() - last.startMs() < LAP_MS)) {
+            return false;
+        }
+        lap = new Lap(host.nowMs(), replica.position(), latest.position());
+        return last != null && replica.position() - last.position() < 2 * (latest.position() - last.peerPosition());
     }
 
     /** A copy from a compacted store can't serve before it is complete, which the peer gets it to sooner than the log. */

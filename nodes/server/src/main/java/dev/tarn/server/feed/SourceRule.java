@@ -16,7 +16,8 @@ import java.util.function.Supplier;
  *
  * <ol>
  *   <li>the first replica ahead in line that is fresh;
- *   <li>else, if this one is far behind or lacks part of a copy, the nearest peer that has more;
+ *   <li>else, if this one is far behind or lacks part of a copy, the nearest peer that has more, unless that is
+ *       in another region and the stream has outrun a copy from there;
  *   <li>else the log, for which an embedded reader has no right: it waits.
  * </ol>
  *

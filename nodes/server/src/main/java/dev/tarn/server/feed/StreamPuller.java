@@ -18,6 +18,8 @@ final class StreamPuller {
     private final Activity activity;
     private @Nullable Activity asking;
     private long nextRetryMs = Long.MIN_VALUE;
+    /** The stream ran faster than a copy from another region, so the region's own log is the better source. */
+    private boolean outrunAbroad;
 
     /** It runs until the activity stops. */
     StreamPuller(HostedReplica replica, Activity activity) {
@@ -64,8 +66,11 @@ final class StreamPuller {
     }
 
     private void take(Source source, SourceRule rule) {
+        outrunAbroad &= replica.lagMs() > Timing.STALE_MS;
         switch (source) {
             case Source.Leader(Survey.Answer peer) -> enter(new Following(readPeer(peer, true)));
+            case Source.Donor(Survey.Answer peer)
+            when outrunAbroad && !rule.logAway() && !replica.peers().inRegion().contains(peer.address()) -> lead();
             case Source.Donor(Survey.Answer peer) -> enter(new Copying(readPeer(peer, false)));
             case Source.None(Halt halt) -> replica.halt(halt);
             case Source.TheLog _ -> {
@@ -81,8 +86,13 @@ final class StreamPuller {
         if (host.embedded()) {
             enter(new Choosing());
         } else if (!(replica.state() instanceof Leading)) {
-            enter(new Leading(new LogReader(replica, activity.child(), () -> retry(new SourceRule(replica)))));
+            enter(new Leading(new LogReader(replica, activity.child(), this::logEnded)));
         }
+    }
+
+    private void logEnded() {
+        outrunAbroad = false;
+        retry(new SourceRule(replica));
     }
 
     /** No peer has more. If the log is gone for good, nothing ever will, and these files are all that is left. */
@@ -107,7 +117,8 @@ final class StreamPuller {
         SourceRule rule = new SourceRule(replica);
         switch (ending) {
             case NEEDS_LOG -> lead();
-            case COPIED -> {
+            case COPIED, OUTRUN -> {
+                outrunAbroad |= ending == PeerReader.Ending.OUTRUN;
                 enter(new Choosing());
                 review(rule);
             }
