@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** All that can go wrong, and all that an operator does. Each fault ends after its time, or when all is healed. */
@@ -21,11 +22,17 @@ final class Faults {
     private final World world;
     private final Scheduler scheduler;
     private final Set<Runnable> endings = new LinkedHashSet<>();
+    private LongConsumer listener = _ -> {};
     private boolean healed;
 
     Faults(World world) {
         this.world = world;
         scheduler = world.scheduler;
+    }
+
+    /** Tells the listener how long each fault will last, as it strikes. */
+    void onFault(LongConsumer listener) {
+        this.listener = listener;
     }
 
     /** Ends every fault. Any that strikes later does nothing. */
@@ -166,7 +173,7 @@ final class Faults {
     }
 
     private void drain(String name, Function<Boolean, CompletableFuture<?>> set, long forMs) {
-        during(forMs, name + " is drained", () -> ask(set.apply(true)), () -> ask(set.apply(false)));
+        untilEnded(forMs, name + " is drained", () -> ask(set.apply(true)), () -> ask(set.apply(false)));
     }
 
     /** An operator's request, which may be refused. */
@@ -176,6 +183,13 @@ final class Faults {
     }
 
     private void during(long forMs, String what, Runnable begin, Runnable end) {
+        if (!healed) {
+            listener.accept(forMs);
+        }
+        untilEnded(forMs, what, begin, end);
+    }
+
+    private void untilEnded(long forMs, String what, Runnable begin, Runnable end) {
         if (healed) {
             return;
         }

@@ -18,9 +18,9 @@ final class RandomSchedule {
     private enum Severity {
         /** Pushes, rollbacks, drains and rebuilds: all promises. */
         STEADY,
-        /** Anything in one region, and to one server in each other: all but Fresh. */
+        /** Anything in one region, and to one server in each other: all, but for Served and Fresh in that region. */
         WITHIN_SERVED,
-        /** All but Fresh and Served. */
+        /** All but Served, and Fresh only between the faults. */
         ANYTHING
     }
 
@@ -33,13 +33,13 @@ final class RandomSchedule {
     private final List<SimServer> servers = new ArrayList<>();
     private final long durationMs;
 
-    private RandomSchedule(Simulation simulation) {
+    private RandomSchedule(Simulation simulation, Severity severity, long durationMs) {
+        this.severity = severity;
+        this.durationMs = durationMs;
         this.simulation = simulation;
         world = simulation.world;
         faults = simulation.faults;
         random = world.random;
-        severity = world.oneIn(8) ? Severity.STEADY : world.oneIn(3) ? Severity.WITHIN_SERVED : Severity.ANYTHING;
-        durationMs = world.oneIn(20) ? random.nextLong(30_000, 70_000) : random.nextLong(3_000, 14_000);
         regions = severity == Severity.ANYTHING ? World.REGIONS : List.of(world.pick(World.REGIONS));
         for (String region : World.REGIONS) {
             List<SimServer> all = world.servers(region);
@@ -48,15 +48,23 @@ final class RandomSchedule {
     }
 
     static void run(Simulation simulation) {
-        new RandomSchedule(simulation).run();
+        World world = simulation.world;
+        Severity severity = world.oneIn(8) ? Severity.STEADY : world.oneIn(3) ? Severity.WITHIN_SERVED : Severity.ANYTHING;
+        long durationMs = world.oneIn(20) ? world.random.nextLong(30_000, 70_000) : world.random.nextLong(3_000, 14_000);
+        new RandomSchedule(simulation, severity, durationMs).run();
+    }
+
+    /** Few schedules last long enough to break Fresh, which allows 10 s. These all do. */
+    static void runLongWithinServed(Simulation simulation) {
+        new RandomSchedule(simulation, Severity.WITHIN_SERVED, 40_000).run();
     }
 
     private void run() {
         world.scheduler.note(() -> severity + " for " + durationMs + " ms, in " + regions + " and on " + servers);
         scatter(operations(), random.nextInt(1, 7));
         if (severity != Severity.STEADY) {
-            simulation.excuse(Promise.FRESH, null);
             regions.forEach(region -> simulation.excuse(Promise.SERVED, region));
+            faults.onFault(forMs -> regions.forEach(region -> simulation.excuse(Promise.FRESH, region, forMs)));
             servers.forEach(server -> at(server.disk::backUp, durationMs / 3));
             scatter(faults(), random.nextInt(1, 13));
         }
@@ -191,7 +199,11 @@ final class RandomSchedule {
         simulation.traffic.sessionsMayWait = true;
         long forMs = someTime();
         switch (random.nextInt(severity == Severity.ANYTHING ? 4 : 2)) {
-            case 0 -> faults.stopLog(forMs);
+            case 0 -> {
+                // What was saved just before may not have reached the servers.
+                simulation.excuse(Promise.FRESH, null, forMs);
+                faults.stopLog(forMs);
+            }
             case 1 -> faults.stopControllers(forMs);
             case 2 -> faults.degrade("everywhere", someTrouble((_, _) -> true), forMs);
             default -> {

@@ -21,6 +21,15 @@ class RandomSchedulesTest {
     }
 
     @Test
+    void longFaultsLeaveTheOtherRegionsFresh() {
+        Schedules.check(
+                Long.getLong("simulation.seed", 1),
+                Long.getLong("simulation.schedules", 2_000) / 20,
+                Shape::draw,
+                RandomSchedule::runLongWithinServed);
+    }
+
+    @Test
     void cachesAndCompressionKeepThePromises() {
         LongAdder hits = new LongAdder();
         Schedules.check(

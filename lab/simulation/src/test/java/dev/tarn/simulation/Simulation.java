@@ -24,6 +24,9 @@ final class Simulation {
 
     private static final long REQUEST_MS = 70_000;
 
+    /** A value expires at a heartbeat, which is sent about once a second and then has to be applied. */
+    private static final long EXPIRY_MS = 3_000;
+
     final World world;
     final Faults faults;
     final Traffic traffic;
@@ -31,6 +34,7 @@ final class Simulation {
 
     private final Scheduler scheduler;
     private final List<Function<Long, Event.Excuse>> excuses = new ArrayList<>();
+    private long expiresLateUntilMs = Long.MAX_VALUE;
 
     /** The failure is null if all promises were kept. */
     record Result(
@@ -102,6 +106,11 @@ final class Simulation {
         excuses.add(endMs -> new Event.Excuse(promise, region, startMs, endMs));
     }
 
+    void excuse(Promise promise, @Nullable String region, long forMs) {
+        long startMs = scheduler.nowMs();
+        excuses.add(endMs -> new Event.Excuse(promise, region, startMs, Math.min(endMs, startMs + forMs)));
+    }
+
     private void play(Consumer<Simulation> script) {
         start();
         script.accept(this);
@@ -114,8 +123,17 @@ final class Simulation {
         if (world.oneIn(4)) {
             push(world.pick(World.REGIONS));
         }
+        awaitLateExpiry();
         settle();
         judge();
+    }
+
+    /** While the log's time is in doubt, values may expire late until a leader has run for one time to live. */
+    private void awaitLateExpiry() {
+        if (world.shape.ttlMs() > 0 && world.log.clockRangeMs() > 0) {
+            expiresLateUntilMs = scheduler.nowMs() + world.shape.ttlMs() + EXPIRY_MS;
+            scheduler.runFor(world.shape.ttlMs() + world.log.clockRangeMs() + 2 * EXPIRY_MS);
+        }
     }
 
     private void start() {
@@ -169,7 +187,8 @@ final class Simulation {
     private Checker.Result check() {
         long rangeMs = world.log.clockRangeMs();
         // Every leader may be down for any time. Truth knows just which heartbeats there were.
-        world.history.add(new Event.TimeToLive(world.shape.ttlMs(), rangeMs, Integer.MAX_VALUE, rangeMs > 0));
+        long lateUntilMs = rangeMs > 0 ? expiresLateUntilMs : Long.MIN_VALUE;
+        world.history.add(new Event.TimeToLive(world.shape.ttlMs(), rangeMs, Integer.MAX_VALUE, lateUntilMs));
         return Checker.check(List.of(world.history), new Checker.Minimum(1, 0));
     }
 

@@ -86,8 +86,7 @@ class CompressionIT {
         change("kept", rows);
         await().atMost(PATIENCE).until(() -> client.records("kept").get(0).version() >= 3);
 
-        // An export fails if a checkpoint is activated meanwhile.
-        await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> assertReads("kept", rows));
+        assertReads("kept", rows);
         assertThat(cluster.tarn("versions", "kept").findValues("bytes"))
                 .isNotEmpty()
                 .allMatch(bytes -> bytes.asLong() < 2 * pushedBytes);
@@ -120,13 +119,12 @@ class CompressionIT {
             }
         }
         assertThat(logBytes).isLessThan(Files.size(file) / 3);
-        // An export fails if a checkpoint is activated meanwhile.
-        await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> assertReads("streamed", rows));
+        assertReads("streamed", rows);
 
         await().atMost(PATIENCE)
                 .until(() -> cluster.tarn("versions", "streamed").findValues("keys").stream()
                         .anyMatch(keys -> keys.asInt() >= KEYS.size() - 1));
-        await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> assertReads("streamed", rows));
+        assertReads("streamed", rows);
         long plainBytes = Files.size(file);
         assertThat(cluster.tarn("versions", "streamed").findValues("bytes"))
                 .allMatch(bytes -> bytes.asLong() < plainBytes / 3);

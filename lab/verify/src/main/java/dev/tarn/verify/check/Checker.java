@@ -78,7 +78,7 @@ public final class Checker {
         life = histories.stream()
                 .flatMap(history -> history.events(TimeToLive.class).stream())
                 .findFirst()
-                .orElse(new TimeToLive(0, 0, 0, false));
+                .orElse(new TimeToLive(0, 0, 0, Long.MIN_VALUE));
     }
 
     public static Result check(List<History> histories, Minimum minimum) {

@@ -28,10 +28,10 @@ record Expiry(TimeToLive life, KeyWrites writes) {
 
     /** The time by which the key is sure to have expired after this saved write, or NEVER. */
     long certainAtMs(Write write) {
-        long latestMs = write.endMs() + life.ttlMs() + life.slackMs();
+        long latestMs = Math.max(write.endMs() + life.ttlMs() + life.slackMs(), life.lateUntilMs());
         Write next = writes.savedFrom(write.offset() + 1);
         boolean renewed = (next != null && next.startMs() <= latestMs) || writes.firstUnknownMs() <= latestMs;
-        return life.ttlMs() == 0 || life.inDoubt() || renewed ? NEVER : latestMs;
+        return life.ttlMs() == 0 || renewed ? NEVER : latestMs;
     }
 
     /** The last position, up to the limit, that can still show the saved write. */

@@ -68,9 +68,9 @@ public sealed interface Event {
      *
      * @param slackMs how far the log's clock may gain or lose on the recorder's
      * @param heartbeatMs how long a partition may go without the heartbeat that expires a value
-     * @param inDoubt whether the log's time was, so that values may expire late
+     * @param lateUntilMs until when values may expire late, because the log's time was in doubt
      */
-    record TimeToLive(long ttlMs, long slackMs, long heartbeatMs, boolean inDoubt) implements Event {}
+    record TimeToLive(long ttlMs, long slackMs, long heartbeatMs, long lateUntilMs) implements Event {}
 
     /** The control state showed this version on trial in one region. Others needn't serve it. */
     record CanarySeen(VersionSeen version) implements Event {}

@@ -24,7 +24,7 @@ class ExpiryTest {
     private final long base = story.push();
 
     ExpiryTest() {
-        story.history.add(new Event.TimeToLive(TTL_MS, 100, 100, false));
+        story.history.add(new Event.TimeToLive(TTL_MS, 100, 100, Long.MIN_VALUE));
         story.lagMs = 0;
     }
 

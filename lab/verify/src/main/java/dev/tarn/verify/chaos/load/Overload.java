@@ -9,7 +9,6 @@ import dev.tarn.proto.Quota;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.verify.chaos.Run;
 import dev.tarn.verify.chaos.bed.Testbed;
-import dev.tarn.verify.history.Promise;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -62,7 +61,6 @@ final class Overload {
                 Heavy quiet = new Heavy(run, "quiet", others, 1);
                 Pinning pinning = new Pinning(run)) {
             placed.start(members.at(5 * FIRST_RATE, 10)).join();
-            run.excuse(Promise.SERVED, Heavy.REGION);
             pinning.serversShareOneCore();
             CompletableFuture<List<WindowReport>> bystander = quiet.start(others);
             CompletableFuture<List<WindowReport>> otherMembers = placed.start(members);
@@ -80,7 +78,6 @@ final class Overload {
                 Heavy quiet = new Heavy(run, "quiet", data, 1);
                 Pinning pinning = new Pinning(run)) {
             loud.start(data.at(5 * FIRST_RATE, 10)).join();
-            run.excuse(Promise.SERVED, Heavy.REGION);
             pinning.serversShareOneCore();
             WindowReport sustainable = findSustainable(run, loud, data);
             WindowReport peak = findPeak(run, loud, sustainable);

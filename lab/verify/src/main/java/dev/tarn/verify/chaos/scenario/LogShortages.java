@@ -10,7 +10,6 @@ import dev.tarn.protocol.config.Role;
 import dev.tarn.verify.chaos.LogWatch;
 import dev.tarn.verify.chaos.Run;
 import dev.tarn.verify.history.Keys;
-import dev.tarn.verify.history.Promise;
 import dev.tarn.verify.traffic.RecordedPush.Moment;
 import dev.tarn.verify.traffic.Traffic;
 import java.time.Duration;
@@ -35,8 +34,6 @@ final class LogShortages {
         long lostMs = run.nowMs();
         run.loseRegion(lost);
         Regions.awaitWrites(run, lostMs, 10_000);
-        // Its partitions save nothing, so their lag grows.
-        run.excuse(Promise.FRESH, null);
         run.faults().kill(List.of(LogWatch.quorumLeader(run)));
         long downMs = run.nowMs();
         TarnClient fresh = run.connect(home);

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /** The named scenarios. */
 public final class Scenarios {
     public static final List<Scenario> ALL = List.of(
+            new Scenario("region-and-node", "A region and one more log node are down", LogShortages::regionAndNode).withLargeLog(),
             new Scenario(
                     "leader-pause",
                     "A partition's leader pauses for 20 s, and wakes beside its successor",
@@ -89,18 +90,11 @@ public final class Scenarios {
                     "A drained region's servers, and one in each other region, are rebuilt beside a push",
                     Drains::rebuild));
 
-    /** Too long for every run of the tests. */
-    private static final Scenario REGION_AND_NODE = new Scenario(
-                    "region-and-node", "A region and one more log node are down", LogShortages::regionAndNode)
-            .withLargeLog();
-
     private Scenarios() {}
 
     /** With those that measure speed, which need a quiet machine. */
     public static List<Scenario> listed() {
-        return Stream.of(ALL, List.of(REGION_AND_NODE), LoadScenarios.ALL)
-                .flatMap(List::stream)
-                .toList();
+        return Stream.concat(ALL.stream(), LoadScenarios.ALL.stream())                .toList();
     }
 
     public static Scenario named(String name) {

@@ -23,7 +23,6 @@ final class SlowLog {
         LogWatch watch = new LogWatch(run);
         String slow = LogWatch.quorumLeader(run).config().region();
         List<String> others = Run.otherRegions(slow);
-        Regions.excuseCut(run, slow);
         run.faults().slowRegion(slow, ROUND_TRIP_MS);
         watch.awaitRecovery(others);
         demandBenched(run, run.bed().nodes(Role.LOG, slow), others.getFirst());
