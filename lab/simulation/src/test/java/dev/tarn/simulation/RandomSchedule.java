@@ -49,8 +49,10 @@ final class RandomSchedule {
 
     static void run(Simulation simulation) {
         World world = simulation.world;
-        Severity severity = world.oneIn(8) ? Severity.STEADY : world.oneIn(3) ? Severity.WITHIN_SERVED : Severity.ANYTHING;
-        long durationMs = world.oneIn(20) ? world.random.nextLong(30_000, 70_000) : world.random.nextLong(3_000, 14_000);
+        Severity severity =
+                world.oneIn(8) ? Severity.STEADY : world.oneIn(3) ? Severity.WITHIN_SERVED : Severity.ANYTHING;
+        long durationMs =
+                world.oneIn(20) ? world.random.nextLong(30_000, 70_000) : world.random.nextLong(3_000, 14_000);
         new RandomSchedule(simulation, severity, durationMs).run();
     }
 

@@ -299,8 +299,8 @@ public final class Traffic {
 
     private void noteVersions(Dataset dataset) {
         if (versionsSeen.isEmpty()) {
-            history.add(
-                    new Event.TimeToLive(dataset.getSpec().getTtlMs(), LOG_CLOCK_SLACK_MS, Checker.FRESH_MS, Long.MIN_VALUE));
+            history.add(new Event.TimeToLive(
+                    dataset.getSpec().getTtlMs(), LOG_CLOCK_SLACK_MS, Checker.FRESH_MS, Long.MIN_VALUE));
         }
         for (Version version : States.asServedIn(dataset, dataset.getCanary().getCanaryRegion())
                 .getVersionsList()) {

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 /** The named scenarios. */
 public final class Scenarios {
     public static final List<Scenario> ALL = List.of(
-            new Scenario("region-and-node", "A region and one more log node are down", LogShortages::regionAndNode).withLargeLog(),
+            new Scenario("region-and-node", "A region and one more log node are down", LogShortages::regionAndNode)
+                    .withLargeLog(),
             new Scenario(
                     "leader-pause",
                     "A partition's leader pauses for 20 s, and wakes beside its successor",
@@ -94,7 +95,7 @@ public final class Scenarios {
 
     /** With those that measure speed, which need a quiet machine. */
     public static List<Scenario> listed() {
-        return Stream.concat(ALL.stream(), LoadScenarios.ALL.stream())                .toList();
+        return Stream.concat(ALL.stream(), LoadScenarios.ALL.stream()).toList();
     }
 
     public static Scenario named(String name) {
