@@ -58,9 +58,9 @@ public final class AsOf {
                                 + ". Give --as-of a `tarn cut` from just before the export, or the time when that"
                                 + " began, or restore it into a new dataset");
             }
-            return CompletableFuture.completedFuture(BeginPush.newBuilder()
-                    .setExported(claims(exported, client, dataset))
-                    .build());
+            return claims(exported, client, dataset)
+                    .thenApply(
+                            events -> BeginPush.newBuilder().setExported(events).build());
         });
     }
 
@@ -68,16 +68,12 @@ public final class AsOf {
     public AsOf withEventsOf(Exported exported) {
         return new AsOf((client, dataset) -> {
             requireEventTimes(exported, client, dataset);
-            CompletableFuture<BeginPush> moment =
-                    request(client, dataset).thenApply(begin -> pastWritesOf(exported, dataset, begin));
-            // JSON Lines that are copied into a dataset without rows find no rule to keep, so the moment gives one.
-            boolean empty =
-                    !dataset.getStreamed() && States.currentVersion(dataset).getPushId() == 0;
-            return empty && !exported.hasAsOfMs()
-                    ? moment
-                    : moment.thenApply(begin -> begin.toBuilder()
-                            .setExported(claims(exported, client, dataset))
-                            .build());
+            return request(client, dataset)
+                    .thenCombine(
+                            claims(exported, client, dataset),
+                            (begin, events) -> pastWritesOf(exported, dataset, begin).toBuilder()
+                                    .setExported(events)
+                                    .build());
         });
     }
 
@@ -135,14 +131,13 @@ public final class AsOf {
         return events;
     }
 
-    /** JSON Lines don't say which events they have, so those of a version keep the rule of the one that they replace. */
-    private static Exported.Builder claims(Exported exported, TarnClient client, Dataset dataset) {
+    /** JSON Lines of a version may have any event up to now, so a write of one is refused should the dataset begin to take them. */
+    private static CompletableFuture<Exported.Builder> claims(Exported exported, TarnClient client, Dataset dataset) {
         return exported.hasWrites() && !exported.hasAsOfMs()
-                ? eventsOf(
-                        client.admin().state(),
-                        dataset,
-                        States.currentVersion(dataset).getPushId())
-                : exported.toBuilder().clearUnservedColumns().clearEnds();
+                ? Cut.logTime(client, dataset)
+                        .thenApply(now -> Exported.newBuilder().setEventsUnknownBeforeMs(now.toEpochMilli()))
+                : CompletableFuture.completedFuture(
+                        exported.toBuilder().clearUnservedColumns().clearEnds());
     }
 
     /** The moment that this stood for when that push began, for one that begins again. The dataset is as it was then. */

@@ -8,8 +8,6 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Push;
-import dev.tarn.proto.SavedWrites;
-import dev.tarn.proto.Version;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
@@ -32,21 +30,6 @@ class AsOfTest {
                         .join())
                 .as("a time that has moved, as that of an age does")
                 .isEqualTo(BeginPush.newBuilder().setTimeMs(5_000).build());
-    }
-
-    @Test
-    @SuppressWarnings("NullAway")
-    void jsonLinesInADatasetWithoutRowsHaveTheEventsUpToTheirTime() {
-        Exported lines = Exported.newBuilder()
-                .setWrites(SavedWrites.getDefaultInstance())
-                .build();
-        Dataset empty =
-                Dataset.newBuilder().addVersions(Version.getDefaultInstance()).build();
-        assertThat(AsOf.time(Instant.ofEpochMilli(9_000))
-                        .withEventsOf(lines)
-                        .request(null, empty)
-                        .join())
-                .isEqualTo(BeginPush.newBuilder().setTimeMs(9_000).build());
     }
 
     @Test

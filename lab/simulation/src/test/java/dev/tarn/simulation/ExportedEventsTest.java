@@ -19,25 +19,54 @@ import org.junit.jupiter.api.Test;
 /** An export is pushed back over a later push. Then comes an event that it lacks, and that the later push had. */
 class ExportedEventsTest {
     private static final long KEY = 1;
+    private static final Exported LINES =
+            Exported.newBuilder().setWrites(SavedWrites.getDefaultInstance()).build();
 
     @Test
     void jsonLinesAreRefusedOnceTheDatasetTakesEventTimes() {
-        Exported lines = Exported.newBuilder()
-                .setWrites(SavedWrites.getDefaultInstance())
-                .build();
         Quiet.play(quiet -> {
             RecordWrite add = RecordWrite.add(KEY, Map.of("whole", 1L));
             quiet.push(AsOf.age(Duration.ofHours(1)), 5);
             save(quiet, add);
-            quiet.push(AsOf.NOW.withEventsOf(lines), 6);
+            quiet.push(AsOf.NOW.withEventsOf(LINES), 6);
 
             save(
                     quiet,
                     add.at(Instant.ofEpochMilli(
-                            States.currentVersion(quiet.dataset()).getAsOfMs())));
-            assertThatThrownBy(() -> quiet.push(AsOf.NOW.withEventsOf(lines), 5))
+                                    States.currentVersion(quiet.dataset()).getAsOfMs())
+                            .plusSeconds(60)));
+            assertThatThrownBy(() -> quiet.push(AsOf.NOW.withEventsOf(LINES), 5))
                     .hasStackTraceContaining("JSON Lines can't say which events");
             assertThat(quiet.read(KEY, ReadOptions.DEFAULT)).isEqualTo(7);
+        });
+    }
+
+    @Test
+    void aFirstEventThatJsonLinesMayHaveIsRefusedAndALaterOneCounts() {
+        Quiet.play(quiet -> {
+            quiet.push(AsOf.age(Duration.ofHours(3)), 5);
+            Instant exported =
+                    Instant.ofEpochMilli(States.currentVersion(quiet.dataset()).getAsOfMs());
+            quiet.push(AsOf.age(Duration.ofHours(1)), 6);
+            quiet.push(AsOf.NOW.withEventsOf(LINES), 5);
+
+            RecordWrite add = RecordWrite.add(KEY, Map.of("whole", 1L));
+            assertThatThrownBy(() -> save(quiet, add.at(exported.plus(Duration.ofHours(1)))))
+                    .hasMessageContaining("JSON Lines");
+            save(quiet, add.at(exported.plus(Duration.ofHours(4))));
+            assertThat(quiet.read(KEY, ReadOptions.DEFAULT)).isEqualTo(6);
+        });
+    }
+
+    @Test
+    void soIsOneOfACopyInANewDataset() {
+        Quiet.play(quiet -> {
+            quiet.push(AsOf.age(Duration.ofHours(1)).withEventsOf(LINES), 5);
+            Instant asOf =
+                    Instant.ofEpochMilli(States.currentVersion(quiet.dataset()).getAsOfMs());
+            assertThatThrownBy(() -> save(
+                            quiet, RecordWrite.add(KEY, Map.of("whole", 1L)).at(asOf.minusSeconds(60))))
+                    .hasMessageContaining("JSON Lines");
         });
     }
 

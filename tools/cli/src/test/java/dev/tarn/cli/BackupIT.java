@@ -2,6 +2,7 @@ package dev.tarn.cli;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -270,7 +271,7 @@ class BackupIT {
     }
 
     @Test
-    void jsonLinesThatArePushedBackKeepTheEventTimesOfTheVersionThatTheyReplace() throws IOException {
+    void jsonLinesThatArePushedBackRefuseAnEventThatTheyMayHave() throws IOException {
         Instant midnight = Instant.now().minus(Duration.ofHours(5)).truncatedTo(ChronoUnit.SECONDS);
         create("lines", schema(ID, A));
         cluster.tarn("push", "lines", file("night.jsonl", "{'id':'k','a':1}"), "--as-of", midnight.toString());
@@ -281,10 +282,8 @@ class BackupIT {
 
         Dataset restored = TarnClient.await(client.admin().describe("lines"));
         assertThat(States.currentVersion(restored).getNumber()).isEqualTo(2);
-        assertThat(States.push(restored, States.currentVersion(restored).getPushId())
-                        .orElseThrow()
-                        .getEventsFromMs())
-                .isEqualTo(midnight.toEpochMilli());
+        RecordWrite late = RecordWrite.add("k", Map.of("a", 1)).at(midnight.plusSeconds(60));
+        assertThatThrownBy(() -> write("lines", late)).hasMessageContaining("JSON Lines");
     }
 
     @Test

@@ -59,13 +59,13 @@ public final class OldPushes {
                 .map(ms -> TarnException.remote(
                         ErrorCode.CONFLICT,
                         "Dataset " + name
-                                + " may have been pushed by release 0.1.0, which didn't record whether the push has the"
-                                + " events before " + Instant.ofEpochMilli(ms)
+                                + " was pushed from an export in JSON Lines, or may have been by release 0.1.0. Neither"
+                                + " records whether the push has the events before " + Instant.ofEpochMilli(ms)
                                 + ". Push it again until no such version is kept, or"
                                 + " leave the event time out of a write that should count"));
     }
 
-    /** Set if the rows beneath a push or a checkpoint come from a push of format 1, be it through a backup. */
+    /** Set if the rows beneath a push or a checkpoint come from a push of format 1 or exported JSON Lines, be it through a backup. */
     public static Optional<Long> eventsUnknownBeforeMs(ClusterState state, Dataset dataset, long pushId) {
         return States.pushBeneath(dataset, pushId)
                 .flatMap(push -> push.getTouchedOffset() < state.getFoundedOffset()
