@@ -17,9 +17,12 @@ length of the credential. The cluster file's roles would miss a gateway that was
 datasets: its users show passwords, which no other node sees.
 
 **Left.** Writes have no quota, through the client or past it. A writer can use the log's room up, though it can't end a node
-([H9](H9-log-fills-up.md)). That breaks no promise: other datasets' writes are then refused whole, and their reads and saved writes are untouched. A gateway's older certificate keeps its rights until the next rotation. A plain cluster has no users.
+([H9](H9-log-fills-up.md)). That breaks no promise: other datasets' writes are then refused whole, and their reads and saved writes are untouched. A plain cluster has no users.
 `BoundsTest.oneWriterLeavesTheOthersRoomInTheLog` is expected to fail.
 
 **Cost.** On a secure cluster the leader parses each user's record of a dataset with a time to live. That was not timed.
 
 **Test.** `SecurityIT.onlyAServersHeartbeatExpiresValues` and `aGatewayCantActAsAnotherNode`, which fail without the fix, and `UserAppendsTest`.
+
+**A gateway's older certificate (release 0.4.0).** A node now also takes a certificate for a gateway's if its own cluster file gives that name the role. Gateways that were added later have the mark, so
+the two rules together miss only an old gateway that the file leaves out. Refusing to start with such a certificate would not have taken the rights from its key. `OldGatewayTest` shows it.

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -36,10 +37,16 @@ public final class Access {
     record Document(int format, Map<String, User> users) {}
 
     private final SortedMap<String, User> users;
+    private final Set<String> gateways;
     private final Map<Subject, Caller> bySubject = new HashMap<>();
     private final Map<String, Caller> byPassword = new HashMap<>();
 
     Access(Map<String, User> users) {
+        this(users, Set.of());
+    }
+
+    private Access(Map<String, User> users, Set<String> gateways) {
+        this.gateways = gateways;
         this.users = Collections.unmodifiableSortedMap(new TreeMap<>(users));
         users.forEach((name, user) -> {
             Caller caller = new Caller(name, false, user.rights());
@@ -60,6 +67,11 @@ public final class Access {
         return new Access(JSON.treeToValue(root, Document.class).users());
     }
 
+    /** A certificate from before release 0.3.0 doesn't say that it is a gateway's, so the cluster file must. */
+    Access withGateways(Set<String> names) {
+        return new Access(users, names);
+    }
+
     String toJson() throws JsonProcessingException {
         return JSON.writerWithDefaultPrettyPrinter().writeValueAsString(new Document(FORMAT, users)) + "\n";
     }
@@ -72,7 +84,8 @@ public final class Access {
     public Optional<Caller> withSubject(String distinguishedName) {
         return Subject.parse(distinguishedName)
                 .map(subject -> subject.isNode()
-                        ? new Caller(subject.name(), !subject.isGateway(), Rights.ALL)
+                        ? new Caller(
+                                subject.name(), !subject.isGateway() && !gateways.contains(subject.name()), Rights.ALL)
                         : bySubject.get(subject));
     }
 

@@ -137,7 +137,7 @@ public final class Keyring {
             if (earlier != null && text.equals(loadedText)) {
                 return earlier;
             }
-            Access access = config.isNode() ? Access.parse(users) : Access.NO_USERS;
+            Access access = config.isNode() ? Access.parse(users).withGateways(config.gateways()) : Access.NO_USERS;
             Keys loaded = new Keys(Identity.parse(own), Pem.certificates(trusted), access);
             check(loaded);
             loadedText = text;

@@ -5,6 +5,8 @@ import dev.tarn.protocol.TarnException;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,10 +54,13 @@ public record ClusterConfig(
     }
 
     private ClusterConfig as(String name, boolean isNode) {
+        Set<String> gateways = isNode
+                ? nodes(Role.GATEWAY).stream().map(NodeConfig::name).collect(Collectors.toUnmodifiableSet())
+                : Set.of();
         return security == null
                 ? this
                 : new ClusterConfig(
-                        id, nodes, new SecurityConfig(security.dir(), name, isNode), kafka, votersPerRegion);
+                        id, nodes, new SecurityConfig(security.dir(), name, isNode, gateways), kafka, votersPerRegion);
     }
 
     /** In the order of the file. */
