@@ -20,6 +20,7 @@ public final class GatewayNode implements RunningNode {
     private final TarnClient client;
     private final ClusterDatasets datasets;
     private final Listeners listeners;
+    private final ServerWatch servers;
 
     private GatewayNode(ClusterConfig cluster, String region, MeterRegistry metrics) {
         transport = new NettyTransport(cluster, 1);
@@ -27,6 +28,8 @@ public final class GatewayNode implements RunningNode {
         NettyLanes lanes = new NettyLanes(transport, Runtime.getRuntime().availableProcessors());
         client = TarnClient.start(cluster, region, transport.loop(), transport, lanes.lanes(), log, new SecureRandom());
         datasets = new ClusterDatasets(client);
+        servers = new ServerWatch(transport.loop(), transport, client.admin()::state);
+        servers.start();
         listeners = new Listeners(
                 lanes.shareThreads(), datasets, Peer::new, GatewayLimits.DEFAULT, Tls.of(cluster), metrics);
     }
@@ -48,7 +51,7 @@ public final class GatewayNode implements RunningNode {
 
     @Override
     public boolean ready() {
-        return client.ready();
+        return servers.reachesAServer();
     }
 
     @Override
