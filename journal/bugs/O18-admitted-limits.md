@@ -61,3 +61,18 @@ None has a test that is expected to fail, since no behaviour would pass one.
 |---|---|
 | A partition answers nowhere for a while after all its replicas were down | With all 12 servers killed under a stream, all partitions answered 9.9 s after the command to start them, on an overloaded machine. In the simulation no read failed from 2 s after the start on. The 18 s on record followed a burst, which the servers had to read from the log again. Syncing stream stores would shorten that, at a cost to every write |
 | Two log disks that are slow in turn tripled the time of a save for 20 s | Not run again. No write failed then |
+
+## Redis's counts and resent writes (release 0.4.0)
+
+**Counts.** `DEL` and `HSET` returned the number of keys or fields given, and `HDEL` could count from a stale read. All now append a heartbeat to their keys' partitions, and read in
+a session that has reached it. A run of pipelined writes shares one such read, and `RedisRows` follows the run's own writes.
+
+- A plain read lacks the last few hundred milliseconds, so `SET` and `DEL` on two connections of a pool would count 0.
+- Waiting until a read's lag proves it current, as `HDEL` did, takes a second or two for each new key. That loop is gone.
+- A session shared by the gateway's connections would cost no append, but would miss other gateways' writes.
+- An exact count under concurrent writers needs the row as of the write's own offset, which no server keeps.
+
+Within one pipeline, a row that an `HSET` has started counts as having only the fields given, not its defaults. `RedisAnswersTest` has the cases.
+
+**Resent writes.** A gateway asks the kernel, as it encodes a write, whether the caller has closed the connection, and drops the write if so. Netty alone would not know while the gateway is frozen
+or has stopped reading a long pipeline. A caller that only shuts its sending side looks the same, and gets an error. `LateChangesTest.nothingIsChangedForACallerThatHasClosed` shows it.

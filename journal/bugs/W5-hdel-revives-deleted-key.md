@@ -21,7 +21,7 @@ field's default isn't null, so only then does the record end the run within whic
 until a read proved needless, since deltas are folded only once the base is whole.
 
 **Cost.** `HDEL` is refused until all servers are upgraded, and writes a record for an absent key too. An embedded reader of 0.2.0
-stops before the first such record, with a growing lag. Its count can still be that of a stale read.
+stops before the first such record, with a growing lag. Its count could be that of a stale read until [release 0.4.0](O18-admitted-limits.md).
 
 **A row that is too large to read** made that read, and so the command, fail with `TOO_LARGE`. Its fields are now counted one by
 one, and one that is itself too large has a value. `RedisAnswersTest.theFieldsOfARowThatIsTooLargeToReadCanBeCleared` shows it.

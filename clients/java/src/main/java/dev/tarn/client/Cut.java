@@ -140,7 +140,7 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
     }
 
     /** A heartbeat changes nothing, so its outcome needn't be known. */
-    private static TarnException unanswered(Throwable failure) {
+    static TarnException unanswered(Throwable failure) {
         TarnException cause = TarnException.from(failure);
         return cause.code() == ErrorCode.OUTCOME_UNKNOWN
                 ? new TarnException(ErrorCode.UNAVAILABLE, "The log did not answer. Try again", cause)

@@ -87,10 +87,15 @@ public final class Json {
     }
 
     static byte[] write(Content content, int expectedBytes) {
+        return write(content, expectedBytes, MAX_WRITTEN_BYTES);
+    }
+
+    /** Throws TOO_LARGE as soon as it passes the most. */
+    public static byte[] write(Content content, int expectedBytes, long mostBytes) {
         ByteArrayOutputStream out = new ByteArrayOutputStream(expectedBytes) {
             @Override
             public synchronized void write(byte[] bytes, int start, int length) {
-                Limits.check("The size in bytes of the JSON", (long) count + length, MAX_WRITTEN_BYTES);
+                Limits.check("The size in bytes of the JSON", (long) count + length, mostBytes);
                 super.write(bytes, start, length);
             }
         };

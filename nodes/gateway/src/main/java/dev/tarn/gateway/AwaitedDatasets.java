@@ -33,6 +33,11 @@ record AwaitedDatasets(Datasets datasets, Peer peer) implements Datasets {
     }
 
     @Override
+    public CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+        return datasets.reachEnd(dataset, keys, session);
+    }
+
+    @Override
     public Dataset known(String dataset) {
         return datasets.known(dataset);
     }

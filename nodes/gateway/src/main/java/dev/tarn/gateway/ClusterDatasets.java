@@ -4,6 +4,7 @@ import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
+import dev.tarn.client.StreamEnds;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
@@ -83,6 +84,11 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletion
     @Override
     public CompletableFuture<String> cut(String dataset) {
         return Cut.take(client, dataset).thenApply(Cut::text);
+    }
+
+    @Override
+    public CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+        return StreamEnds.reach(client, dataset, keys, session);
     }
 
     @Override

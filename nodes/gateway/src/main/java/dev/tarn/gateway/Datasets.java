@@ -21,6 +21,9 @@ interface Datasets {
     /** Fails with OUTCOME_UNKNOWN if some write may have been saved, and with another code if none was. */
     CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session);
 
+    /** See {@link dev.tarn.client.StreamEnds#reach}. */
+    CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session);
+
     /** The dataset that is known to have this name now, or else the default instance. */
     Dataset known(String dataset);
 

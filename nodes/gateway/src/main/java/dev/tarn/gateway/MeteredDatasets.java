@@ -40,6 +40,11 @@ record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datas
     }
 
     @Override
+    public CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+        return datasets.reachEnd(dataset, keys, session);
+    }
+
+    @Override
     public Dataset known(String dataset) {
         return datasets.known(dataset);
     }

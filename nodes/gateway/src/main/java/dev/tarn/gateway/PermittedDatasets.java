@@ -32,6 +32,11 @@ record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements 
     }
 
     @Override
+    public CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+        return require(Right.WRITE, dataset).thenCompose(_ -> datasets.reachEnd(dataset, keys, session));
+    }
+
+    @Override
     public Dataset known(String dataset) {
         return datasets.known(dataset);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
+import com.google.common.primitives.Longs;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,20 @@ record RedisCommand(String name, List<byte[]> arguments, long arrivalNanos) {
         return Ascii.toUpperCase(text(index));
     }
 
+    long integer(int index) {
+        Long number = integerOrNull(new String(bytes(index), UTF_8));
+        if (number == null) {
+            throw Inputs.invalid("value is not an integer or out of range");
+        }
+        return number;
+    }
+
+    /** Redis takes no plus sign and no leading zero. */
+    static @Nullable Long integerOrNull(String text) {
+        Long number = Longs.tryParse(text);
+        return number != null && number.toString().equals(text) ? number : null;
+    }
+
     /** At least one. */
     List<byte[]> from(int index) {
         require(index < size());
@@ -70,6 +85,12 @@ record RedisCommand(String name, List<byte[]> arguments, long arrivalNanos) {
     byte[] only() {
         require(size() == 1);
         return arguments.getFirst();
+    }
+
+    void requireSyntax(boolean right) {
+        if (!right) {
+            throw Inputs.invalid("syntax error");
+        }
     }
 
     void require(boolean rightCount) {

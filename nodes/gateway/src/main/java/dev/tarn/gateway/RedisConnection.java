@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,11 @@ final class RedisConnection extends Connection<RedisCommand> {
                 new RedisCluster(ownHost, channel.localAddress().getPort()));
         sessions = new RedisSessions(datasets);
         reads = new RedisReads(handshake.permitted(room.metered(datasets)), sessions);
-        writes = new RedisWrites(handshake.permitted(datasets), sessions, channel.eventLoop());
+        Datasets permitted = handshake.permitted(datasets);
+        writes = new RedisWrites(
+                permitted,
+                sessions,
+                new RedisRows.Source(permitted, room.metered(datasets), sessions, room, channel.eventLoop()));
     }
 
     void start() {
@@ -170,8 +175,9 @@ final class RedisConnection extends Connection<RedisCommand> {
 
     private CompletableFuture<ByteBuf> write(List<RedisCommand> run, UnaryOperator<List<Object>> shape) {
         long bytes = run.stream().mapToLong(RedisCommand::heapBytes).sum();
+        Executor parser = resources.parserFor(bytes);
         return completedFuture(run)
-                .thenComposeAsync(writes::run, resources.parserFor(bytes))
+                .thenComposeAsync(commands -> writes.run(commands, parser), parser)
                 .thenApplyAsync(replies -> encode("write", shape.apply(replies)), channel.eventLoop());
     }
 

@@ -1,5 +1,7 @@
 package dev.tarn.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
@@ -20,8 +22,10 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -77,27 +81,47 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
     }
 
     static RedisRead parse(RedisCommand command) {
-        return switch (command.name()) {
-            case "GET" -> one(command.only(), null, RedisRead::whole);
-            case "MGET" -> all(command, found -> rendered(found, RedisRead::whole));
-            case "EXISTS" ->
+        RedisVerb verb = Objects.requireNonNull(command.verb());
+        verb.checkArity(command);
+        return switch (verb) {
+            case GET -> one(command, null, RedisRead::whole);
+            case MGET -> all(command, found -> rendered(found, RedisRead::whole));
+            case EXISTS, TOUCH ->
                 all(
                         command,
                         found -> found.stream()
                                 .filter(key -> key.value() != null)
                                 .count());
-            case "TYPE" -> one(command.only(), null, found -> new Resp.Line("+" + type(found)));
-            case "HGETALL" -> one(command.only(), null, RedisRead::fields);
-            case "HKEYS" ->
-                one(command.only(), null, found -> List.copyOf(fields(found).keySet()));
-            case "HVALS" ->
-                one(command.only(), null, found -> List.copyOf(fields(found).values()));
-            case "HLEN" -> one(command.only(), null, found -> fields(found).size());
-            case "HGET" -> field(command, value -> value);
-            case "HEXISTS" -> field(command, value -> value == null ? 0 : 1);
-            case "HMGET" -> someFields(command, values -> values);
-            case "TARN.MGET" -> described(command.from(0), null, "values", RedisRead::whole);
-            default -> score(command);
+            case TYPE -> one(command, null, found -> new Resp.Line("+" + type(found)));
+            case TTL, PTTL, EXPIRETIME, PEXPIRETIME -> one(command, null, found -> expiry(found, found.value()));
+            case STRLEN, GETRANGE, SUBSTR, GETBIT, BITCOUNT, BITPOS, BITFIELD_RO -> {
+                Function<byte @Nullable [], Object> part = RedisStrings.parse(command);
+                yield one(command, null, found -> part.apply(bytes(whole(found))));
+            }
+            case HGETALL -> allFields(command, fields -> fields);
+            case HKEYS -> allFields(command, fields -> List.copyOf(fields.keySet()));
+            case HVALS -> allFields(command, fields -> List.copyOf(fields.values()));
+            case HLEN -> allFields(command, Map::size);
+            case HSCAN -> allFields(command, RedisHashes.scan(command)::apply);
+            case HRANDFIELD -> allFields(command, RedisHashes.randomFields(command));
+            case HGET -> field(command, value -> value);
+            case HEXISTS -> field(command, value -> value == null ? 0 : 1);
+            case HSTRLEN -> field(command, value -> bytes(value) instanceof byte[] text ? text.length : 0);
+            case HMGET ->
+                someFields(
+                        command,
+                        command.from(1).stream().map(RedisCommand::text).toList(),
+                        (found, values) -> values);
+            case HTTL, HPTTL, HEXPIRETIME, HPEXPIRETIME ->
+                someFields(
+                        command,
+                        RedisHashes.namedFields(command),
+                        (found, values) -> values.stream()
+                                .map(value -> expiry(found, value))
+                                .toList());
+            case TARN_MGET -> described(command.from(0), null, "values", RedisRead::whole);
+            case TARN_SCORE -> score(command);
+            default -> throw new IllegalArgumentException("Not a read: " + verb);
         };
     }
 
@@ -128,27 +152,55 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
         return isProjection() ? new RedisRead(keys, null, reply) : this;
     }
 
-    private static RedisRead one(byte[] key, @Nullable View view, Function<Found, @Nullable Object> reply) {
-        return new RedisRead(List.of(RedisKey.parse(key)), view, found -> reply.apply(found.getFirst()));
+    private static RedisRead one(RedisCommand command, @Nullable View view, Function<Found, @Nullable Object> reply) {
+        return new RedisRead(List.of(RedisKey.parse(command.bytes(0))), view, found -> reply.apply(found.getFirst()));
     }
 
     private static RedisRead all(RedisCommand command, Function<List<Found>, @Nullable Object> reply) {
         return new RedisRead(RedisKey.parseAll(command.from(0)), null, reply);
     }
 
-    private static RedisRead field(RedisCommand command, Function<@Nullable Object, @Nullable Object> reply) {
-        command.require(command.size() == 2);
-        return someFields(command, values -> reply.apply(values.getFirst()));
+    private static RedisRead hash(RedisCommand command, @Nullable View view, Function<Found, @Nullable Object> reply) {
+        return one(
+                command,
+                view,
+                found -> found.isBytes() && found.value() != null ? Resp.WRONG_TYPE : reply.apply(found));
     }
 
-    private static RedisRead someFields(RedisCommand command, Function<List<?>, @Nullable Object> reply) {
-        List<String> names = command.from(1).stream().map(RedisCommand::text).toList();
-        return one(
-                command.bytes(0),
+    private static RedisRead allFields(RedisCommand command, Function<Map<String, Object>, @Nullable Object> reply) {
+        return hash(command, null, found -> reply.apply(fields(found)));
+    }
+
+    private static RedisRead field(RedisCommand command, Function<@Nullable Object, @Nullable Object> reply) {
+        return someFields(command, List.of(command.text(1)), (found, values) -> reply.apply(values.getFirst()));
+    }
+
+    private static RedisRead someFields(
+            RedisCommand command, List<String> names, BiFunction<Found, List<?>, @Nullable Object> reply) {
+        return hash(
+                command,
                 new View.Fields(names),
-                found -> reply.apply(found.spell(names).stream()
-                        .map(Maps.filterKeys(fields(found), found::shows)::get)
-                        .toList()));
+                found -> reply.apply(
+                        found,
+                        found.spell(names).stream()
+                                .map(Maps.filterKeys(fields(found), found::shows)::get)
+                                .toList()));
+    }
+
+    /** Redis's codes for what is absent, and what never expires. A server doesn't say when a streamed write will. */
+    private static int expiry(Found found, @Nullable Object value) {
+        if (value != null && found.result().dataset().getSpec().getTtlMs() > 0) {
+            throw Inputs.invalid("The dataset has a time to live, and a read doesn't tell how much of it is left");
+        }
+        return value == null ? -2 : -1;
+    }
+
+    /** What a reply would hold for a value or field. JSON can be far larger than the stored row. */
+    private static byte @Nullable [] bytes(@Nullable Object value) {
+        if (!(value instanceof Json.Content json)) {
+            return value instanceof String text ? text.getBytes(UTF_8) : (byte[]) value;
+        }
+        return Json.write(json, 32, Limits.VALUE_BYTES);
     }
 
     private static RedisRead score(RedisCommand command) {
@@ -194,7 +246,7 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
     }
 
     /** Null fields are left out, as a hash has none. Strings lose their JSON quotes, and bytes their base64. */
-    static Map<String, Object> fields(Found found) {
+    private static Map<String, Object> fields(Found found) {
         Map<String, ValueReader.Cell> cells = new LinkedHashMap<>();
         byte[] value = found.value();
         if (value != null) {

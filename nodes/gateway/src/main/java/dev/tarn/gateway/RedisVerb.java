@@ -13,6 +13,18 @@ enum RedisVerb {
     MGET(Kind.READ, -2, 1, -1, 1),
     EXISTS(Kind.READ, -2, 1, -1, 1),
     TYPE(Kind.READ, 2, 1, 1, 1),
+    TOUCH(Kind.READ, -2, 1, -1, 1),
+    TTL(Kind.READ, 2, 1, 1, 1),
+    PTTL(Kind.READ, 2, 1, 1, 1),
+    EXPIRETIME(Kind.READ, 2, 1, 1, 1),
+    PEXPIRETIME(Kind.READ, 2, 1, 1, 1),
+    STRLEN(Kind.READ, 2, 1, 1, 1),
+    GETRANGE(Kind.READ, 4, 1, 1, 1),
+    SUBSTR(Kind.READ, 4, 1, 1, 1),
+    GETBIT(Kind.READ, 3, 1, 1, 1),
+    BITCOUNT(Kind.READ, -2, 1, 1, 1),
+    BITPOS(Kind.READ, -3, 1, 1, 1),
+    BITFIELD_RO(Kind.READ, -2, 1, 1, 1),
     HGET(Kind.READ, 3, 1, 1, 1),
     HMGET(Kind.READ, -3, 1, 1, 1),
     HGETALL(Kind.READ, 2, 1, 1, 1),
@@ -20,6 +32,13 @@ enum RedisVerb {
     HVALS(Kind.READ, 2, 1, 1, 1),
     HLEN(Kind.READ, 2, 1, 1, 1),
     HEXISTS(Kind.READ, 3, 1, 1, 1),
+    HSTRLEN(Kind.READ, 3, 1, 1, 1),
+    HSCAN(Kind.READ, -3, 1, 1, 1),
+    HRANDFIELD(Kind.READ, -2, 1, 1, 1),
+    HTTL(Kind.READ, -5, 1, 1, 1),
+    HPTTL(Kind.READ, -5, 1, 1, 1),
+    HEXPIRETIME(Kind.READ, -5, 1, 1, 1),
+    HPEXPIRETIME(Kind.READ, -5, 1, 1, 1),
     TARN_MGET(Kind.READ, -2, 1, -1, 1),
     TARN_SCORE(Kind.READ, -5, 4, -1, 1),
     SET(Kind.WRITE, -3, 1, 1, 1),
@@ -59,6 +78,10 @@ enum RedisVerb {
         return BY_NAME.get(name);
     }
 
+    void checkArity(RedisCommand command) {
+        command.require(arity > 0 ? command.size() + 1 == arity : command.size() + 1 >= -arity);
+    }
+
     int countKeys(RedisCommand command) {
         return lastKey > 0 ? 1 : (command.size() + 1 - firstKey) / keyStep;
     }
@@ -72,6 +95,6 @@ enum RedisVerb {
 
     @Override
     public String toString() {
-        return name().replace('_', '.');
+        return name().replace("TARN_", "TARN.");
     }
 }

@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 /** Encodes replies in RESP2 or RESP3. Strings and byte arrays go as bulk strings, and the rest as what they are. */
 final class Resp {
     static final Line OK = new Line("+OK");
+    static final Line WRONG_TYPE = new Line("-WRONGTYPE Operation against a key holding the wrong kind of value");
     static final Object NULL = new Object();
 
     private static final byte[] CRLF = {'\r', '\n'};
 
     /** A status or an error, with its first character. */
     record Line(String text) {}
+
+    /** A list of lists of two, which RESP2 has as one flat list. */
+    record Pairs(List<? extends List<?>> pairs) {}
 
     private final ReplyBuffer out;
     private final boolean resp3;
@@ -37,6 +41,11 @@ final class Resp {
             case Float number -> write(floatText(number));
             case Number integer -> line(":" + integer);
             case TarnException failure -> line(errorText(failure));
+            case Pairs nested when resp3 -> write(nested.pairs());
+            case Pairs flat -> {
+                line("*" + 2 * flat.pairs().size());
+                flat.pairs().forEach(pair -> pair.forEach(this::write));
+            }
             case List<?> items -> {
                 line("*" + items.size());
                 items.forEach(this::write);

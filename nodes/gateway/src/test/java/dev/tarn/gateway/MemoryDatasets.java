@@ -70,6 +70,10 @@ final class MemoryDatasets implements Datasets, Catalog {
             "blobs",
             Dataset.newBuilder().setId(2).build()));
     private final Map<List<Object>, byte[]> values = new HashMap<>();
+    private final List<Session> atTheEnd = new CopyOnWriteArrayList<>();
+    /** What servers know at the log's end, which the gateway may not have heard. */
+    private final Map<String, Dataset> fullest = new ConcurrentHashMap<>();
+
     private final Random random = new Random(5);
     private Map<List<Object>, byte[]> shown = values;
     private final List<Change> deletions = new ArrayList<>();
@@ -84,9 +88,11 @@ final class MemoryDatasets implements Datasets, Catalog {
             dataset.addSchemas(schema.replace('\'', '"'));
         }
         datasets.put(name, dataset.build());
+        fullest.merge(
+                name, dataset.build(), (one, other) -> one.getSchemasCount() > other.getSchemasCount() ? one : other);
     }
 
-    /** While replicas lag, reads show no later write. */
+    /** While replicas lag, reads show no later write, but in a session that has reached the log's end. */
     synchronized void setLagging(boolean lagging) {
         shown = lagging ? new HashMap<>(values) : values;
     }
@@ -94,22 +100,26 @@ final class MemoryDatasets implements Datasets, Catalog {
     @Override
     public CompletableFuture<ReadResult<byte[]>> read(
             String name, Function<KeyCodec, List<byte[]>> keys, View view, ReadOptions options) {
-        return CompletableFuture.supplyAsync(() -> lookUp(name, keys, view), soon());
+        return CompletableFuture.supplyAsync(
+                () -> lookUp(name, keys, view, atTheEnd.contains(options.session())), soon());
     }
 
-    private synchronized ReadResult<byte[]> lookUp(String name, Function<KeyCodec, List<byte[]>> keys, View view) {
-        DatasetCodec codec = codec(name);
+    private synchronized ReadResult<byte[]> lookUp(
+            String name, Function<KeyCodec, List<byte[]>> keys, View view, boolean current) {
+        codec(name);
+        Dataset dataset = current ? fullest.getOrDefault(name, known(name)) : known(name);
+        DatasetCodec codec = DatasetCodec.of(dataset);
         ViewFunction function = view == null ? null : codec.view(view);
         List<byte[]> found = new ArrayList<>();
         for (byte[] key : keys.apply(codec.keys())) {
-            byte[] value = shown.get(List.of(name, ByteString.copyFrom(key)));
+            byte[] value = (current ? values : shown).get(List.of(name, ByteString.copyFrom(key)));
             found.add(value == null || function == null ? value : function.apply(ByteBuffer.wrap(value)));
         }
         if (found.stream().anyMatch(value -> value != null && value.length > maxValueBytes)) {
             throw new TarnException(ErrorCode.TOO_LARGE, "A row is too large");
         }
         batchSizes.add(found.size());
-        return new ReadResult<>(found, version.getAsLong(), 40, datasets.get(name));
+        return new ReadResult<>(found, version.getAsLong(), 40, dataset);
     }
 
     @Override
@@ -188,6 +198,13 @@ final class MemoryDatasets implements Datasets, Catalog {
     @Override
     public CompletableFuture<String> cut(String name) {
         return CompletableFuture.completedFuture("cut1-" + known(name).getId());
+    }
+
+    @Override
+    public CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+        codec(dataset);
+        atTheEnd.add(session);
+        return CompletableFuture.supplyAsync(() -> known(dataset), soon());
     }
 
     @Override

@@ -30,6 +30,42 @@ class RedisAnswersTest {
     }
 
     @Test
+    void countsShowOtherConnectionsWritesThoughReplicasLag() throws IOException {
+        gateway.datasets.setLagging(true);
+        assertThat(gateway.redis("DEL members:1 members:2\n")).isEqualTo(":0");
+        assertThat(gateway.redis("HSET members:1 connections 1\n")).isEqualTo(":1");
+        assertThat(gateway.redis("HSET members:1 connections 2 name ann\n")).isEqualTo(":1");
+        assertThat(gateway.redis("HDEL members:1 name name\n")).isEqualTo(":1");
+        assertThat(gateway.redis("HDEL members:1 name\n")).isEqualTo(":0");
+        assertThat(gateway.redis("UNLINK members:1 members:2 members:1\n")).isEqualTo(":1");
+    }
+
+    @Test
+    void aPipelineCountsItsOwnWritesAfterOneRead() throws IOException {
+        assertThat(gateway.redis("""
+                        HSET members:1 connections 1
+                        HSET members:1 connections 2 name ann
+                        HSET members:x name bad
+                        HSET members:1 embedding bad
+                        HSET members:1 embedding [1]
+                        SET members:1 '{"connections": 3}'
+                        HSET members:1 connections 4 name bob
+                        DEL members:1
+                        DEL members:1
+                        HMSET members:1 connections 5
+                        DEL members:1
+                        """)).matches(":1 :1 -ERR .* -ERR .* :1 \\+OK :1 :1 :0 \\+OK :1");
+        assertThat(gateway.datasets.batchSizes).containsExactly(1);
+    }
+
+    @Test
+    void valuesThatAreTooLargeToReadAreCounted() throws IOException {
+        gateway.redis("MSET blobs:big " + "x".repeat(200) + " blobs:small x\n");
+        gateway.datasets.maxValueBytes = 100;
+        assertThat(gateway.redis("DEL blobs:none blobs:big blobs:small\n")).isEqualTo(":2");
+    }
+
+    @Test
     void theFieldsOfARowThatIsTooLargeToReadCanBeCleared() throws IOException {
         String field = "{'name':'%s','type':['null','string'],'default':null}";
         gateway.datasets.putDataset(

@@ -26,7 +26,7 @@ class RedisTest {
                         DEL members:1
                         GET members:1
                         """))
-                .isEqualTo("+OK :2 *3 $5 a \"b\" $-1 $-1 *4 $11 connections $1 4 $4 name $5 a \"b\" :2 :1 $-1");
+                .isEqualTo("+OK :1 *3 $5 a \"b\" $-1 $-1 *4 $11 connections $1 4 $4 name $5 a \"b\" :2 :1 $-1");
     }
 
     @Test
@@ -111,6 +111,7 @@ class RedisTest {
     void aTransactionTakesOneWriteOrAnyReadsInOneBatch() throws IOException {
         assertThat(gateway.redis("MULTI\nHSET members:1 connections 3 name x\nEXEC\nMULTI\nDEL members:1\nDISCARD\n"))
                 .isEqualTo("+OK +QUEUED *1 :2 +OK +QUEUED +OK");
+        gateway.datasets.batchSizes.clear();
         assertThat(
                         gateway.redis(
                                 "MULTI\nHMGET members:1 name unknown\nHGET members:1 connections\nEXISTS members:2\nEXEC\nMULTI\nEXEC\n"))

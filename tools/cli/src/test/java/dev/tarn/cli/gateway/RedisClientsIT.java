@@ -59,7 +59,7 @@ class RedisClientsIT {
         try (Jedis redis = connect(protocol)) {
             assertThat(redis.set("redis:1", MEMBER)).isEqualTo("OK");
             assertThat(redis.mget("redis:1", "redis:99")).containsExactly(MEMBER, null);
-            assertThat(redis.hset("redis:1", "connections", "4")).isEqualTo(1);
+            assertThat(redis.hset("redis:1", "connections", "4")).isZero();
             assertThat(redis.hmget("redis:1", "connections", "unknown")).containsExactly("4", null);
             assertThat(redis.hgetAll("redis:1")).isEqualTo(Map.of("connections", "4", "embedding", "[1.0]"));
 
