@@ -26,3 +26,18 @@ stream once. Neither was timed. A long replay waits 11 minutes, and its addition
 **Test.** `IdReplayIT`, and `BatchNotesTest.aQueryStartsAnewUntilItsFirstAttemptAndAfterARepair`. No test in CI has Spark wait.
 
 **Rerun.** One script ran both releases' loaders on one cluster. With the fix all three end with the last rows.
+
+## The rest
+
+The waits above are gone. Replays that could undo a write, seen or not, are refused by [S54](S54-replays-that-pass-unseen.md)'s rule. That left the slow rerun.
+
+A second run of `tarn write --id` that adds now finds its first row in the log. That row is saved before any other is sent, so its time bounds all of the earlier run's. For 9 minutes from then, rows go out with a window that
+ends when an id could be forgotten. After that the run reads the earlier ids from the log, and leaves their rows out. Past its memory, without the read right, or after a trim, it stops.
+
+| Option | Why not |
+|---|---|
+| Stop when the 10 minutes are over | A large file could never be finished |
+| Read all recent ids at each start, as before | Every first run would pay for it. Now it reads 10 minutes of one partition |
+| Leave out whatever the log has | It would drop a daily file that uses its ids again |
+
+**Test.** `RerunTest`, on a model of the log. No test waits the 9 minutes on a real one.

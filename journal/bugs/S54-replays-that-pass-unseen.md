@@ -1,4 +1,4 @@
-# S54: some replays with ids pass unseen (partly open)
+# S54: some replays with ids pass unseen
 
 **Found by** a tester, a model: report break4-ingest-replay-hold.md. What is open was read in the code.
 
@@ -40,3 +40,22 @@ And the manual lets an id count again after 10 minutes. What works in bounded me
 `soDoesOneThatLeftWithinABatchOrIsRestartedOnceMore`, which fail without the fix, and `aSlowRestartDoesNotOutwaitItsOwnIds`. `aGroupWaitsOnceItFallsBehindAnotherThatRunsBesideIt` is expected to fail.
 
 **Rerun.** The script's case `behind` was not run to its end after the fix. The shorter absence was shown only in those tests.
+
+## Ended by a refusal
+
+Everything above describes release 0.3.0. No loader can see all replays, so `--id` is now refused wherever a replay could undo a write (`IdRules`). The waits went with it, in all three loaders, and so did their tests.
+
+The proposed rule was "refuse on feeds that put or delete, unless `--order-by` orders them". Going through the cases showed three gaps:
+
+| Case | What a replay would still do | Now |
+|---|---|---|
+| A set, also beside `--add` | The old set counts again, and the recent one is a repeat | Refused like a put |
+| A tombstone in an ordered dataset | It takes its row's order ([W115](W115-row-after-tombstone-ignored.md)), so it deletes the row whose repeat follows | Refused |
+| Ordered, with `--delete-if` and rows that only add | Additions don't raise the order, so the old delete ties, and wipes sums whose additions are repeats | Such rows need the order column |
+
+Rows of equal order stay unordered. Leaving the ids off ordered puts would mend their replay, but let every late duplicate win its tie, which is the commoner case.
+Giving only a row's addition its id would have refused less, but a duplicate would then have set old values again.
+
+A batch that 0.3.0 left unfinished is first finished under its ids. Otherwise the way on, leaving out `--id`, would count its additions twice.
+
+**Test.** `RowWritesTest.takesOwnIdsOnlyWhereAReplayCanUndoNothing`, and in `TopicFeedTest`, `idsOnPutsAreRefusedBeforeAnythingIsWritten` and the two cases after it.

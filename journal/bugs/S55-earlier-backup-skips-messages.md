@@ -34,3 +34,5 @@ when the group last saved a batch of the partition. The ids must match, and the 
 the log was lost. A feed that only idled after the backup now passes. The export's mark and the push have a new field, and an export waits up to 1.5 s for log nodes.
 
 **Test.** `GroupTest` and `IngestPositionIT.aRestoredDatasetIsNotFedAgainUnasked`. The former had asserted that a file of unknown age passes, and the latter restored from one.
+
+**Later.** Notes of release 0.2.0 are refused if the dataset comes from an export, or has never been written to. Refusing them always would have stopped every upgrade. `GroupTest.aNoteThatNamesNoDatasetIsRefusedAfterARestore` tests it.

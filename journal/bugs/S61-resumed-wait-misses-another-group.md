@@ -17,3 +17,5 @@ first wait. By then the tombstone's id was forgotten and the row's was not, so t
 **Test.** `TopicFeedTest.aGroupThatWasStoppedInItsWaitOutwaitsWhatAnotherHasSentSince`, which failed before.
 
 **Rerun.** Its script gives up after 700 s, before the new wait ends. The feeds had not ended by then, a minute after the old wait would have, so the final value was not seen.
+
+**Later.** The wait and its test are gone, since the feeds that needed it are refused: see [S54](S54-replays-that-pass-unseen.md).

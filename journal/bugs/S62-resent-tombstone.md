@@ -1,4 +1,4 @@
-# S62: under `ingest --id`, a tombstone that is sent again deletes a live key (open)
+# S62: under `ingest --id`, a tombstone that is sent again deletes a live key
 
 **Found by** a tester, a model: script clients5-resent-tombstone-deletes-live-key.py.
 
@@ -21,3 +21,8 @@ duplicate, it must end absent, as [W19](W19-tombstone-forgets-ids.md) demands. A
 A row for `--delete-if` has an id of its own, and is exact.
 
 **Test.** `TopicFeedTest.aTombstoneThatIsSentAgainWithTheRowAfterItLeavesThatRow` is expected to fail.
+
+## Ended by a refusal
+
+The third option was taken after all: under `--id` the feed stops at any tombstone, in ordered datasets too. See [S54](S54-replays-that-pass-unseen.md). The expected failure became
+`TopicFeedTest.aTombstoneAmongRowsWithIdsIsRefusedThoughTheDatasetIsOrdered`.

@@ -1,4 +1,4 @@
-# W107: a feed that started before a restore's push was served counted its whole topic again (partly open)
+# W107: a feed that started before a restore's push was served counted its whole topic again
 
 **Found by** a tester, a model: script clients5-feed-starts-within-restore.py.
 
@@ -16,3 +16,15 @@ It has no test, as the guard needs a real Kafka and a cluster.
 **Test.** `IngestPositionIT.aRestoredDatasetIsNotFedAgainUnasked` now holds its first push, and failed before.
 
 **Rerun.** Its script ran out of time after the control and one of its two trials. The feed was refused in both, and the sums read 1.
+
+## The rest
+
+A new group over a topic with messages now commits nothing before its first batch. Just before that batch it looks again, opens the stream, and looks once more at the state that this record made. Any later push must say its time.
+The commit mattered more than the race: a feed that stopped at its first message, say for want of a schema, had left offsets, and so was never checked again.
+
+Opening the stream at the start would have been simpler, but an idle feed would then make a dataset's first push need `--as-of`, and keep a backup out.
+
+Offsets that are set by hand after a restore could also lie before additions that the export has. The feed now stops if its next messages are older than the export's end. Producers' timestamps prove nothing either
+way, so `--confirm` goes on. Only positions in the backup can settle it.
+
+**Test.** `IngestPositionIT.aPushBetweenAFeedsStartAndItsFirstWriteIsSeen` and `aRestoredDatasetIsNotFedAgainUnasked`.

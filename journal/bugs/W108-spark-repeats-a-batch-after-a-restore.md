@@ -20,3 +20,5 @@ The end of the last attempt would have saved asking for the time, but lies 4 min
 **Test.** `BatchNotesTest.aRestoredDatasetGetsNoAdditionsOfAnOpenBatchUnasked` and `aQueryGoesOnOnlyOverABackupFromAfterItsLastBatch`, which both fail without the check.
 
 **Rerun.** The script no longer shows it, in one run: both queries stop after their restore, and the control counts each row once.
+
+**Later.** Notes of release 0.2.0 are refused if the dataset comes from an export, or has never been written to. Refusing them always would have stopped every upgrade. `BatchNotesTest.notesThatNameNoDatasetAreNotTrustedAfterARestore` tests it.

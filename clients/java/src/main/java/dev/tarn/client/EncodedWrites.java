@@ -51,7 +51,7 @@ final class EncodedWrites {
             byte[] key = write.record().getKey().toByteArray();
             Limits.checkKey(key);
             partitions[index] = placement.partition(key);
-            StreamRecord record = checked(write.record());
+            StreamRecord record = checked(write);
             plainBytes[index] = record.getSerializedSize();
             records[index++] = packer.apply(record).toByteArray();
             bytes += key.length + StreamRecords.valueBytes(write.record());
@@ -91,9 +91,9 @@ final class EncodedWrites {
     }
 
     /** Bytes that would be corrupt in a store are merely invalid as input. */
-    private StreamRecord checked(StreamRecord record) {
+    private StreamRecord checked(Write write) {
         try {
-            StreamRecord sound = validated(record);
+            StreamRecord sound = validated(write);
             return States.limitsExpiry(dataset)
                     ? sound.toBuilder()
                             .setExpiry(ExpiryLimit.getDefaultInstance())
@@ -104,23 +104,26 @@ final class EncodedWrites {
         }
     }
 
-    private StreamRecord validated(StreamRecord record) {
+    private StreamRecord validated(Write write) {
+        StreamRecord record = write.record();
         Limits.check("A value's size in bytes", StreamRecords.valueBytes(record), Limits.VALUE_BYTES);
         if (codec.isBytes() && !record.hasPut() && !record.hasDelete()) {
             throw invalid("holds opaque bytes, which have no fields to set");
         }
         StreamRecords.validate(record, codec, Origin.NEW);
-        checkOrder(record);
+        if (!write.isTombstone()) {
+            checkOrder(record);
+        }
         StreamRecord sent = StreamRecords.withNewestTies(record, codec);
         OptionalInt schemaId = StreamRecords.schemaId(sent, codec);
         return schemaId.isPresent() ? withFingerprint(sent, schemaId.getAsInt()) : sent;
     }
 
-    /** Replicas apply a write that has no order, which would let an old event overwrite a new one. */
     ByteString key(int index) {
         return writes.get(index).record().getKey();
     }
 
+    /** Replicas apply a write that has no order, which would let an old event overwrite a new one. */
     private void checkOrder(StreamRecord record) {
         String column = dataset.getSpec().getOrderBy();
         if (column.isEmpty()) {

@@ -31,12 +31,14 @@ public final class Write {
     }
 
     private final StreamRecord record;
+    private final boolean tombstone;
 
     private Write(byte[] key, StreamRecord.Builder change) {
-        this(change.setKey(ByteString.copyFrom(key)));
+        this(change.setKey(ByteString.copyFrom(key)), false);
     }
 
-    private Write(StreamRecord.Builder record) {
+    private Write(StreamRecord.Builder record, boolean tombstone) {
+        this.tombstone = tombstone;
         this.record = record.setFormat(StreamRecords.formatOf(record)).build();
     }
 
@@ -51,6 +53,11 @@ public final class Write {
     /** For a dataset with an order column. The order is {@link OrderColumn#of} a value there. */
     public static Write delete(byte[] key, long order) {
         return new Write(key, StreamRecord.newBuilder().setDelete(true).setOrder(order));
+    }
+
+    /** A delete that needs no order. It deletes whichever row its key has where the log puts it, and takes that row's order. */
+    public static Write tombstone(byte[] key) {
+        return new Write(delete(key).record.toBuilder(), true);
     }
 
     /** Replaces some fields of a record. */
@@ -76,7 +83,7 @@ public final class Write {
     /** The same add or append, which doesn't count in a version that was pushed as of a later time than its event. */
     public Write at(Instant event) {
         try {
-            return new Write(record.toBuilder().setEventMs(event.toEpochMilli()));
+            return new Write(record.toBuilder().setEventMs(event.toEpochMilli()), tombstone);
         } catch (ArithmeticException e) {
             throw new TarnException(ErrorCode.INVALID, "The event time " + event + " is out of range", e);
         }
@@ -87,7 +94,7 @@ public final class Write {
         if (id.isEmpty()) {
             throw new TarnException(ErrorCode.INVALID, "A write's id can't be empty");
         }
-        return new Write(record.toBuilder().setId(id));
+        return new Write(record.toBuilder().setId(id), tombstone);
     }
 
     /**
@@ -95,8 +102,14 @@ public final class Write {
      * a writer that takes over from a frozen one can wait until nothing of that one's can count.
      */
     public Write within(long fromMs, long untilMs) {
-        return new Write(record.toBuilder()
-                .setWindow(AppendWindow.newBuilder().setFromMs(fromMs).setUntilMs(untilMs)));
+        return new Write(
+                record.toBuilder()
+                        .setWindow(AppendWindow.newBuilder().setFromMs(fromMs).setUntilMs(untilMs)),
+                tombstone);
+    }
+
+    boolean isTombstone() {
+        return tombstone;
     }
 
     StreamRecord record() {

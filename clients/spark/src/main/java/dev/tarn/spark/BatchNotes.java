@@ -6,17 +6,20 @@ import com.google.common.hash.Hashing;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.write.Restore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
@@ -33,15 +36,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch's number alone names no rows, since a repair of the checkpoint gives it to others. Its plan does: a hash of
  * the query's id and of the offsets that Spark wrote down for it.
  *
- * <p>One more note, ids-UNTIL, is the {@link ReplayWatch}'s, and belongs to no batch.
+ * <p>BATCH-rows-NAME says that the folder tarn-rows/BATCH-NAME has the whole {@link StoredBatch}. It comes before the
+ * first attempt, unless a release before 0.4.0 made that.
  */
 final class BatchNotes {
     private static final String FOLDER = "tarn-1";
+    private static final String ROWS_FOLDER = "tarn-rows";
     private static final Pattern NOTE =
             Pattern.compile("([0-9]{1,18})-(?:saved|is-([0-9a-f]+)|([0-9]{1,18})-([0-9]{1,18})"
-                    + "|to-(?<to>[0-9a-f]{16})|by-(?<by>[0-9]{1,18}))");
-
-    private static final String WATCH = "ids-";
+                    + "|to-(?<to>[0-9a-f]{16})|by-(?<by>[0-9]{1,18})|rows-(?<rows>[0-9a-f-]{36}))");
 
     /** One batch's notes. */
     private static final class Noted {
@@ -58,6 +61,9 @@ final class BatchNotes {
         /** Empty if a release before 0.3.0 ran the batch. Two drivers can leave two. */
         final Set<Long> datasets = new HashSet<>();
 
+        /** Two drivers can leave two. */
+        final NavigableSet<String> rows = new TreeSet<>();
+
         long savedByMs = Long.MAX_VALUE;
 
         boolean wrote() {
@@ -66,6 +72,10 @@ final class BatchNotes {
 
         boolean wentElsewhere(long datasetId) {
             return datasets.stream().anyMatch(other -> other != datasetId);
+        }
+
+        boolean mayBeOfAnother(Restore restore) {
+            return datasets.isEmpty() && wrote() && restore.likely();
         }
 
         /** Whether the writes include this batch and all before it. */
@@ -109,41 +119,58 @@ final class BatchNotes {
         return own.saved;
     }
 
-    /** Whether nothing has been tried since the query began, or since a repair took its checkpoint back. */
-    boolean startsAnew() throws IOException {
-        return !own.wrote() && list().headMap(batch).isEmpty();
-    }
-
     /** Whether some of the batch's rows may have been sent. */
     boolean tried() {
         return own.wrote();
     }
 
-    /** 0 if there is no such note. A crash can leave two, and the later errs on the safe side. */
-    long watchUntilMs() throws IOException {
-        return watchNotes().stream()
-                .mapToLong(note -> Long.parseLong(note.getName().substring(WATCH.length())))
-                .max()
-                .orElse(0);
+    /** The folder of the batch's rows. Null until they are stored. */
+    @Nullable
+    Path storedRows() {
+        if (own.rows.size() > 1 && !mayRepeat) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Two drivers have computed batch " + batch + " of " + checkpoint + " at once. If their rows differ,"
+                            + " additions and appends could count twice. To accept that, run once with the option confirm");
+        }
+        return own.rows.isEmpty() ? null : rowsFolder(own.rows.first());
     }
 
-    void watchUntil(long timeMs) throws IOException {
-        String name = WATCH + timeMs;
-        if (timeMs > 0) {
-            files.create(new Path(folder, name)).close();
+    /** Has the rows written to a new folder, and makes them the batch's. It looks after it has noted them, as {@link #add} does. */
+    Path storeRows(RowWriter writer) throws IOException {
+        String name = UUID.randomUUID().toString();
+        writer.write(rowsFolder(name));
+        create("rows-" + name);
+        Noted now = list().get(batch);
+        if (now == null || !now.rows.equals(Set.of(name))) {
+            files.delete(new Path(folder, batch + "-rows-" + name), false);
+            throw replaced();
         }
-        for (Path note : watchNotes()) {
-            if (!note.getName().equals(name)) {
-                files.delete(note, false);
+        own.rows.add(name);
+        return rowsFolder(name);
+    }
+
+    interface RowWriter {
+        void write(Path folder) throws IOException;
+    }
+
+    private Path rowsFolder(String name) {
+        return new Path(checkpoint, ROWS_FOLDER + "/" + batch + "-" + name);
+    }
+
+    /** Also those that a driver left unfinished. */
+    private void deleteRows() throws IOException {
+        for (String name : own.rows) {
+            files.delete(new Path(folder, batch + "-rows-" + name), false);
+        }
+        Path all = new Path(checkpoint, ROWS_FOLDER);
+        files.mkdirs(all);
+        for (FileStatus rows : files.listStatus(all)) {
+            String name = rows.getPath().getName();
+            if (name.matches("[0-9]{1,18}-.*") && Long.parseLong(name.substring(0, name.indexOf('-'))) <= batch) {
+                files.delete(rows.getPath(), true);
             }
         }
-    }
-
-    private List<Path> watchNotes() throws IOException {
-        return Arrays.stream(files.listStatus(folder))
-                .map(FileStatus::getPath)
-                .filter(path -> path.getName().matches(WATCH + "[0-9]+"))
-                .toList();
     }
 
     /** Null if a release before 0.3.0 began the batch. */
@@ -156,19 +183,19 @@ final class BatchNotes {
      * Notes which dataset the batch goes to. Throws if the query has fed another, as before a restore, and rows could
      * be missing or count twice.
      *
-     * @param restored what the dataset is sure to have of an earlier one
      * @param confirmed whether to go on even so
      */
-    void feed(long datasetId, SavedWrites restored, boolean confirmed) throws IOException {
+    void feed(long datasetId, Restore restore, boolean confirmed) throws IOException {
         if (own.datasets.equals(Set.of(datasetId))) {
             return;
         }
         var previous = list().lowerEntry(batch);
-        boolean moved = own.wentElsewhere(datasetId);
+        boolean moved = own.wentElsewhere(datasetId) || own.mayBeOfAnother(restore);
         List<String> doubts = new ArrayList<>();
         if (previous != null
-                && previous.getValue().wentElsewhere(datasetId)
-                && !previous.getValue().isAmong(restored)) {
+                && (previous.getValue().mayBeOfAnother(restore)
+                        || (previous.getValue().wentElsewhere(datasetId)
+                                && !previous.getValue().isAmong(restore.writes())))) {
             doubts.add("Nothing shows that this one has the batches before " + batch + ". Only a .backup or an Avro"
                     + " export from after them can, if it is pushed without --as-of.");
         }
@@ -186,7 +213,7 @@ final class BatchNotes {
         if (moved) {
             // This dataset's log knows nothing of those attempts.
             for (Path note : own.paths) {
-                if (!note.getName().startsWith(batch + "-is-")) {
+                if (!note.getName().matches(batch + "-(is|rows)-.*")) {
                     files.delete(note, false);
                 }
             }
@@ -210,6 +237,7 @@ final class BatchNotes {
     /** Spark begins a batch only after it has committed the one before, so that one's notes can go. */
     void markSaved() throws IOException {
         create("saved");
+        deleteRows();
         for (Noted earlier : list().headMap(batch).values()) {
             delete(earlier);
         }
@@ -276,6 +304,8 @@ final class BatchNotes {
                 noted.attempts.add(new Attempt(Long.parseLong(note.group(3)), Long.parseLong(note.group(4))));
             } else if (note.group("to") != null) {
                 noted.datasets.add(HexFormat.fromHexDigitsToLong(note.group("to")));
+            } else if (note.group("rows") != null) {
+                noted.rows.add(note.group("rows"));
             } else if (note.group("by") != null) {
                 noted.savedByMs = Math.min(noted.savedByMs, Long.parseLong(note.group("by")));
             } else {

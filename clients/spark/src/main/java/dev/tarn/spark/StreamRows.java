@@ -8,10 +8,10 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import dev.tarn.proto.Dataset;
 import dev.tarn.push.write.Change;
+import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteIds;
 import dev.tarn.push.write.WriteRules;
-import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row.Avro;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
@@ -33,8 +33,8 @@ import org.apache.spark.unsafe.Platform;
 /**
  * A micro-batch's rows on their way through the shuffle, and their writes.
  *
- * <p>When Spark computes a batch again it has the same rows, but perhaps in other tasks and in another order. So a write's
- * id comes from the batch, the row's content, and how many equal rows came before it. Those all have one key, and so
+ * <p>Releases before 0.4.0 stored no batch, so Spark may bring the rows of one that they left unfinished in other tasks and
+ * in another order. So a write's id comes from the batch, the row's content, and how many equal rows came before it. Those all have one key, and so
  * meet in one task.
  *
  * @param batch differs from that of any other batch of any query
@@ -45,9 +45,14 @@ record StreamRows(Dataset dataset, WriteRules rules, StructType type, String bat
     /** The task and the place in it, by which a key's rows keep their order. */
     private static final int ORDER_BYTES = 2 * Long.BYTES;
 
-    /** Each is a key, and the row after its order. */
-    Iterator<Row> entries(Iterator<InternalRow> rows) {
-        DatasetCodec codec = DatasetCodec.of(dataset);
+    /**
+     * Each is a key, and the row after its order. A bad row fails here, as a stored one could never be corrected.
+     *
+     * @param begun whether an earlier release has sent part of the batch, which must be finished under its ids
+     */
+    Iterator<Row> entries(Iterator<InternalRow> rows, boolean begun) {
+        RowWrites writes = new RowWrites(dataset, rules);
+        IdRules ids = IdRules.of(dataset, rules);
         SparkType avro = SparkType.row(type);
         UnsafeProjection compact = UnsafeProjection.create(type);
         int task = TaskContext.getPartitionId();
@@ -58,7 +63,13 @@ record StreamRows(Dataset dataset, WriteRules rules, StructType type, String bat
                     .putLong(task)
                     .putLong(index[0]++)
                     .put(bytes);
-            return RowFactory.create(toAvro(avro, row).key(codec), value.array());
+            Avro fields = toAvro(avro, row);
+            byte[] key = fields.key(writes.codec());
+            List<Change> changes = writes.of(key, fields);
+            if (!begun) {
+                ids.requireSafe(changes);
+            }
+            return RowFactory.create(key, value.array());
         });
     }
 

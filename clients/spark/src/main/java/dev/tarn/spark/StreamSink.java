@@ -7,15 +7,13 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.States;
 import dev.tarn.push.SchemaPlan;
-import dev.tarn.push.write.IdReplay;
-import dev.tarn.push.write.IdReplay.Sent;
+import dev.tarn.push.write.IdRules;
+import dev.tarn.push.write.Restore;
 import dev.tarn.push.write.WriteRules;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -24,18 +22,21 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.streaming.Sink;
+import org.apache.spark.sql.types.StructType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Feeds a dataset's stream from a query, and counts each row once however often Spark tries a task or a batch.
  *
- * <p>Each write has an id, by which replicas ignore a repeat for ten minutes. Before an {@link Attempt}, the driver
+ * <p>A batch is first kept as a {@link StoredBatch}. Each write has an id, by which replicas ignore a repeat for ten minutes. Before an {@link Attempt}, the driver
  * notes in the checkpoint when its writes can count. An attempt that comes too late for the ids reads that stretch of
  * the log, and leaves out what counted there. It is Spark's older kind of sink, which alone runs on the driver before a
  * batch's tasks.
@@ -71,19 +72,26 @@ final class StreamSink implements Sink {
         SparkSession spark = batch.sparkSession();
         try {
             String query = spark.sparkContext().getLocalProperty(QUERY_ID);
-            BatchNotes notes = new BatchNotes(
-                    checkpoint, spark.sessionState().newHadoopConf(), query, batchId, confirmed || !rules.merges());
+            Configuration hadoop = spark.sessionState().newHadoopConf();
+            BatchNotes notes = new BatchNotes(checkpoint, hadoop, query, batchId, confirmed || !rules.merges());
             if (notes.saved()) {
-                // A query with state must compute each batch, or the next one finds none.
-                batch.queryExecution().toRdd().count();
+                compute(batch);
                 return;
             }
+            Path folder = notes.storedRows();
+            StructType columns = folder == null ? batch.schema() : new StoredBatch(spark, hadoop, folder).columns();
             String plan = notes.plan();
             String name = plan != null ? plan : query + "/" + batchId;
-            dev.tarn.proto.Dataset dataset = patiently(target, client -> register(client, batch));
-            notes.feed(dataset.getId(), States.restoredWrites(dataset), confirmed);
-            StreamRows rows = new StreamRows(forTasks(dataset), rules, batch.schema(), name, plan == null);
-            write(batch, rows, notes);
+            dev.tarn.proto.Dataset dataset = patiently(target, client -> register(client, columns));
+            notes.feed(dataset.getId(), Restore.of(dataset), confirmed);
+            StreamRows rows = new StreamRows(forTasks(dataset), rules, columns, name, plan == null);
+            if (folder == null) {
+                JavaRDD<Row> entries = entries(batch, rows, notes.tried());
+                folder = notes.storeRows(path -> new StoredBatch(spark, hadoop, path).write(entries, columns));
+            } else {
+                compute(batch);
+            }
+            write(spark, new StoredBatch(spark, hadoop, folder).entries(), rows, notes);
             notes.markSaved();
             notes.savedBy(logTimeMs(rows));
         } catch (IOException e) {
@@ -91,9 +99,30 @@ final class StreamSink implements Sink {
         }
     }
 
+    /** A query with state must compute each batch, or the next one finds none. */
+    private static void compute(Dataset<Row> batch) {
+        batch.queryExecution().toRdd().count();
+    }
+
+    /** @param begun whether a release that stored no batch has sent some of this one */
+    private JavaRDD<Row> entries(Dataset<Row> batch, StreamRows rows, boolean begun) {
+        if (!begun) {
+            IdRules.of(rows.dataset(), rules).requireSafe();
+        } else if (rules.merges()
+                && !confirmed
+                && !batch.queryExecution().analyzed().deterministic()) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "An earlier release stopped within a batch of " + checkpoint + ", and the query has an expression"
+                            + " that isn't deterministic, such as uuid(). Additions and appends of that batch could"
+                            + " count twice. To accept that, run once with the option confirm");
+        }
+        return batch.queryExecution().toRdd().toJavaRDD().mapPartitions(task -> rows.entries(task, begun));
+    }
+
     /** The dataset with the batch's columns. */
-    private dev.tarn.proto.Dataset register(TarnClient client, Dataset<Row> batch) {
-        Schema columns = SparkType.row(batch.schema()).schema();
+    private dev.tarn.proto.Dataset register(TarnClient client, StructType type) {
+        Schema columns = SparkType.row(type).schema();
         SchemaPlan plan = SchemaPlan.forWrites(
                 await(client.admin().describe(target.dataset())), rules, () -> Map.of(columns, "The data frame"));
         plan.register(client.admin());
@@ -109,14 +138,10 @@ final class StreamSink implements Sink {
                 .build();
     }
 
-    private void write(Dataset<Row> batch, StreamRows rows, BatchNotes notes) throws IOException {
-        JavaRDD<Row> entries = batch.queryExecution().toRdd().toJavaRDD().mapPartitions(rows::entries);
+    private void write(SparkSession spark, JavaRDD<Row> entries, StreamRows rows, BatchNotes notes) throws IOException {
         KeyPlacement placement = KeyPlacement.of(rows.dataset().getSpec());
         JavaRDD<Row> sorted = PartitionShuffle.of(placement.partitions(), entries.getNumPartitions())
-                .sorted(batch.sparkSession(), entries, placement::partition);
-        if (rules.id() != null) {
-            new ReplayWatch(notes, rules.merges(), new BatchReplay(sorted, rows)).hold();
-        }
+                .sorted(spark, entries, placement::partition);
         Map<Integer, byte[]> unfinished = new HashMap<>();
         IntStream.range(0, sorted.getNumPartitions()).forEach(task -> unfinished.put(task, new byte[0]));
         while (!unfinished.isEmpty()) {
@@ -142,40 +167,8 @@ final class StreamSink implements Sink {
                 target, client -> await(Cut.logTime(client, rows.dataset())).toEpochMilli());
     }
 
-    private final class BatchReplay implements ReplayWatch.Batch {
-        private final JavaRDD<Row> sorted;
-        private final StreamRows rows;
-
-        BatchReplay(JavaRDD<Row> sorted, StreamRows rows) {
-            this.sorted = sorted;
-            this.rows = rows;
-        }
-
-        @Override
-        public long nowMs() {
-            return logTimeMs(rows);
-        }
-
-        @Override
-        public boolean remembersAny() {
-            return rows.dataset().getTakesIds()
-                    && patiently(target, client -> new IdReplay(client, rows.dataset()).remembersAny());
-        }
-
-        @Override
-        public List<Sent> find(Duration longAgo) {
-            return sorted.mapPartitions(new ReplayTask(target, rows, longAgo)).collect();
-        }
-
-        @Override
-        public void hold(long ms) {
-            LOG.warn(IdReplay.warning(ms / 1000));
-            sleep(ms);
-        }
-    }
-
     /** Waits while the cluster is away, as nothing can be written then. */
-    static <T> T patiently(Target target, Function<TarnClient, T> call) {
+    private static <T> T patiently(Target target, Function<TarnClient, T> call) {
         while (true) {
             try {
                 return Connection.use(target, connection -> call.apply(connection.client()));
@@ -188,12 +181,8 @@ final class StreamSink implements Sink {
 
     private static void pause(Target target, String cause) {
         LOG.warn("The batch for {} is not saved yet, and will be tried again: {}", target.dataset(), cause);
-        sleep(RETRY_MS);
-    }
-
-    private static void sleep(long ms) {
         try {
-            Thread.sleep(ms);
+            Thread.sleep(RETRY_MS);
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
             // Spark takes a failure with this cause for the end that it asked for.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.SavedWrites;
+import dev.tarn.push.write.Restore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ class BatchNotesTest {
     private static final Attempt LATE = Attempt.startingAt(2_000_000);
     private static final long OLD = -1;
     private static final long NEW = 2;
+    private static final Restore NOT_RESTORED = new Restore(SavedWrites.getDefaultInstance(), false);
 
     @TempDir
     Path checkpoint;
@@ -44,20 +46,29 @@ class BatchNotesTest {
     }
 
     @Test
-    void aQueryStartsAnewUntilItsFirstAttemptAndAfterARepair() throws IOException {
+    void ofTwoDriversThatComputeABatchOnlyOneKeepsItsRows() throws IOException {
         plan(0, "monday");
-        assertThat(open("query", 0, true).startsAnew()).isTrue();
-        assertThat(open("query", 0, true).startsAnew())
-                .as("restarted while it waited")
-                .isTrue();
-        open("query", 0, true).add(EARLY);
-        assertThat(open("query", 0, true).startsAnew()).isFalse();
-        open("query", 0, true).markSaved();
+        BatchNotes frozen = open("query", 0, false);
+        BatchNotes successor = open("query", 0, false);
+        var rows = successor.storeRows(folder -> Files.createDirectories(Path.of(folder.toString())));
+        assertThatThrownBy(() -> frozen.storeRows(folder -> Files.createDirectories(Path.of(folder.toString()))))
+                .hasMessageContaining("Another driver");
+        assertThat(open("query", 0, false).storedRows()).isEqualTo(rows);
+        successor.markSaved();
+        assertThat(checkpoint.resolve("tarn-rows")).isEmptyDirectory();
+    }
+
+    @Test
+    void notesThatNameNoDatasetAreNotTrustedAfterARestore() throws IOException {
+        plan(0, "monday");
+        Path folder = Files.createDirectory(checkpoint.resolve("tarn-1"));
+        Files.createFile(folder.resolve("0-" + EARLY.fromMs() + "-" + EARLY.untilMs()));
+        assertThatThrownBy(() -> open("query", 0, false).feed(NEW, backup(OLD, LATE.untilMs()), false))
+                .hasMessageContaining("within batch 0");
+        Files.createFile(folder.resolve("0-saved"));
         plan(1, "tuesday");
-        assertThat(open("query", 1, true).startsAnew()).isFalse();
-        open("query", 1, true).markSaved();
-        Files.delete(checkpoint.resolve("offsets/1"));
-        assertThat(open("query", 0, true).startsAnew()).isTrue();
+        assertMayLackBatches(backup(OLD, LATE.untilMs()));
+        open("query", 1, false).feed(NEW, NOT_RESTORED, false);
     }
 
     @Test
@@ -85,7 +96,7 @@ class BatchNotesTest {
         Files.createFile(folder.resolve("0-" + EARLY.fromMs() + "-" + EARLY.untilMs()));
         BatchNotes notes = open("query", 0, false);
         assertThat(notes.plan()).isNull();
-        notes.feed(NEW, SavedWrites.getDefaultInstance(), false);
+        notes.feed(NEW, NOT_RESTORED, false);
         assertThat(notes.add(LATE)).containsExactly(EARLY);
         notes.markSaved();
         assertThat(open("query", 0, false).saved()).isTrue();
@@ -95,7 +106,7 @@ class BatchNotesTest {
     void aRestoredDatasetGetsNoAdditionsOfAnOpenBatchUnasked() throws IOException {
         plan(0, "monday");
         attempt(0, OLD);
-        SavedWrites backup = backup(OLD, LATE.untilMs());
+        Restore backup = backup(OLD, LATE.untilMs());
         assertThatThrownBy(() -> open("query", 0, false).feed(NEW, backup, false))
                 .hasMessageContaining("within batch 0");
 
@@ -116,32 +127,34 @@ class BatchNotesTest {
         first.savedBy(1_001_000);
         assertMayLackBatches(backup(OLD, 1_001_000));
         assertMayLackBatches(backup(3, 1_002_000));
-        assertMayLackBatches(SavedWrites.getDefaultInstance());
+        assertMayLackBatches(NOT_RESTORED);
 
         open("query", 1, false).feed(NEW, backup(OLD, 1_002_000), false);
         open("query", 1, false).markSaved();
         plan(2, "wednesday");
         assertThat(attempt(2, NEW)).isEmpty();
-        open("query", 2, true).feed(4, SavedWrites.getDefaultInstance(), true);
+        open("query", 2, true).feed(4, NOT_RESTORED, true);
         assertThat(attempt(2, 4)).isEmpty();
     }
 
-    private void assertMayLackBatches(SavedWrites restored) {
+    private void assertMayLackBatches(Restore restored) {
         assertThatThrownBy(() -> open("query", 1, true).feed(NEW, restored, false))
                 .hasMessageContaining("the batches before 1");
     }
 
     private List<Attempt> attempt(long batch, long datasetId) throws IOException {
         BatchNotes notes = open("query", batch, false);
-        notes.feed(datasetId, SavedWrites.getDefaultInstance(), false);
+        notes.feed(datasetId, NOT_RESTORED, false);
         return notes.add(EARLY);
     }
 
-    private static SavedWrites backup(long datasetId, long beforeMs) {
-        return SavedWrites.newBuilder()
-                .setDatasetId(datasetId)
-                .setBeforeMs(beforeMs)
-                .build();
+    private static Restore backup(long datasetId, long beforeMs) {
+        return new Restore(
+                SavedWrites.newBuilder()
+                        .setDatasetId(datasetId)
+                        .setBeforeMs(beforeMs)
+                        .build(),
+                true);
     }
 
     private void plan(long batch, String offsets) throws IOException {

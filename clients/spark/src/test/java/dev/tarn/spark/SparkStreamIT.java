@@ -2,6 +2,7 @@ package dev.tarn.spark;
 
 import static java.util.stream.Collectors.joining;
 import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.expr;
 import static org.apache.spark.sql.functions.udf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -84,6 +85,38 @@ class SparkStreamIT {
     }
 
     @Test
+    void aBatchThatIsComputedAnewAfterACrashCountsOnce() throws Exception {
+        create("stream-random");
+        arrive(100);
+        // The driver fails as it marks the batch saved, when all its rows have been sent.
+        String mark = dir.resolve("checkpoint/tarn-1/.0-saved.crc/blocked").toString();
+        UDF1<Long, Long> clock = item -> {
+            Files.createDirectories(Path.of(mark));
+            return System.nanoTime();
+        };
+        Dataset<Row> rows =
+                events().withColumn("recent", udf(clock, DataTypes.LongType).apply(col("recent")));
+        Map<String, String> options = Map.of("add", "views", "append", "recent", "keepLast", "1");
+        assertThatThrownBy(() -> run(writer(rows).options(options))).hasMessageContaining("0-saved");
+        assertViews(50, 50);
+        Files.delete(Path.of(mark));
+        Files.delete(Path.of(mark).getParent());
+        Files.deleteIfExists(dir.resolve("checkpoint/tarn-1/0-saved"));
+
+        run(writer(events().withColumn("recent", expr("cast(rand() * 1e9 as long)")))
+                .options(options));
+
+        assertViews(50, 50);
+        assertThat(dir.resolve("checkpoint/tarn-rows")).isEmptyDirectory();
+
+        // As a release that stored no batch would have left it.
+        forgetBatch(0);
+        assertThatThrownBy(() -> run(writer(events().withColumn("recent", expr("cast(rand() * 1e9 as long)")))
+                        .options(options)))
+                .hasMessageContaining("isn't deterministic");
+    }
+
+    @Test
     void aBatchOlderThanTheIdsIsLookedUpInTheLog() throws Exception {
         create("stream-late");
         arrive(3_000);
@@ -151,6 +184,12 @@ class SparkStreamIT {
         assertThatThrownBy(() -> run(counts().outputMode("complete"))).hasMessageContaining("outputMode(\"update\")");
         assertThatThrownBy(() -> run(writer(events()).option("add", "clicks")))
                 .hasStackTraceContaining("'clicks' is none");
+        assertThatThrownBy(() -> run(writer(events().withColumnRenamed("recent", "event"))
+                        .options(Map.of("merge", "true", "id", "event"))))
+                .hasMessageContaining("--id is refused");
+        // Nothing of a refused batch is kept, so a corrected query goes on.
+        run(adding(events()));
+        assertViews(1, 1);
     }
 
     private DataStreamWriter<Row> counts() {

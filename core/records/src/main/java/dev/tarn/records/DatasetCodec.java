@@ -48,6 +48,11 @@ public final class DatasetCodec {
         return refusal.code() != ErrorCode.CORRUPT && !(refusal instanceof Misfit misfit && misfit.isOfSchema());
     }
 
+    /** Whether a codec refused input for a field or an enum's symbol that a later schema could add. */
+    public static boolean blamesUnknownName(TarnException refusal) {
+        return refusal instanceof Misfit misfit && !misfit.unknownNames().isEmpty();
+    }
+
     /** This codec, but it writes under the newest schema alone, and so refuses whatever reads would not show. */
     public DatasetCodec newestOnly() {
         return CODECS.get(new Definition(definition.spec, definition.schemas, definition.unshown, true));

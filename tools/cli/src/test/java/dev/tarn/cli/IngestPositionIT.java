@@ -82,6 +82,10 @@ class IngestPositionIT {
 
         assertStops(cluster.run(inDefaultGroup), "may already hold its messages");
         assertStops(cluster.run(ingest("--add", "n", "--once")), "an earlier dataset");
+        OffsetAndMetadata fed = committed();
+        move(new OffsetAndMetadata(1));
+        assertStops(cluster.run(ingest("--add", "n", "--once")), "from offset 1 to 2 are older than the export");
+        move(fed);
         cluster.tarn(ingest("--add", "n", "--once", "--confirm"));
         assertSum(3);
     }
@@ -159,44 +163,42 @@ class IngestPositionIT {
     }
 
     @Test
-    void rowsWithIdsAndTheirTombstonesCountOnceInOneBatchAndInAReplay() throws Exception {
+    void additionsWithIdsCountOnceInAReplayAndATombstoneStopsThem() throws Exception {
         create("position-ids");
-        send(0, "{'n':1,'event':'a'}", null, "{'n':1,'event':'a'}");
-        cluster.tarn(ingest("--merge", "--id", "event", "--once"));
-        assertThat(Exports.rows(cluster, name)).isEmpty();
-        send(0, "{'n':2,'event':'b'}");
-        cluster.tarn(ingest("--merge", "--id", "event", "--once"));
+        send(0, "{'n':1,'event':'a'}", "{'n':1,'event':'a'}", "{'n':1,'event':'b'}");
+        cluster.tarn(ingest("--add", "n", "--id", "event", "--once"));
         move(new OffsetAndMetadata(0));
-        cluster.tarn(ingest("--merge", "--id", "event", "--once"));
-        assertSum(2);
+        send(0, "{'n':1,'event':'c'}", null);
+        assertStops(cluster.run(ingest("--add", "n", "--id", "event", "--once")), "offset 4", "tombstones", "{0=4}");
+        assertSum(3);
     }
 
     @Test
-    void aReplayFromBeforeTheIdsThatAreRememberedWaitsUntilAllAreForgotten() throws Exception {
-        create("position-old-ids");
-        try (Producer<String, String> producer = producer()) {
-            long hourAgo = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
-            producer.send(new ProducerRecord<>(name, 0, hourAgo, "ann", "{\"n\":1,\"event\":\"a\"}"));
-        }
-        cluster.tarn(ingest("--merge", "--id", "event", "--once"));
-        move(new OffsetAndMetadata(0));
-        Path log = dir.resolve("ingest.log");
+    void stopsWhenItsTopicGainsPartitionsAndThenReadsTheOldMessagesFirst() throws Exception {
+        create("position-grown");
+        send(0, "{'n':1}");
+        cluster.tarn(ingest("--merge", "--once"));
+        send(0, "{'n':2}");
+        kafka.createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all().get();
+        send(1, "{'n':3}");
+        assertStops(cluster.run(ingest("--merge", "--once")), "grown to 2", "--grown-at");
+        assertStops(cluster.run(ingest("--merge", "--once", "--grown-at", "3,0")), "ends at 2");
+        assertSum(1);
+        cluster.tarn(ingest("--merge", "--once", "--grown-at", "2,0"));
+        assertSum(3);
+        send(1, "{'n':4}");
+        cluster.tarn(ingest("--merge", "--once"));
+        assertSum(4);
+    }
 
-        Process replay = cluster.command(ingest("--merge", "--id", "event", "--once"))
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
-        try {
-            await().atMost(PATIENCE)
-                    .until(() -> !replay.isAlive() || Files.readString(log).contains("Waiting"));
-            assertThat(replay.waitFor(2, TimeUnit.SECONDS))
-                    .as(Files.readString(log))
-                    .isFalse();
-        } finally {
-            replay.destroy();
-        }
-        assertThat(replay.waitFor(1, TimeUnit.MINUTES)).isTrue();
-        assertThat(committed().offset()).isZero();
+    @Test
+    void aPushBetweenAFeedsStartAndItsFirstWriteIsSeen() throws Exception {
+        create("position-late-push");
+        send(0, "{'n':1,'likes':1}");
+        assertStops(cluster.run(ingest("--add", "n", "--once")), "--ignore-unknown");
+        cluster.tarn("push", name, file("export.jsonl", "{\"id\":\"ann\",\"n\":1,\"s\":null}"));
+        assertStops(cluster.run(ingest("--add", "n", "--once", "--ignore-unknown")), "may already hold its messages");
+        assertSum(1);
     }
 
     @Test

@@ -64,17 +64,20 @@ class MergingFeedsIT {
         cluster.tarn("push", name, file("night.csv", "id,views,recent,seen\n1,100,[7],\n2,5,,\n"), "--as-of", "1h");
         String now = Instant.now().toString();
         String events = file("events.csv", """
-                event,time,id,views,recent,gone
-                a,NOW,1,1,8,
-                a,NOW,1,1,8,
-                b,2020-01-01T00:00:00Z,1,50,,
-                c,NOW,1,2,"[9,10]",
-                d,NOW,2,,,true
+                event,time,id,views,recent
+                a,NOW,1,1,8
+                a,NOW,1,1,8
+                b,2020-01-01T00:00:00Z,1,50,
+                c,NOW,1,2,"[9,10]"
                 """.replace("NOW", now));
-        String write = "write %s %s --add views --append recent --keep-last 3 --id event --at time --delete-if gone"
-                .formatted(name, events);
-        assertThat(cluster.tarn(write.split(" ")).get("rows").asInt()).isEqualTo(5);
+        String write =
+                "write %s %s --add views --append recent --keep-last 3 --id event --at time".formatted(name, events);
+        assertThat(cluster.tarn(write.split(" ")).get("rows").asInt()).isEqualTo(4);
         cluster.tarn(write.split(" "));
+        assertThat(cluster.run((write + " --delete-if gone").split(" ")).stderr())
+                .contains("--id is refused", "Nothing was saved");
+        cluster.tarn(
+                "write", name, file("gone.csv", "id,views,gone\n2,,true\n"), "--add", "views", "--delete-if", "gone");
         assertRows("{'id':1,'views':103,'recent':[8,9,10],'seen':null}");
     }
 
@@ -85,9 +88,13 @@ class MergingFeedsIT {
         send(1, "{'views':1,'seen':'2026-01-01T00:00:00Z'}");
         send(2, "{'views':1,'seen':'2026-01-02T00:00:00Z'}");
         send(3, "{'views':1,'seen':'2026-01-02T00:00:00Z'}");
-        // A tombstone has its message's time, which is later than all these.
-        send(4, null);
-        send(4, "{'views':1,'seen':'2026-01-02T00:00:00Z'}");
+        // A tombstone takes the order of the row that it deletes, and not its message's later time.
+        for (long key : List.of(4L, 5L)) {
+            send(key, "{'views':1,'seen':'2026-01-02T00:00:00Z'}");
+            send(key, null);
+        }
+        send(4, "{'views':2,'seen':'2026-01-01T00:00:00Z'}");
+        send(5, "{'views':2,'seen':'2026-01-03T00:00:00Z'}");
         cluster.tarn(ingest("--merge", "--once"));
         cluster.tarn(
                 "write",
@@ -96,7 +103,8 @@ class MergingFeedsIT {
                 "--delete");
         assertRows(
                 "{'id':1,'views':2,'recent':null,'seen':'2026-01-02T00:00:00Z'}",
-                "{'id':3,'views':1,'recent':null,'seen':'2026-01-02T00:00:00Z'}");
+                "{'id':3,'views':1,'recent':null,'seen':'2026-01-02T00:00:00Z'}",
+                "{'id':5,'views':2,'recent':null,'seen':'2026-01-03T00:00:00Z'}");
     }
 
     @Test

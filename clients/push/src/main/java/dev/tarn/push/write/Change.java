@@ -32,6 +32,10 @@ public record Change(
         return new Change(Kind.WHOLE, key, Write.delete(key), key.length, null);
     }
 
+    static Change tombstone(byte[] key) {
+        return new Change(Kind.WHOLE, key, Write.tombstone(key), key.length, null);
+    }
+
     static Change delete(byte[] key, long order) {
         return new Change(Kind.WHOLE, key, Write.delete(key, order), key.length, null);
     }
@@ -46,6 +50,11 @@ public record Change(
 
     public Change withId(String other) {
         return new Change(kind, key, write, bytes, other);
+    }
+
+    /** The same, but it counts only if the log takes it before that time. */
+    public Change until(long timeMs) {
+        return new Change(kind, key, write.within(0, timeMs), bytes, id);
     }
 
     public Write toWrite() {

@@ -20,7 +20,6 @@ import dev.tarn.records.Names;
 import dev.tarn.records.Row;
 import dev.tarn.records.Times;
 import dev.tarn.records.Types;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -82,6 +81,17 @@ public final class RowWrites {
         return cells(row).keySet().containsAll(codec.schemas().keyColumns());
     }
 
+    /** Whether the rules give a column a task, so that it needn't be in the newest schema. */
+    public boolean steers(String column) {
+        return apart.contains(spelling(column));
+    }
+
+    /** Whether the rules would make the row a set, though it has no field to set. */
+    public boolean setsNothing(Row row) {
+        Map<String, Object> cells = cells(row);
+        return rules.mode() == Mode.MERGE && !rules.merges() && !deletes(cells) && !hasFields(cells);
+    }
+
     /** Whether rows of a schema can be written at all. If not, their values are not to blame. */
     public boolean takes(Schema rows) {
         if (codec.isBytes()) {
@@ -113,9 +123,7 @@ public final class RowWrites {
         codec.requireKeyTypes();
         Map<String, Object> cells = cells(row);
         List<Change> changes = new ArrayList<>();
-        String deleteIf = rules.deleteIf();
-        if (rules.mode() == Mode.DELETE
-                || (deleteIf != null && Cells.isTrue(deleteIf, cells.get(spelling(deleteIf))))) {
+        if (deletes(cells)) {
             changes.add(orderBy.isEmpty() ? Change.delete(key) : Change.delete(key, order(cells)));
         } else if (rules.mode() == Mode.MERGE) {
             merge(key, row, cells, changes);
@@ -129,18 +137,16 @@ public final class RowWrites {
         return changes;
     }
 
-    /** A delete that has only its message's time to be ordered by. */
-    public Change tombstone(byte[] key, Instant time) {
+    /** A delete that has no columns. Its message's time says when it was sent, which can be after a later row's event. */
+    public Change tombstone(byte[] key) {
         codec.requireKeyTypes();
-        if (orderBy.isEmpty()) {
-            return Change.delete(key);
-        }
-        try {
-            return Change.delete(key, codec.orderColumn().of(time));
-        } catch (TarnException e) {
-            throw new OptionNeeded("a tombstone is ordered by its message's time, but '" + orderBy + "' is not a"
-                    + " timestamp. Send deletes as rows with that column and a flag, and add --delete-if");
-        }
+        return Change.tombstone(key);
+    }
+
+    private boolean deletes(Map<String, Object> cells) {
+        String deleteIf = rules.deleteIf();
+        return rules.mode() == Mode.DELETE
+                || (deleteIf != null && Cells.isTrue(deleteIf, cells.get(spelling(deleteIf))));
     }
 
     private Change whole(byte[] key, Row row, Map<String, Object> cells) {

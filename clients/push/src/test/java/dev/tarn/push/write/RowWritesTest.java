@@ -1,6 +1,7 @@
 package dev.tarn.push.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Dataset;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RowWritesTest {
     private static final String FIELDS = """
@@ -67,6 +70,37 @@ class RowWritesTest {
             RowWrites writes = new RowWrites(
                     dataset, WriteRules.of(merge, false, false, List.of(), List.of(), 0, null, null, null));
             assertThatThrownBy(() -> writes.of(row("{'id':'a','v':'NaN'}"))).hasMessageContaining("orders the dataset");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "  | whole |      | 'n':1,'v':1 | put, set or delete",
+                "  | merge |      | 'n':1       | put, set or delete",
+                "  | add   | gone | 'n':1       | put, set or delete",
+                "  | add   |      | 'n':1,'v':1 | also sets",
+                "v | add   | gone | 'n':1       | needs the order column",
+                "  | add   |      | 'n':1       |",
+                "v | add   | gone | 'n':1,'v':1 |",
+                "v | whole | gone | 'n':1,'v':1 |"
+            })
+    void takesOwnIdsOnlyWhereAReplayCanUndoNothing(
+            String orderBy, String mode, String deleteIf, String cells, String refusal) {
+        Dataset dataset = dataset(
+                orderBy == null ? "" : orderBy,
+                "{'name':'id','type':'string'},{'name':'n','type':'long'},{'name':'v','type':'long'}");
+        List<String> add = mode.equals("add") ? List.of("n") : List.of();
+        WriteRules rules =
+                WriteRules.of(mode.equals("merge"), false, false, add, List.of(), 0, null, "event", deleteIf);
+        List<Change> changes = new RowWrites(dataset, rules).of(row("{'id':'a','event':'e'," + cells + "}"));
+        var check = assertThatCode(() -> IdRules.of(dataset, rules).requireSafe(changes));
+        if (refusal == null) {
+            check.doesNotThrowAnyException();
+        } else {
+            check.hasMessageContaining(refusal);
         }
     }
 

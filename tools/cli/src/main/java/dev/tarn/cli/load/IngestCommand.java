@@ -1,5 +1,6 @@
 package dev.tarn.cli.load;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.cli.Output;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CountDownLatch;
@@ -19,9 +21,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "ingest", description = "Feed a dataset from a Kafka topic of your own. A null value is a delete.")
 public final class IngestCommand extends Subcommand {
@@ -53,6 +57,19 @@ public final class IngestCommand extends Subcommand {
     @Option(names = "--skip-bad", description = "Report a message that doesn't fit and go on, rather than stop at it.")
     boolean skipBad;
 
+    @Option(
+            names = "--ignore-unknown",
+            description = "Leave out a message's fields that the dataset lacks, rather than stop at them.")
+    boolean ignoreUnknown;
+
+    @Option(
+            names = "--grown-at",
+            paramLabel = "OFFSETS",
+            converter = Offsets.class,
+            description = "After the topic has gained partitions: for each partition in turn, the offset at which the"
+                    + " producers switched, such as 120,95,0. Repeat it for each growth.")
+    List<Ingest.Switch> grownAt = List.of();
+
     @Option(names = "--once", description = "Stop after the messages that the topic has now.")
     boolean once;
 
@@ -69,11 +86,23 @@ public final class IngestCommand extends Subcommand {
 
     @Option(
             names = "--confirm",
-            description = "Go on though deletes may be missed, a batch may count twice, or the dataset was restored.")
+            description = "Go on though deletes may be missed, messages may count twice or out of order, or the dataset"
+                    + " was restored.")
     boolean confirm;
 
     @Mixin
     WriteFlags writes;
+
+    static final class Offsets implements ITypeConverter<Ingest.Switch> {
+        @Override
+        public Ingest.Switch convert(String text) {
+            if (!text.matches("[0-9]{1,18}(?:,[0-9]{1,18})*+")) {
+                throw new TypeConversionException("give an offset for each partition, such as 120,95,0");
+            }
+            return new Ingest.Switch(
+                    Splitter.on(',').splitToStream(text).map(Long::valueOf).toList());
+        }
+    }
 
     @Override
     protected void run() throws IOException {
@@ -84,7 +113,9 @@ public final class IngestCommand extends Subcommand {
                 schema,
                 keys,
                 checkUsage(writes::rules),
+                grownAt,
                 skipBad,
+                ignoreUnknown,
                 once,
                 fromBeginning,
                 confirm);

@@ -25,7 +25,9 @@ public final class WriteCommand extends Subcommand {
             description = "A file or folder in any format that push takes, or - for standard input.")
     Path path;
 
-    @Option(names = "--confirm", description = "Accept a shard that is missing, or seems cut short.")
+    @Option(
+            names = "--confirm",
+            description = "Accept a shard that is missing or seems cut short, or --id without a look at the log.")
     boolean confirm;
 
     @Mixin
@@ -39,7 +41,7 @@ public final class WriteCommand extends Subcommand {
         WriteRules rules = checkUsage(writes::rules);
         try (InputFiles files = list();
                 TarnClient client = connect()) {
-            long rows = FileWrite.run(client, name, files, rules, this::note);
+            long rows = FileWrite.run(client, name, files, rules, confirm);
             print(Output.object().put("rows", rows), "Saved " + Output.count(rows, "row") + ".");
         }
     }

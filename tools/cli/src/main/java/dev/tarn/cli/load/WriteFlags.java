@@ -50,7 +50,8 @@ final class WriteFlags {
     @Option(
             names = "--id",
             paramLabel = "COL",
-            description = "The row's id. A repeat of a key and id within 10 minutes changes nothing.")
+            description = "The row's id. A repeat of a key and id within 10 minutes changes nothing. Rows that put, set"
+                    + " or delete need a dataset with --order-by.")
     @Nullable
     String id;
 

@@ -41,7 +41,11 @@ final class WriteWindow {
 
     private @Nullable Place lastInDoubt;
 
-    WriteWindow(WriteSequence target, SchemaPlan schemas) {
+    private boolean awaitsFirst;
+
+    /** @param awaitsFirst whether the first write is saved before later rows are sent, as a {@link Rerun} relies on */
+    WriteWindow(WriteSequence target, SchemaPlan schemas, boolean awaitsFirst) {
+        this.awaitsFirst = awaitsFirst;
         this.target = target;
         this.schemas = schemas;
     }
@@ -97,7 +101,11 @@ final class WriteWindow {
             batchBytes += change.bytes();
         }
         places.add(place);
-        if (writes.size() >= BATCH_ROWS || batchBytes >= BATCH_BYTES) {
+        if (awaitsFirst && !writes.isEmpty()) {
+            awaitsFirst = false;
+            send();
+            settle(true);
+        } else if (writes.size() >= BATCH_ROWS || batchBytes >= BATCH_BYTES) {
             send();
         }
     }

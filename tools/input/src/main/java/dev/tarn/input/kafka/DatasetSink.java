@@ -14,10 +14,8 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.CountedWrites;
-import dev.tarn.push.write.IdReplay;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -105,21 +103,6 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable
     @Override
     public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
         return CountedWrites.find(client, dataset(), changes, fromMs, untilMs, options.confirm());
-    }
-
-    @Override
-    public boolean hasRecentIds() {
-        AtomicBoolean found = new AtomicBoolean();
-        new IdReplay(client, dataset()).readRecent((_, _, _, _) -> {
-            found.set(true);
-            return false;
-        });
-        return found.get();
-    }
-
-    @Override
-    public boolean remembersKeys(List<Change> changes, long afterMs, long beforeMs) {
-        return new IdReplay(client, dataset()).remembersKeys(changes, afterMs, beforeMs);
     }
 
     @Override

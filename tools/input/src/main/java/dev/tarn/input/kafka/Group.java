@@ -6,13 +6,15 @@ import dev.tarn.input.kafka.Note.Origin;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.write.Restore;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -25,54 +27,40 @@ final class Group {
     /** Where a partition goes on. */
     record Start(OffsetAndMetadata position, boolean committed, Note note) {}
 
+    /**
+     * @param partitions how many the topic has now; throws unless it still has its id
+     * @param mayCommit see {@link FirstRun#admits}
+     * @param confirmed whether to go on from the offsets of an earlier dataset of this name
+     */
+    record Checks(IntSupplier partitions, Predicate<Boolean> mayCommit, boolean confirmed, Restore restore) {}
+
     private final Consumer<byte[], byte[]> consumer;
     private final String topic;
     private final Ends ends;
-    private final Runnable checkTopic;
-    private final boolean confirmed;
-    private final SavedWrites restored;
-    private int partitionsAtFirst;
+    private final Growth growth;
+    private final Checks checks;
     private boolean claimed;
 
-    /**
-     * @param checkTopic throws unless the topic still has its id
-     * @param confirmed whether to go on from the offsets of an earlier dataset of this name
-     * @param restored what the dataset's current version is sure to have of an earlier one; empty if nothing
-     */
-    Group(
-            Consumer<byte[], byte[]> consumer,
-            String topic,
-            Ends ends,
-            Runnable checkTopic,
-            boolean confirmed,
-            SavedWrites restored) {
+    Group(Consumer<byte[], byte[]> consumer, String topic, Ends ends, Growth growth, Checks checks) {
         this.consumer = consumer;
         this.topic = topic;
         this.ends = ends;
-        this.checkTopic = checkTopic;
-        this.confirmed = confirmed;
-        this.restored = restored;
+        this.growth = growth;
+        this.checks = checks;
     }
 
     /** Also takes the consumer to the beginning of the partitions that have no offset. */
     Map<TopicPartition, Start> starts(Set<TopicPartition> assigned) {
-        checkTopic.run();
+        var _ = checks.partitions.getAsInt();
         claimed = false;
         Set<TopicPartition> all = partitions(assigned);
         Map<TopicPartition, Start> starts = committed(all);
-        partitionsAtFirst = starts.isEmpty()
-                ? all.size()
-                : starts.values().stream()
-                        .map(start -> start.note.origin())
-                        .filter(Objects::nonNull)
-                        .mapToInt(Origin::partitions)
-                        .max()
-                        .orElse(0);
+        growth.start(starts, all.size());
         starts.keySet().retainAll(assigned);
         List<TopicPartition> unread =
                 assigned.stream().filter(source -> !starts.containsKey(source)).toList();
         consumer.beginningOffsets(unread).forEach((source, beginning) -> {
-            if (beginning > 0 && source.partition() >= partitionsAtFirst) {
+            if (beginning > 0 && !growth.isOld(source)) {
                 throw expired(source, 0);
             }
             consumer.seek(source, beginning);
@@ -85,16 +73,31 @@ final class Group {
     /** With the leader's epoch, Kafka can tell whether the topic has lost what lay before the position. */
     OffsetAndMetadata offset(OffsetAndMetadata position, Progress progress, @Nullable Intent intent) {
         Note note = new Note(
-                new Origin(ends, partitionsAtFirst, progress.pass(), progress.wroteMs(), progress.replay()),
-                progress.caughtUpMs(),
-                intent);
+                new Origin(ends, growth.noted(), progress.pass(), progress.wroteMs()), progress.caughtUpMs(), intent);
         return new OffsetAndMetadata(position.offset(), position.leaderEpoch(), note.text());
     }
 
-    /** False if the group has moved on. */
+    /** Records progress that is saved. False if the group has moved on, or the commit must wait for a first batch. */
     boolean commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
         // The consumer reads on in a topic that was made again, as if it were the old one.
-        checkTopic.run();
+        var _ = checks.partitions.getAsInt();
+        return checks.mayCommit.test(false) && send(offsets);
+    }
+
+    /**
+     * Records a batch before it is written. False if the group has moved on.
+     *
+     * @param needsOrder whether it has writes whose order among those of their keys matters
+     */
+    boolean announce(Map<TopicPartition, OffsetAndMetadata> intents, boolean needsOrder) {
+        int partitions = checks.partitions.getAsInt();
+        if (needsOrder) {
+            growth.requireOrder(partitions);
+        }
+        return checks.mayCommit.test(true) && send(intents);
+    }
+
+    private boolean send(Map<TopicPartition, OffsetAndMetadata> offsets) {
         try {
             consumer.commitSync(offsets);
         } catch (CommitFailedException | RebalanceInProgressException e) {
@@ -169,9 +172,19 @@ final class Group {
 
     private Note own(TopicPartition source, long offset, Note note) {
         Origin origin = note.origin();
+        boolean fedByOldRelease = origin == null && !note.equals(Note.NONE) && (offset > 0 || note.intent() != null);
+        if (fedByOldRelease && checks.restore.likely()) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The group's offset of " + source + " is from a release before 0.3.0, which names no dataset, and "
+                            + ends.dataset() + " was restored or made anew. It could lack messages before offset "
+                            + offset + ". With Kafka's tools, set the group's offsets to the first messages that the"
+                            + " rows lack, even if that is where they are");
+        }
         if (origin == null || origin.ends().equals(ends)) {
             return note;
         }
+        SavedWrites restored = checks.restore.writes();
         String cause;
         if (!origin.ends().dataset().equals(ends.dataset())) {
             cause = "the feed of " + origin.ends().dataset() + ", and each would get only part of the topic. Give "
@@ -193,9 +206,9 @@ final class Group {
         } else if (offset > 0 && fedUntilMs(note, origin) >= restored.getBeforeMs()) {
             cause = "an earlier dataset named " + ends.dataset() + ", which it may have fed after "
                     + Instant.ofEpochMilli(restored.getBeforeMs()) + ". This one is sure to have only what was saved"
-                    + " before, and could lack messages. With Kafka's tools, set the group's offsets to where it stood"
-                    + " then, or to where they are if none came";
-        } else if (!confirmed) {
+                    + " before, and could lack messages. With Kafka's tools, set the group's offsets to the first messages that"
+                    + " the rows lack, or to where they are if none came";
+        } else if (!checks.confirmed) {
             cause = "an earlier dataset named " + ends.dataset() + ". This one was restored with all that the"
                     + " group has saved. To go on from there, run once with --confirm. Otherwise set its offsets with Kafka's tools";
         } else {

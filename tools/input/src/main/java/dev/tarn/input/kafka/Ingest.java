@@ -5,17 +5,15 @@ import static dev.tarn.client.TarnClient.await;
 import com.google.common.base.Throwables;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.States;
 import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.write.IdRules;
+import dev.tarn.push.write.Restore;
 import dev.tarn.push.write.WriteRules;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -40,17 +38,22 @@ public final class Ingest {
         JSON
     }
 
+    /** Where producers began to use a topic's new partitions: an offset for each partition that it then had. */
+    public record Switch(List<Long> offsets) {}
+
     /**
      * What to read.
      *
      * @param consumer Kafka's settings, {@code bootstrap.servers} among them
      * @param avroSchema the schema of the values; null for JSON
      * @param keys null to learn it from the messages
+     * @param grownAt in their order
      * @param skipBad whether to pass over a message that doesn't fit, rather than stop at it
+     * @param ignoreUnknown whether to leave out the fields that the dataset lacks, rather than stop at them
      * @param once whether to stop after the messages that are there at the start
      * @param fromBeginning whether a group without offsets may replay the topic over what the dataset has
-     * @param confirm whether to go on where a delete may have been missed, a batch may count twice, or the offsets are
-     *     those of an earlier dataset of this name
+     * @param confirm whether to go on where a delete may have been missed, messages may count twice or out of order,
+     *     or the offsets are those of an earlier dataset of this name
      */
     public record Options(
             String topic,
@@ -58,7 +61,9 @@ public final class Ingest {
             @Nullable Schema avroSchema,
             @Nullable KeyFormat keys,
             WriteRules rules,
+            List<Switch> grownAt,
             boolean skipBad,
+            boolean ignoreUnknown,
             boolean once,
             boolean fromBeginning,
             boolean confirm) {}
@@ -94,8 +99,11 @@ public final class Ingest {
                 Consumer<byte[], byte[]> consumer = topic.newConsumer()) {
             long endsMs = sink.nowMs();
             Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
-            refuseUnaskedReplay(topic, consumer, ends);
-            TopicFeed feed = newFeed(topic, consumer, sink);
+            FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends);
+            first.check();
+            Growth growth = new Growth(options.topic, options.grownAt, options.confirm);
+            growth.requireWithin(ends);
+            TopicFeed feed = newFeed(topic, consumer, sink, first, growth);
             while (!stop.getAsBoolean()) {
                 try {
                     long nowMs = sink.nowMs();
@@ -108,7 +116,8 @@ public final class Ingest {
                         break;
                     }
                 } catch (OffsetOutOfRangeException e) {
-                    topic.requireSameId();
+                    // A topic that was made again is the better thing to report.
+                    var _ = topic.currentPartitions();
                     throw outOfRange(e, topic);
                 } catch (TimeoutException e) {
                     LOG.warn("The topic's cluster doesn't answer; trying again: {}", e.getMessage());
@@ -125,25 +134,20 @@ public final class Ingest {
         }
     }
 
-    private TopicFeed newFeed(SourceTopic topic, Consumer<byte[], byte[]> consumer, DatasetSink sink) {
+    private TopicFeed newFeed(
+            SourceTopic topic, Consumer<byte[], byte[]> consumer, DatasetSink sink, FirstRun first, Growth growth) {
         Note.Ends ends = new Note.Ends(dataset.getSpec().getName(), dataset.getId(), topic.id());
-        boolean ordered = !dataset.getSpec().getOrderBy().isEmpty();
+        Group.Checks checks =
+                new Group.Checks(topic::currentPartitions, first::admits, options.confirm, Restore.of(dataset));
         return new TopicFeed(
                 consumer,
-                new Group(
-                        consumer,
-                        options.topic,
-                        ends,
-                        topic::requireSameId,
-                        options.confirm,
-                        States.restoredWrites(dataset)),
+                new Group(consumer, options.topic, ends, growth, checks),
+                growth,
                 new TopicFeed.Settings(
                         options.topic,
                         topic.sourceName(),
                         topic.feedName(),
-                        ordered,
-                        options.rules.id() != null,
-                        options.rules.id() != null && dataset.getTakesIds(),
+                        IdRules.of(dataset, options.rules),
                         BATCH_BYTES),
                 sink);
     }
@@ -157,41 +161,5 @@ public final class Ingest {
                 : null;
         long end = parted != null ? parted.offset() : topic.end(source.partition());
         return end < first.getValue() ? Group.truncated(source, end) : Group.expired(source, first.getValue());
-    }
-
-    /** Kafka forgets an idle group's offsets, after a week by default, and the next run then looks like a first one. */
-    private void refuseUnaskedReplay(
-            SourceTopic topic, Consumer<byte[], byte[]> consumer, Map<TopicPartition, Long> ends) {
-        if (options.fromBeginning
-                || consumer.committed(ends.keySet()).values().stream().anyMatch(Objects::nonNull)) {
-            return;
-        }
-        String name = dataset.getSpec().getName();
-        if (dataset.getStreamed()) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    name + " has streamed writes, but the consumer group has no offsets in "
-                            + options.topic + ": it is new to the topic, or they have expired. Old messages would"
-                            + " overwrite newer values, and expired ones be missed. To go ahead, add --from-beginning");
-        }
-        // One that is still loading, or held, will be served beneath whatever is fed now.
-        List<Push> pushes = dataset.getPushesList().stream()
-                .filter(push -> States.running(push)
-                        || push.getId() == States.currentVersion(dataset).getPushId())
-                .toList();
-        if (pushes.isEmpty() || consumer.beginningOffsets(ends.keySet()).equals(ends)) {
-            return;
-        }
-        // A restored dataset has a new id, and all that it was fed is in its push.
-        List<String> earlier = topic.groups(Pattern.compile(Pattern.quote("tarn-" + name + "-") + "[0-9a-f]{8,16}"));
-        boolean goesByEventTime = options.rules.at() != null && pushes.stream().allMatch(Push::hasEventsFromMs);
-        if (!earlier.isEmpty() || (options.rules.merges() && !goesByEventTime)) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "The consumer group has no offsets in " + options.topic + ", and the rows that were pushed to "
-                            + name + " may already hold its messages, as after a restore. To go on where "
-                            + (earlier.isEmpty() ? "an earlier group" : "the group " + String.join(" or ", earlier))
-                            + " stopped, give it as group.id. To read all of them, add --from-beginning");
-        }
     }
 }

@@ -12,7 +12,6 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Row;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -29,8 +28,15 @@ import org.jspecify.annotations.Nullable;
  * otherwise from the message's key. A dataset of bytes takes both as they are.
  */
 final class MessageDecoder {
+    /** Stands for the fields that an Avro value has after those of its schema. */
+    static final String LEFT_OVER = "the bytes after the last field";
+
     /** Shows the messages around one. */
     interface Neighbours extends BiConsumer<ConsumerRecord<byte[], byte[]>, Consumer<ConsumerRecord<byte[], byte[]>>> {}
+
+    private static final String NOT_AVRO = "the value is not plain Avro binary of the given schema";
+
+    private record Parsed(Row row, boolean leftOver) {}
 
     private final @Nullable GenericDatumReader<GenericRecord> avro;
     private final MessageKeys keys;
@@ -51,28 +57,54 @@ final class MessageDecoder {
         writes = newer;
     }
 
-    /** Whether the message is a sound value of the Avro schema, and the dataset can't take that. */
-    boolean hasUnfitSchema(ConsumerRecord<byte[], byte[]> message) {
-        if (avro == null || message.value() == null || writes.takes(avro.getSchema())) {
+    /**
+     * Whether the message is a sound value of the Avro schema, and the dataset can't take that.
+     *
+     * @param onlyKnown whether the fields that the dataset lacks are left out
+     */
+    boolean hasUnfitSchema(ConsumerRecord<byte[], byte[]> message, boolean onlyKnown) {
+        KnownFields known = avro == null ? null : knownFields(message);
+        if (avro == null || known == null || (!onlyKnown && known.unknown().contains(LEFT_OVER))) {
             return false;
+        }
+        return !writes.takes(onlyKnown ? ((Row.Avro) known.row()).fields().getSchema() : avro.getSchema());
+    }
+
+    /** Null if the message has no row, or the dataset no schema. */
+    @Nullable
+    KnownFields knownFields(ConsumerRecord<byte[], byte[]> message) {
+        if (message.value() == null || codec().isBytes()) {
+            return null;
         }
         try {
-            var _ = read(avro, message.value());
-            return true;
+            Parsed parsed = parseStart(message.value());
+            KnownFields known = KnownFields.of(parsed.row, codec().schemas().newestRow(), writes::steers);
+            if (parsed.leftOver) {
+                known.unknown().add(LEFT_OVER);
+            }
+            return known;
         } catch (TarnException garbage) {
-            return false;
+            return null;
         }
+    }
+
+    /** Empty if the row would only have set fields that are left out. */
+    List<Change> decode(ConsumerRecord<byte[], byte[]> message, KnownFields known) {
+        return writes.setsNothing(known.row()) ? List.of() : decode(message, known.row());
     }
 
     List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
         if (message.value() == null) {
-            return List.of(writes.tombstone(messageKey(message), Instant.ofEpochMilli(message.timestamp())));
+            return List.of(writes.tombstone(messageKey(message)));
         }
         if (codec().isBytes()) {
             Limits.checkValue(message.value());
             return List.of(Change.put(messageKey(message), message.value()));
         }
-        Row row = parse(message.value());
+        return decode(message, parse(message.value()));
+    }
+
+    private List<Change> decode(ConsumerRecord<byte[], byte[]> message, Row row) {
         return writes.hasKey(row) ? ownKeyed(message, row) : writes.of(messageKey(message), row);
     }
 
@@ -102,9 +134,9 @@ final class MessageDecoder {
 
     private void learnFrom(ConsumerRecord<byte[], byte[]> message) {
         try {
-            Row row = message.value() == null ? null : parse(message.value());
-            if (row != null && writes.hasKey(row)) {
-                var _ = ownKeyed(message, row);
+            KnownFields known = knownFields(message);
+            if (known != null && writes.hasKey(known.row())) {
+                var _ = ownKeyed(message, known.row());
             }
         } catch (TarnException bad) {
             // It teaches nothing, and is reported when its turn comes.
@@ -112,30 +144,35 @@ final class MessageDecoder {
     }
 
     private Row parse(byte[] value) {
+        Parsed parsed = parseStart(value);
+        if (parsed.leftOver) {
+            throw new TarnException(ErrorCode.INVALID, NOT_AVRO);
+        }
+        return parsed.row;
+    }
+
+    private Parsed parseStart(byte[] value) {
         if (avro != null) {
-            return new Row.Avro(read(avro, value));
+            return read(avro, value);
         }
         JsonNode row = Json.parse(value);
         if (!row.isObject()) {
             throw new TarnException(ErrorCode.INVALID, "the value is not a JSON object");
         }
-        return new Row.Json(row);
+        return new Parsed(new Row.Json(row), false);
     }
 
     private DatasetCodec codec() {
         return writes.codec();
     }
 
-    private static GenericRecord read(GenericDatumReader<GenericRecord> reader, byte[] value) {
+    private static Parsed read(GenericDatumReader<GenericRecord> reader, byte[] value) {
         BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(value, null);
         try {
             GenericRecord row = reader.read(null, decoder);
-            if (!decoder.isEnd()) {
-                throw new IOException("Bytes are left over");
-            }
-            return row;
+            return new Parsed(new Row.Avro(row), !decoder.isEnd());
         } catch (IOException | RuntimeException e) {
-            throw new TarnException(ErrorCode.INVALID, "the value is not plain Avro binary of the given schema", e);
+            throw new TarnException(ErrorCode.INVALID, NOT_AVRO, e);
         }
     }
 }

@@ -24,33 +24,20 @@ record Note(
     private static final String ID = "([0-9a-z]{1,13})";
     private static final Pattern FORMAT_1 = Pattern.compile("tarn-1 writing to " + NUMBER + " until " + NUMBER);
     private static final Pattern FORMATS_2_AND_3 = Pattern.compile("tarn-(?:2|3 dataset (\\S+) " + ID
-            + " topic (\\S+) of ([0-9]{1,9}) pass " + ID + "(?: wrote " + NUMBER + ")?(?: replaying to " + NUMBER
-            + " since " + NUMBER + "(?: after " + NUMBER + ")?"
-            + ")?) caught up " + NUMBER
+            + " topic (\\S+) of ([0-9]{1,9}) pass " + ID + "(?: wrote " + NUMBER + ")?"
+            // Release 0.3.0 could note a wait for write ids to be forgotten.
+            + "(?: replaying to [0-9]+ since [0-9]+(?: after [0-9]+)?)?) caught up " + NUMBER
             + "(?: writing to " + NUMBER + " from " + NUMBER + " until " + NUMBER + ")?");
 
     /** What is fed from what. A topic or a dataset that is made again has another id. */
     record Ends(String dataset, long datasetId, String topicId) {}
 
     /**
-     * @param partitions how many the topic had when the group began
+     * @param partitions for how many the messages from the offset on were produced; see {@link Growth}
      * @param pass starts the ids of the partition's writes; see {@link Progress#pass}
      * @param wroteMs when the group last saved a batch with messages of the partition; 0 if never
-     * @param replay null if no other group can have fed the dataset what comes next, with the same ids
      */
-    record Origin(
-            Ends ends,
-            int partitions,
-            long pass,
-            long wroteMs,
-            @Nullable Replay replay) {}
-
-    /**
-     * The messages below {@code end} were there when the group began, was moved or came back, at {@code sinceMs}.
-     *
-     * @param afterMs the group's own earlier writes lie before this; 0 if their ids were all forgotten by then
-     */
-    record Replay(long end, long sinceMs, long afterMs) {}
+    record Origin(Ends ends, int partitions, long pass, long wroteMs) {}
 
     /** The messages below {@code end} were first sent at {@code fromMs}, and can count only before {@code untilMs}. */
     record Intent(long end, long fromMs, long untilMs) {}
@@ -76,15 +63,14 @@ record Note(
                                 new Ends(parts.group(1), id(parts, 2), parts.group(3)),
                                 (int) number(parts, 4),
                                 id(parts, 5),
-                                parts.group(6) == null ? 0 : number(parts, 6),
-                                parts.group(7) == null
-                                        ? null
-                                        : new Replay(
-                                                number(parts, 7),
-                                                number(parts, 8),
-                                                parts.group(9) == null ? 0 : number(parts, 9))),
-                number(parts, 10),
-                parts.group(11) == null ? null : new Intent(number(parts, 11), number(parts, 12), number(parts, 13)));
+                                parts.group(6) == null ? 0 : number(parts, 6)),
+                number(parts, 7),
+                parts.group(8) == null ? null : new Intent(number(parts, 8), number(parts, 9), number(parts, 10)));
+    }
+
+    /** Whether no feed is known to have written up to this offset, as when Kafka's tools have set it. */
+    boolean isUnfed() {
+        return equals(NONE) || (origin != null && origin.wroteMs == 0 && intent == null);
     }
 
     /** The latest time at which the feed is known to have run. */
@@ -97,13 +83,7 @@ record Note(
                         ? "tarn-2"
                         : "tarn-3 dataset " + origin.ends.dataset + " " + text(origin.ends.datasetId) + " topic "
                                 + origin.ends.topicId + " of " + origin.partitions + " pass " + text(origin.pass)
-                                + (origin.wroteMs == 0 ? "" : " wrote " + origin.wroteMs)
-                                + (origin.replay == null
-                                        ? ""
-                                        : " replaying to " + origin.replay.end + " since " + origin.replay.sinceMs
-                                                + (origin.replay.afterMs == 0
-                                                        ? ""
-                                                        : " after " + origin.replay.afterMs)))
+                                + (origin.wroteMs == 0 ? "" : " wrote " + origin.wroteMs))
                 + " caught up " + caughtUpMs
                 + (intent == null
                         ? ""

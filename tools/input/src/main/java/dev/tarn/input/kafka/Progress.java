@@ -1,7 +1,5 @@
 package dev.tarn.input.kafka;
 
-import dev.tarn.protocol.Limits;
-import dev.tarn.push.write.IdReplay;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -29,7 +27,6 @@ final class Progress {
 
     private long pass;
     private long wroteMs;
-    private Note.@Nullable Replay replay;
     private OffsetAndMetadata read;
     private OffsetAndMetadata saved;
 
@@ -40,22 +37,7 @@ final class Progress {
         skipped = start.committed() ? read.offset() : null;
         caughtUpMs = note.caughtUpMs();
         pass = note.origin() != null ? note.origin().pass() : note.intent() != null ? NO_PASS : newPass();
-        replay = note.origin() == null ? null : note.origin().replay();
         wroteMs = note.origin() == null ? 0 : note.origin().wroteMs();
-    }
-
-    /**
-     * Whether an earlier run's replay must go on, since a new one would outwait the ids that it has sent. After a whole
-     * window those are forgotten anyway.
-     *
-     * @param leftMs none of the group's earlier writes is as late
-     */
-    boolean resumesReplay(long nowMs, long leftMs) {
-        Note.Replay earlier = replay();
-        return earlier != null
-                && leftMs > earlier.sinceMs()
-                && nowMs - earlier.sinceMs() < IdReplay.WAIT.toMillis()
-                && nowMs - Math.max(wroteMs, earlier.sinceMs()) < Limits.ID_WINDOW_MS;
     }
 
     void wrote(long nowMs) {
@@ -64,16 +46,6 @@ final class Progress {
 
     long wroteMs() {
         return wroteMs;
-    }
-
-    /** @param afterMs none of the group's earlier writes is as late */
-    void startReplay(long end, long nowMs, long afterMs) {
-        replay = new Note.Replay(end, nowMs, nowMs - afterMs >= Limits.ID_WINDOW_MS ? 0 : afterMs);
-    }
-
-    /** Null once it is all saved. */
-    Note.@Nullable Replay replay() {
-        return replay != null && saved.offset() < replay.end() ? replay : null;
     }
 
     /**

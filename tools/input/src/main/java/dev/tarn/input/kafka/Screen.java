@@ -1,6 +1,8 @@
 package dev.tarn.input.kafka;
 
+import com.google.common.base.Ascii;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.OptionNeeded;
@@ -16,6 +18,8 @@ import org.slf4j.LoggerFactory;
 /** Decodes messages by the dataset's newest schema, and stops at one that doesn't fit, or skips it. */
 final class Screen {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
+    private static final String UNFIT_SCHEMA = ". The Avro schema lacks a column that the writes need, or fits none of"
+            + " the dataset's schemas. Correct the options, or register one with `tarn dataset schema`";
 
     interface Schemas {
         /** As this process last saw it. */
@@ -32,6 +36,7 @@ final class Screen {
     private final Map<Integer, Long> knownBelow = new HashMap<>();
 
     private int shownSchema;
+    private boolean warnedOfUnknown;
     private long messages;
     private long skipped;
 
@@ -47,43 +52,110 @@ final class Screen {
         return new Ingest.Counts(messages, skipped, writes);
     }
 
+    /** Runs a check, and names the message in its failure. */
+    static void locating(ConsumerRecord<byte[], byte[]> message, Runnable check) {
+        try {
+            check.run();
+        } catch (TarnException e) {
+            throw refusal(message, e, "");
+        }
+    }
+
     /** Empty if the message is skipped. */
     List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
         useNewestSchemas();
-        List<Change> changes = List.of();
+        List<Change> changes;
         try {
             changes = decoder.decode(message);
         } catch (TarnException e) {
-            String problem = "Topic %s, partition %d, offset %d: %s"
-                    .formatted(message.topic(), message.partition(), message.offset(), e.getMessage());
-            // Such a message isn't bad: an option is missing, and all like it would be lost.
-            if (e instanceof OptionNeeded) {
-                throw new TarnException(e.code(), problem, e);
-            }
-            boolean bad = DatasetCodec.blamesInput(e);
-            if (bad && decoder.hasUnfitSchema(message)) {
-                bad = false;
-                problem += ". The Avro schema lacks a column that the writes need, or fits none of the dataset's"
-                        + " schemas. Correct the options, or register one with `tarn dataset schema`";
-            }
-            if (!options.skipBad()) {
-                throw new TarnException(
-                        e.code(), problem + (bad ? ". To pass over such messages, add --skip-bad" : ""), e);
-            }
-            // It may rest on any schema that was registered before it was sent, and a skip can't be taken back.
-            if (message.offset() >= knownBelow.getOrDefault(message.partition(), 0L)) {
+            // It may rest on any schema that was registered before it was sent, and what is left out is gone for good.
+            if ((options.skipBad() || options.ignoreUnknown())
+                    && message.offset() >= knownBelow.getOrDefault(message.partition(), 0L)) {
                 knownBelow.put(
                         message.partition(), Math.max(schemas.catchUp(message.partition()), message.offset() + 1));
                 return decode(message);
             }
-            if (!bad) {
-                throw new TarnException(e.code(), problem, e);
-            }
-            skipped++;
-            LOG.warn("Skipped: {}", problem);
+            changes = withoutUnknown(message, e);
         }
         messages++;
         return changes;
+    }
+
+    private List<Change> withoutUnknown(ConsumerRecord<byte[], byte[]> message, TarnException failure) {
+        KnownFields known = decoder.knownFields(message);
+        if (known == null || known.unknown().isEmpty()) {
+            return skip(message, failure);
+        }
+        List<Change> changes;
+        try {
+            changes = decoder.decode(message, known);
+        } catch (TarnException rest) {
+            // The unknown fields may be the ones that seem to be missing, under new names.
+            if (options.ignoreUnknown()) {
+                return skip(message, rest);
+            }
+            throw unknownFields(message, known, failure);
+        }
+        if (!options.ignoreUnknown()) {
+            throw unknownFields(message, known, failure);
+        }
+        if (!warnedOfUnknown) {
+            LOG.warn("Leaving out unknown fields, such as {}", show(known));
+            warnedOfUnknown = true;
+        }
+        return changes;
+    }
+
+    private TarnException unknownFields(
+            ConsumerRecord<byte[], byte[]> message, KnownFields known, TarnException failure) {
+        if (decoder.hasUnfitSchema(message, false)) {
+            return refusal(message, failure, UNFIT_SCHEMA);
+        }
+        if (!DatasetCodec.blamesInput(failure)) {
+            return refusal(message, failure, "");
+        }
+        String cause = known.unknown().contains(MessageDecoder.LEFT_OVER)
+                ? "bytes are left over after the fields of the Avro schema, as when a producer has added one. Give its"
+                        + " schema with --avro, or if the new fields come last, add --ignore-unknown to leave them out"
+                : "the dataset's schema lacks " + show(known) + ". Register a schema that has such fields with `tarn"
+                        + " dataset schema`, or add --ignore-unknown to leave them out";
+        return refusal(message, new TarnException(ErrorCode.INVALID, cause, failure), "");
+    }
+
+    /** Throws unless the message itself is at fault, and may be skipped. */
+    private List<Change> skip(ConsumerRecord<byte[], byte[]> message, TarnException failure) {
+        // Such a message isn't bad: an option or a schema is missing, and all like it would be lost.
+        if (failure instanceof OptionNeeded || !DatasetCodec.blamesInput(failure)) {
+            throw refusal(message, failure, "");
+        }
+        if (decoder.hasUnfitSchema(message, options.ignoreUnknown())) {
+            throw refusal(message, failure, UNFIT_SCHEMA);
+        }
+        if (DatasetCodec.blamesUnknownName(failure) && !options.ignoreUnknown()) {
+            throw refusal(
+                    message,
+                    failure,
+                    ". If that name is new, register a schema that has it with `tarn dataset schema`. To pass over"
+                            + " such messages, give both --ignore-unknown and --skip-bad");
+        }
+        if (!options.skipBad()) {
+            throw refusal(message, failure, ". To pass over such messages, add --skip-bad");
+        }
+        skipped++;
+        LOG.warn("Skipped: {}", refusal(message, failure, "").getMessage());
+        return List.of();
+    }
+
+    private static String show(KnownFields known) {
+        return Ascii.truncate(known.unknown().toString(), 200, "...]");
+    }
+
+    private static TarnException refusal(ConsumerRecord<byte[], byte[]> message, TarnException cause, String advice) {
+        return new TarnException(
+                cause.code(),
+                "Topic %s, partition %d, offset %d: %s%s"
+                        .formatted(message.topic(), message.partition(), message.offset(), cause.getMessage(), advice),
+                cause);
     }
 
     /** A row that was whole may lack a column that a push has added since. */

@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -50,7 +51,7 @@ final class SourceTopic implements AutoCloseable {
     private final String topic;
     private final Map<String, Object> settings = new HashMap<>();
     private final Admin admin;
-    private final Supplier<Uuid> id = Suppliers.memoize(this::askId);
+    private final Supplier<Uuid> id = Suppliers.memoize(() -> describe().topicId());
     private final Supplier<Long> tombstoneLifeMs =
             Suppliers.memoizeWithExpiration(this::askTombstoneLifeMs, Duration.ofMinutes(1));
 
@@ -94,10 +95,13 @@ final class SourceTopic implements AutoCloseable {
         return id.get().toString();
     }
 
-    void requireSameId() {
-        if (!askId().equals(id.get())) {
+    /** How many there are now, by a broker's word and not the consumer's cache. Throws if the topic has another id. */
+    int currentPartitions() {
+        TopicDescription now = describe();
+        if (!now.topicId().equals(id.get())) {
             throw deleted();
         }
+        return now.partitions().size();
     }
 
     /** The offset that the partition's next message will get. */
@@ -183,11 +187,10 @@ final class SourceTopic implements AutoCloseable {
         }
     }
 
-    private Uuid askId() {
+    private TopicDescription describe() {
         try {
-            return requireNonNull(ask(admin.describeTopics(List.of(topic)).allTopicNames())
-                            .get(topic))
-                    .topicId();
+            return requireNonNull(
+                    ask(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
         } catch (UnknownTopicOrPartitionException e) {
             throw deleted();
         }

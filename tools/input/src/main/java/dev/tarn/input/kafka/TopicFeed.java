@@ -2,16 +2,17 @@ package dev.tarn.input.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Sets;
 import dev.tarn.input.kafka.Note.Intent;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.Change.Kind;
+import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.WriteIds;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -24,9 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -60,7 +60,7 @@ final class TopicFeed {
     private static final long RETRY_MS = 1_000;
     private static final long NEVER = Long.MAX_VALUE;
     private static final Duration POLL = Duration.ofMillis(200);
-    private static final Set<ErrorCode> PASSING =
+    static final Set<ErrorCode> PASSING =
             EnumSet.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED);
 
     /** The world outside the topic. */
@@ -74,12 +74,6 @@ final class TopicFeed {
         /** Tells which of these changes counted between two times that have passed. */
         Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs);
 
-        /** Whether the log shows an id that is still remembered. False without the read right. */
-        boolean hasRecentIds();
-
-        /** See {@link dev.tarn.push.write.IdReplay#remembersKeys}. */
-        boolean remembersKeys(List<Change> changes, long afterMs, long beforeMs);
-
         /** Offsets are missing among messages that were written at most so long ago. Throws if that can hide a delete. */
         void checkHole(TopicPartition source, long ageMs);
 
@@ -91,28 +85,30 @@ final class TopicFeed {
     /**
      * @param source differs from that of any other topic
      * @param name differs from that of any other feed of the dataset
-     * @param ordered whether a column decides which write wins
-     * @param hasIds whether rows bring their own
-     * @param mayReplay whether the dataset may have had those ids before
      * @param batchBytes it polls until a batch has about so many
      */
-    record Settings(
-            String topic,
-            String source,
-            String name,
-            boolean ordered,
-            boolean hasIds,
-            boolean mayReplay,
-            long batchBytes) {}
+    record Settings(String topic, String source, String name, IdRules ids, long batchBytes) {
+        boolean ordered() {
+            return ids.ordered();
+        }
+
+        /** Whether rows bring their own. */
+        boolean hasIds() {
+            return ids.rules().id() != null;
+        }
+    }
 
     private final Consumer<byte[], byte[]> consumer;
     private final Group group;
+    private final Growth growth;
     private final Sink sink;
     private final Settings settings;
     private final Batch batch = new Batch();
     private final Map<TopicPartition, Progress> assigned = new HashMap<>();
     private final Set<TopicPartition> inBatch = new HashSet<>();
     private final Map<TopicPartition, Long> mustReach = new HashMap<>();
+    /** Partitions that aren't read on, as their next message waits for a {@link Growth} or was refused. */
+    private final Set<TopicPartition> held = new HashSet<>();
     /** Partitions whose progress is saved, but not yet committed. */
     private final Map<TopicPartition, OffsetAndMetadata> saved = new HashMap<>();
 
@@ -122,7 +118,10 @@ final class TopicFeed {
     /** Partitions that were assigned, and whose notes have yet to be read. */
     private @Nullable Set<TopicPartition> arrived;
 
-    private ReplayHold hold = new ReplayHold();
+    /** Stops the feed once the messages before it are saved. */
+    private @Nullable TarnException refusal;
+
+    private boolean needsOrder;
     private boolean joined;
     private int batchMessages;
     private long batchBytes;
@@ -134,9 +133,10 @@ final class TopicFeed {
     /** The same, from this time on. */
     private long sentUntilMs;
 
-    TopicFeed(Consumer<byte[], byte[]> consumer, Group group, Settings settings, Sink sink) {
+    TopicFeed(Consumer<byte[], byte[]> consumer, Group group, Growth growth, Settings settings, Sink sink) {
         this.consumer = consumer;
         this.group = group;
+        this.growth = growth;
         this.sink = sink;
         this.settings = settings;
         consumer.subscribe(List.of(settings.topic), new Rebalances());
@@ -153,7 +153,7 @@ final class TopicFeed {
                 && !polled.hasNext()
                 && inBatch.isEmpty()
                 && mustReach.isEmpty()
-                && assigned.keySet().stream().allMatch(source -> position(source) >= ends.getOrDefault(source, 0L))
+                && hasRead(ends)
                 && group.hasReached(Maps.filterKeys(ends, source -> !assigned.containsKey(source)));
     }
 
@@ -164,7 +164,7 @@ final class TopicFeed {
      */
     void step(Map<TopicPartition, Long> ends, long endsMs) {
         boolean more = read(POLL);
-        while (more && batchMessages < Limits.KEYS_PER_REQUEST && batchBytes < settings.batchBytes) {
+        while (more && refusal == null && batchMessages < Limits.KEYS_PER_REQUEST && batchBytes < settings.batchBytes) {
             more = read(Duration.ZERO);
         }
         long nowMs = sink.nowMs();
@@ -175,12 +175,13 @@ final class TopicFeed {
             }
         });
         mustReach.entrySet().removeIf(end -> position(end.getKey()) >= end.getValue());
-        if (mustReach.isEmpty() && hold.holds(nowMs, this::remembersKeys)) {
-            consumer.pause(assigned.keySet());
-            finish();
-        } else if (mustReach.isEmpty()) {
-            consumer.resume(consumer.paused());
+        if (mustReach.isEmpty()) {
             save();
+            if (inBatch.isEmpty()) {
+                stopIfRefused();
+                passSwitches();
+            }
+            consumer.resume(Sets.difference(consumer.paused(), held).immutableCopy());
         } else {
             // Only the batch that was cut short may grow, which bounds its size.
             consumer.pause(assigned.keySet().stream()
@@ -209,7 +210,11 @@ final class TopicFeed {
         for (; polled.hasNext(); polled.next()) {
             take(requireNonNull(polled.peek()));
         }
-        polledTo.forEach((source, position) -> progress(source).polledTo(position));
+        polledTo.forEach((source, position) -> {
+            if (!waits(source, position.offset() - 1)) {
+                progress(source).polledTo(position);
+            }
+        });
         polledTo = Map.of();
         return any;
     }
@@ -229,30 +234,135 @@ final class TopicFeed {
 
     private void take(ConsumerRecord<byte[], byte[]> message) {
         TopicPartition source = new TopicPartition(message.topic(), message.partition());
-        List<Change> changes = sink.decode(message);
-        Progress progress = progress(source);
-        Note.Replay replay = progress.replay();
-        if (replay != null) {
-            hold.add(message, changes, replay);
+        if (waits(source, message.offset())) {
+            return;
         }
+        boolean resumed = message.offset() < mustReach.getOrDefault(source, 0L);
+        List<Change> changes;
+        boolean ordering;
+        try {
+            changes = sink.decode(message);
+            ordering = changes.stream().anyMatch(change -> needsOrder(change, message));
+            // An earlier release's batch must be finished under the ids that it has, or its additions would count
+            // twice.
+            if (!resumed) {
+                Screen.locating(message, () -> {
+                    settings.ids.requireSafe(changes);
+                    if (ordering) {
+                        growth.requireOnePartition(message);
+                    }
+                });
+            }
+        } catch (TarnException e) {
+            if (resumed) {
+                throw stopped(
+                        e, "It lies in a batch that an earlier run left unfinished, and any part of that may be saved");
+            }
+            refusal = refusal == null ? e : refusal;
+            hold(source);
+            return;
+        }
+        Progress progress = progress(source);
         inBatch.add(source);
         progress.countMessage();
+        progress.polledTo(new OffsetAndMetadata(message.offset() + 1, message.leaderEpoch(), ""));
         batchMessages++;
+        needsOrder |= ordering;
         for (int place = 0; place < changes.size(); place++) {
             add(changes.get(place), place, message, progress.pass());
         }
     }
 
+    /** Additions commute, and an order column decides between rows. It can't order a tombstone, or sums and a delete. */
+    private boolean needsOrder(Change change, ConsumerRecord<byte[], byte[]> message) {
+        return switch (change.kind()) {
+            case ADD -> false;
+            case APPEND -> true;
+            case SET -> !settings.ordered();
+            case WHOLE ->
+                !settings.ordered()
+                        || message.value() == null
+                        || settings.ids.rules().merges();
+        };
+    }
+
+    /** Whether a message at this offset must be left for later. If so, its partition is held. */
+    private boolean waits(TopicPartition source, long offset) {
+        long limit = Math.max(growth.waitsFrom(source), mustReach.getOrDefault(source, 0L));
+        if (offset >= limit && !held.contains(source)) {
+            progress(source).polledTo(new OffsetAndMetadata(limit));
+            hold(source);
+        }
+        return held.contains(source);
+    }
+
+    private void hold(TopicPartition source) {
+        held.add(source);
+        consumer.seek(source, progress(source).read());
+        consumer.pause(List.of(source));
+    }
+
+    /** Between two batches. */
+    private void passSwitches() {
+        for (var next = growth.next(); !next.isEmpty() && hasRead(next); next = growth.next()) {
+            // No note may lie past the switch while another lies before it.
+            finish();
+            if (!group.hasReached(next)) {
+                return;
+            }
+            growth.pass();
+            held.clear();
+            renewNotes();
+        }
+    }
+
+    private boolean hasRead(Map<TopicPartition, Long> offsets) {
+        return assigned.keySet().stream().allMatch(source -> position(source) >= offsets.getOrDefault(source, 0L));
+    }
+
+    /** Between two batches. */
+    private void stopIfRefused() {
+        if (refusal == null) {
+            return;
+        }
+        if (refusal.getCause() instanceof Growth.MovedKey) {
+            growth.doubt();
+        }
+        renewNotes();
+        finish();
+        throw stopped(refusal, "The messages before it are saved, and it and those after it in its partition are not");
+    }
+
+    private void renewNotes() {
+        assigned.forEach((source, progress) -> {
+            // The note of an unfinished batch must stay.
+            if (!mustReach.containsKey(source)) {
+                saved.put(source, group.offset(progress.saved(), progress, null));
+            }
+        });
+    }
+
+    private TarnException stopped(TarnException cause, String account) {
+        Map<Integer, Long> offsets = new TreeMap<>();
+        assigned.forEach((source, progress) ->
+                offsets.put(source.partition(), progress.saved().offset()));
+        return new TarnException(
+                cause.code(),
+                cause.getMessage() + ". " + account + ". The next run goes on at these offsets, by partition: "
+                        + offsets,
+                cause);
+    }
+
     private void add(Change change, int place, ConsumerRecord<byte[], byte[]> message, long pass) {
         boolean inherited = pass == Progress.NO_PASS;
         // Rows' own ids outlast a pass and a group, so those of the tombstones between them must too.
-        String feed = inherited || settings.hasIds
+        String feed = inherited || settings.hasIds()
                 ? (inherited ? settings.name : settings.source) + "-" + message.partition()
                 : Note.text(pass);
         String row = feed + "-" + message.offset();
         String id;
         // Earlier releases joined a key's sets under the last one's id, so those are all sent anew.
-        if (inherited && (settings.hasIds || settings.ordered || change.kind() != Kind.SET)) {
+        if (inherited && (settings.hasIds() || settings.ordered() || change.kind() != Kind.SET)) {
             id = WriteIds.byPlace(row, change, place);
         } else if (change.id() != null) {
             id = change.id();
@@ -262,25 +372,15 @@ final class TopicFeed {
         }
         // Among rows with their own ids, any write may be a repeat, which must undo nothing. But earlier releases
         // never sent the rows before a tombstone, which would now count alone.
-        boolean lastWins = !settings.ordered && (!settings.hasIds || (inherited && change.id() == null));
+        boolean lastWins = !settings.ordered() && (!settings.hasIds() || (inherited && change.id() == null));
         batch.add(change.withId(id), lastWins);
         batchBytes += change.bytes();
     }
 
     private void readNotes(Set<TopicPartition> partitions) {
-        Map<TopicPartition, Long> ends = settings.mayReplay ? consumer.endOffsets(partitions) : Map.of();
-        long nowMs = sink.nowMs();
-        Supplier<Boolean> othersFeed = Suppliers.memoize(() -> askLog(sink::hasRecentIds));
         group.starts(partitions).forEach((source, start) -> {
             Progress progress = new Progress(start);
             Intent intent = start.note().intent();
-            long leftMs = Math.max(progress.wroteMs(), intent == null ? 0 : intent.untilMs()) + BROKER_CLOCK_SLACK_MS;
-            boolean cameBack =
-                    start.note().origin() != null && leftMs < nowMs && !progress.resumesReplay(nowMs, leftMs);
-            long end = ends.getOrDefault(source, 0L);
-            if (end > start.position().offset() && (start.note().equals(Note.NONE) || (cameBack && othersFeed.get()))) {
-                progress.startReplay(end, nowMs, leftMs);
-            }
             assigned.put(source, progress);
             if (intent != null) {
                 mustReach.put(source, intent.end());
@@ -291,9 +391,12 @@ final class TopicFeed {
                 saved.put(source, group.offset(progress.saved(), progress, null));
             }
         });
-        if (!mustReach.isEmpty()) {
+        if (mustReach.isEmpty()) {
+            settings.ids.requireSafe();
+        } else {
             sink.waitUntil(clearFromMs, "An earlier run stopped in the middle of a batch");
         }
+        passSwitches();
         arrived = null;
     }
 
@@ -328,7 +431,7 @@ final class TopicFeed {
             long untilMs = Math.max(sink.nowMs(), clearFromMs) + WINDOW_MS;
             long earlierUntilMs = sentUntilMs;
             firstSentMs = Math.min(firstSentMs, fromMs);
-            if (hold.holds(sink.nowMs(), this::remembersKeys) || !group.commit(intent(untilMs))) {
+            if (!group.announce(intent(untilMs), needsOrder)) {
                 return false;
             }
             saved.clear();
@@ -379,25 +482,9 @@ final class TopicFeed {
         return all.isEmpty() ? change -> false : sink.counted(all, firstSentMs, untilMs);
     }
 
-    private boolean remembersKeys(List<Change> changes, Note.Replay replay) {
-        return askLog(() -> sink.remembersKeys(changes, replay.afterMs(), replay.sinceMs()));
-    }
-
-    /** While the log is away, the answer is the one that makes the feed wait. */
-    private static boolean askLog(BooleanSupplier question) {
-        try {
-            return question.getAsBoolean();
-        } catch (TarnException e) {
-            if (!PASSING.contains(e.code())) {
-                throw e;
-            }
-            return true;
-        }
-    }
-
     private void forgetBatch() {
         batch.clear();
-        hold = new ReplayHold();
+        needsOrder = false;
         inBatch.clear();
         batchMessages = 0;
         batchBytes = 0;
@@ -429,6 +516,8 @@ final class TopicFeed {
         @Override
         public void onPartitionsLost(Collection<TopicPartition> partitions) {
             List.of(assigned, mustReach, saved).forEach(Map::clear);
+            held.clear();
+            refusal = null;
             forgetBatch();
             arrived = null;
             joined = false;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.SavedWrites;
+import dev.tarn.push.write.Restore;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +45,15 @@ class GroupTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"tarn-2 caught up 5000", "tarn-1 writing to 200 until 5000"})
+    void aNoteThatNamesNoDatasetIsRefusedAfterARestore(String note) {
+        assertThatThrownBy(() -> start(200, note, new Restore(backup(1, 6_000), true)))
+                .hasMessageContaining("names no dataset");
+        assertThat(start(200, note, new Restore(SavedWrites.getDefaultInstance(), false)))
+                .isEqualTo(200);
+    }
+
     private static SavedWrites backup(long datasetId, long beforeMs) {
         return SavedWrites.newBuilder()
                 .setDatasetId(datasetId)
@@ -52,11 +62,16 @@ class GroupTest {
     }
 
     private static long start(long offset, String progress, SavedWrites restored) {
+        return start(offset, "tarn-3 dataset d 1 topic id of 1 pass 1 " + progress, new Restore(restored, true));
+    }
+
+    private static long start(long offset, String note, Restore restore) {
         try (MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none")) {
             consumer.assign(List.of(SOURCE));
-            consumer.commitSync(Map.of(
-                    SOURCE, new OffsetAndMetadata(offset, "tarn-3 dataset d 1 topic id of 1 pass 1 " + progress)));
-            return new Group(consumer, "t", new Note.Ends("d", 2, "id"), () -> {}, true, restored)
+            consumer.updateEndOffsets(Map.of(SOURCE, 1_000L));
+            consumer.commitSync(Map.of(SOURCE, new OffsetAndMetadata(offset, note)));
+            Group.Checks checks = new Group.Checks(() -> 1, _ -> true, true, restore);
+            return new Group(consumer, "t", new Note.Ends("d", 2, "id"), new Growth("t", List.of(), false), checks)
                     .starts(Set.of(SOURCE))
                     .get(SOURCE)
                     .position()

@@ -33,7 +33,9 @@ class ScreenTest implements Screen.Schemas {
             null,
             null,
             new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, null),
+            List.of(),
             true,
+            false,
             false,
             false,
             false);
@@ -80,13 +82,13 @@ class ScreenTest implements Screen.Schemas {
 
         assertThat(later.decode(message(0, "{'id':'ann','home':{'city':'Oslo','" + zip + "':1}}")))
                 .hasSize(1);
-        assertThat(later.decode(message(1, "{'id':'ann','home':{'city':'Oslo','old':1}}")))
-                .isEmpty();
-        assertThat(later.decode(message(1, "{'id':'ann','added':1,'home':{'city':'Oslo','old':1}}")))
-                .as("no schema had that name in that record")
-                .isEmpty();
-        for (String rest : List.of("'home':{'city':'Oslo','zip':1,'junk':1}", "'home':null,'old':1,'junk':1")) {
-            assertThat(later.decode(message(1, "{'id':'ann'," + rest + "}"))).isEmpty();
+        for (String rest : List.of(
+                "'home':{'city':'Oslo','old':1}",
+                "'added':1,'home':{'city':'Oslo','old':1}",
+                "'home':{'city':'Oslo','zip':1,'junk':1}",
+                "'home':null,'old':1,'junk':1")) {
+            assertThatThrownBy(() -> later.decode(message(1, "{'id':'ann'," + rest + "}")))
+                    .hasMessageContaining("--ignore-unknown");
         }
         for (String rest : List.of(
                 "'added':1,'home':{'city':'Oslo','zip':1}",
@@ -107,8 +109,8 @@ class ScreenTest implements Screen.Schemas {
                 row.formatted("'FREE'", "'null'", ",{'name':'fax','type':['null','int'],'default':null}"),
                 row.formatted("'FREE','PRO'", "['null','int']", ""));
 
-        assertThat(later.decode(message(0, "{'id':'ann','fax':1,'plan':'BOGUS'}")))
-                .isEmpty();
+        assertThatThrownBy(() -> later.decode(message(0, "{'id':'ann','plan':'GOLD'}")))
+                .hasMessageContaining("If that name is new");
         for (String rest : List.of("'plan':'PRO'", "'home':{'floor':1}")) {
             assertThatThrownBy(() -> later.decode(message(1, "{'id':'ann','fax':1," + rest + "}")))
                     .hasMessageContaining("tarn dataset schema");
@@ -150,6 +152,47 @@ class ScreenTest implements Screen.Schemas {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "'likes':1,'home':{'city':'Oslo'}|likes",
+                "'home':{'city':'Oslo','zip':1}|home.zip",
+                "'home':{'city':'Oslo'},'past':[{'city':'Bergen','zip':1}]|past.zip"
+            })
+    void skipsNoMessageForANewField(String fields, String unknown) {
+        String schema = row(
+                "{'name':'home','type':['null','string',{'type':'record','name':'H','fields':["
+                        + "{'name':'city','type':'string'}]}]},{'name':'past','type':{'type':'array','items':'H'},'default':[]}");
+        var message = message(0, "{'id':'ann'," + fields + "}");
+        for (boolean merge : List.of(false, true)) {
+            WriteRules rules = WriteRules.of(merge, !merge, false, List.of(), List.of(), 0, null, null, null);
+            assertThatThrownBy(() -> screenOf(rules, null, schema).decode(message))
+                    .hasMessageContainingAll("[" + unknown + "]", "--ignore-unknown", "tarn dataset schema")
+                    .hasMessageNotContaining("--skip-bad");
+            Screen ignoring = screenOf(rules, null, true, schema);
+            String known = "{'id':'ann'," + fields.replaceAll("'likes':1,|,'zip':1", "") + "}";
+            assertThat(ignoring.decode(message))
+                    .usingRecursiveComparison()
+                    .isEqualTo(ignoring.decode(message(1, known)));
+            assertThat(ignoring.decode(message(2, "{'id':'ann','likes':1,'home':7}")))
+                    .isEmpty();
+            assertThat(ignoring.counts(0).skipped()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void skipsNoAvroValueForFieldsAfterThoseOfItsSchema() {
+        Schema avro = fields().endRecord();
+        var longer = new ConsumerRecord<byte[], byte[]>("t", 0, 0, null, new byte[] {2, 'k', 2, 4});
+        assertThatThrownBy(() ->
+                        screenOf(SKIP_BAD.rules(), avro, OLD.getSchemas(0)).decode(longer))
+                .hasMessageContainingAll("left over", "--avro");
+        assertThat(screenOf(SKIP_BAD.rules(), avro, true, OLD.getSchemas(0)).decode(longer))
+                .hasSize(1);
+    }
+
     @Test
     void skipsAnIdWithHalfASurrogatePair() {
         Screen ids = screenOf(merging(List.of("n"), "event"), null, OLD.getSchemas(0));
@@ -184,11 +227,16 @@ class ScreenTest implements Screen.Schemas {
     }
 
     private static Screen screenOf(WriteRules rules, @Nullable Schema avro, String... schemas) {
+        return screenOf(rules, avro, false, schemas);
+    }
+
+    private static Screen screenOf(WriteRules rules, @Nullable Schema avro, boolean ignoreUnknown, String... schemas) {
         Dataset.Builder builder = OLD.toBuilder().clearSchemas();
         List.of(schemas).forEach(schema -> builder.addSchemas(schema.replace('\'', '"')));
         Dataset dataset = builder.build();
         return new Screen(
-                new Ingest.Options("t", Map.of(), avro, null, rules, true, false, false, false),
+                new Ingest.Options(
+                        "t", Map.of(), avro, null, rules, List.of(), true, ignoreUnknown, false, false, false),
                 dataset,
                 new Screen.Schemas() {
                     @Override

@@ -1,22 +1,25 @@
 package dev.tarn.input.kafka;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Write;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
+import dev.tarn.push.write.IdRules;
+import dev.tarn.push.write.Restore;
+import dev.tarn.push.write.WriteRules;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -120,226 +123,135 @@ class TopicFeedTest {
     }
 
     @Test
-    void anotherGroupsTombstonesAreRepeatsAmongRowsWithIds() {
+    void idsOnPutsAreRefusedBeforeAnythingIsWritten() {
         Events world = new Events();
-        world.run();
-        int counted = world.ids.size();
-        world.commits.clear();
-        world.feedName = "another";
-        world.run();
-        assertThat(world.ids).hasSize(counted);
+        world.rules = withIds(List.of());
+        assertThatThrownBy(world::run).hasMessageContaining("--id is refused");
+        assertThat(world.ids).isEmpty();
     }
 
     @Test
-    void aReplayThatIsResumedLateWritesNothingUntilAllIdsAreForgotten() {
-        List<Long> minutes = new ArrayList<>();
-        World world = new Events() {
-            boolean stopped;
+    void aTombstoneAmongRowsWithIdsIsRefusedThoughTheDatasetIsOrdered() {
+        Events world = new Events();
+        world.rules = withIds(List.of());
+        world.ordered = true;
+        assertThatThrownBy(world::run).hasMessageContainingAll("offset 1", "tombstones");
+        assertThat(world.ids).isNotEmpty().isSubsetOf("0/0", "1/0");
+    }
 
-            @Override
-            public void write(List<Change> changes, long fromMs, long untilMs) {
-                minutes.add((nowMs - producedMs) / 60_000);
-            }
+    @Test
+    void aBatchThatTheLastReleaseLeftUnfinishedKeepsItsIdsAndTheFeedThenStops() {
+        Events world = new Events();
+        world.rules = withIds(List.of("n"));
+        world.commitAll("tarn-3 dataset d 1 topic id of 2 pass 7 wrote 5 replaying to 90 since 7 after 6 caught up 0"
+                + " writing to 50 from 900000 until 920000");
+        world.tombstones = Set.of(1L, 50L);
+        assertThatThrownBy(world::run).hasMessageContainingAll("offset 50", "tombstones", "{0=50, 1=50}");
+        assertThat(world.ids).hasSize(100).contains("0/0", "source-0-1-0w", "1/49");
+    }
 
-            @Override
-            void mayCrash() {
-                if (!stopped && !minutes.isEmpty()) {
-                    stopped = true;
-                    nowMs += 7 * 60_000;
-                    throw new Crash();
+    @Test
+    void aFeedThatStopsAtAMessageHasSavedThoseBeforeItAndNoLaterOneOfItsPartition() {
+        for (long seed = 0; seed < 100; seed++) {
+            World world = new World(seed, true, true) {
+                @Override
+                public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
+                    if (message.partition() == 1 && message.offset() == 123) {
+                        throw new TarnException(ErrorCode.INVALID, "bad");
+                    }
+                    return super.decode(message);
                 }
-            }
-        };
-        world.mayReplay = true;
-        world.run();
-        assertThat(minutes.getFirst()).as("recent messages are repeats").isZero();
-        assertThat(minutes.stream().skip(1)).isNotEmpty().allMatch(minute -> minute >= 10);
+            };
+            assertThatThrownBy(world::run).hasMessageContainingAll("bad. The messages before it are saved", "1=123}");
+            assertThat(world.stepsBack).isZero();
+            Map<Byte, Long> expected = new HashMap<>();
+            LongStream.range(0, 123).forEach(offset -> expected.put(world.key(PARTITIONS.get(1), offset), offset));
+            assertThat(Maps.filterKeys(world.dataset, key -> key >= KEYS_PER_PARTITION))
+                    .as("seed %d", seed)
+                    .isEqualTo(expected);
+        }
     }
 
     @Test
-    void oldMessagesThatCanUndoNothingDoNotOutwaitTheFeedsOwnIds() {
-        World world = new Events() {
-            @Override
-            public boolean remembersKeys(List<Change> changes, long afterMs, long beforeMs) {
-                return false;
-            }
+    void aTopicThatHasGrownStopsTheFeedUntilItKnowsWhere() {
+        for (long seed = 0; seed < 200; seed++) {
+            World world = new Grown(seed);
+            world.commitAll("tarn-3 dataset d 1 topic id of 1 pass 7 caught up 0");
+            assertThatThrownBy(world::run).hasMessageContainingAll("grown to 2", "--grown-at");
+            assertThat(world.dataset).isEmpty();
 
-            @Override
-            void mayCrash() {}
-        };
-        world.mayReplay = true;
-        world.nowMs += 6 * 60_000;
-        world.run();
-        assertThat(world.nowMs - world.producedMs).isLessThan(8 * 60_000);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"9, false", "10, true"})
-    void aGroupThatComesBackWaitsOnlyIfItsOwnIdsAreForgotten(int minutesAway, boolean waits) {
-        World world = new Events() {
-            @Override
-            void mayCrash() {}
-        };
-        long backMs = comeBack(world, minutesAway);
-        assertThat(world.nowMs() - backMs >= 10 * 60_000).as("it waited").isEqualTo(waits);
-        assertThat(world.commits)
-                .allSatisfy((source, commit) -> assertThat(requireNonNull(
-                                        Note.parse(source, commit.metadata()).origin())
-                                .wroteMs())
-                        .isBetween(backMs, world.nowMs()));
+            world.grownAt = Grown.SWITCH;
+            world.run();
+            assertThat(world.stepsBack).as("seed %d", seed).isZero();
+            assertThat(world.dataset).as("seed %d", seed).isEqualTo(world.lastMessages());
+            assertThat(world.commits.values())
+                    .allMatch(commit -> commit.metadata().contains(" of 2 "));
+        }
     }
 
     @Test
-    void aGroupThatComesBackInTimeWaitsOnceItFallsBehindAnother() {
-        List<Long> minutes = new ArrayList<>();
-        World world = new Events() {
-            @Override
-            public void write(List<Change> changes, long fromMs, long untilMs) {
-                minutes.add((nowMs - producedMs) / 60_000);
-                nowMs += minutes.size() == 1 ? 2 * 60_000 : 0;
-            }
-
-            @Override
-            void mayCrash() {}
-        };
-        comeBack(world, 9);
-        assertThat(minutes.get(1) - minutes.get(0))
-                .as("the minutes that it waited")
-                .isGreaterThanOrEqualTo(10);
-    }
-
-    @Test
-    void soDoesOneThatLeftWithinABatchOrIsRestartedOnceMore() {
-        List<Long> minutes = new ArrayList<>();
-        World world = new Events() {
-            boolean stopped;
-
-            @Override
-            public void write(List<Change> changes, long fromMs, long untilMs) {
-                minutes.add((nowMs - producedMs) / 60_000);
-            }
-
-            @Override
-            void mayCrash() {
-                if (!stopped && !minutes.isEmpty()) {
-                    stopped = true;
-                    nowMs += 2 * 60_000;
-                    throw new Crash();
-                }
-            }
-        };
-        comeBack(world, 9, new Note.Intent(2, world.nowMs(), world.nowMs() + TopicFeed.WINDOW_MS));
-        assertThat(minutes.getFirst()).isEqualTo(9);
-        assertThat(minutes.stream().skip(1)).isNotEmpty().allMatch(minute -> minute >= 19);
-    }
-
-    @Test
-    void aGroupThatWasStoppedInItsWaitOutwaitsWhatAnotherHasSentSince() {
-        List<Long> timesMs = new ArrayList<>();
-        World world = new Events() {
-            @Override
-            public void write(List<Change> changes, long fromMs, long untilMs) {
-                timesMs.add(nowMs());
-            }
-
-            @Override
-            void mayCrash() {}
-        };
-        Note.Replay waitedIn = new Note.Replay(MESSAGES, world.nowMs(), 0);
-        Note.Origin origin = new Note.Origin(new Note.Ends("d", 1, "id"), PARTITIONS.size(), 7, 0, waitedIn);
-        PARTITIONS.forEach(source ->
-                world.commits.put(source, new OffsetAndMetadata(0, new Note(origin, 0, null).text())));
-        world.mayReplay = true;
-        world.nowMs += 6 * 60_000;
-        long backMs = world.nowMs();
-        world.run();
-        assertThat(timesMs).isNotEmpty().allMatch(timeMs -> timeMs - backMs >= Limits.ID_WINDOW_MS);
-    }
-
-    @Test
-    @KnownBug(value = "S62", failsWith = "the row that the topic ends with")
-    void aTombstoneThatIsSentAgainWithTheRowAfterItLeavesThatRow() {
-        Map<Byte, Boolean> present = new HashMap<>();
-        new Events() {
+    void aRunningFeedWritesNothingThatItFetchedAfterAGrowth() {
+        World world = new World(1, true, true) {
             @Override
             public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
-                byte[] key = {(byte) message.partition()};
-                return List.of(
-                        message.offset() % 2 == 0
-                                ? Change.delete(key)
-                                : Change.put(key, message.value()).withId("row " + message.partition()));
+                partitions = message.offset() >= 100 ? 3 : partitions;
+                return super.decode(message);
             }
-
-            @Override
-            void apply(Change change) {
-                if (ids.add(change.id())) {
-                    present.put(change.key()[0], change.id().startsWith("row "));
-                }
-            }
-
-            @Override
-            void mayCrash() {}
-        }.run();
-        assertThat(present).hasSize(PARTITIONS.size());
-        assertThat(present).as("the row that the topic ends with").doesNotContainValue(false);
+        };
+        // Offsets that were left in the command from the growth before don't cover this one.
+        world.grownAt = List.of(new Ingest.Switch(List.of(0L, 0L)));
+        assertThatThrownBy(world::run).hasMessageContaining("grown to 3");
+        assertThat(world.dataset.values()).isNotEmpty().allMatch(offset -> offset < 100);
     }
 
     @Test
-    void aSlowRestartDoesNotOutwaitItsOwnIds() {
-        List<Long> minutes = new ArrayList<>();
-        World world = new Events() {
-            final long leftMs = nowMs();
-
-            @Override
-            public void write(List<Change> changes, long fromMs, long untilMs) {
-                minutes.add((nowMs - producedMs) / 60_000);
-                nowMs += minutes.size() == 1 ? 45_000 : 0;
-            }
-
-            @Override
-            public boolean remembersKeys(List<Change> changes, long afterMs, long beforeMs) {
-                return Math.max(afterMs, nowMs() - Limits.ID_WINDOW_MS) <= leftMs;
-            }
-
-            @Override
-            void mayCrash() {}
-        };
-        comeBack(world, 9);
-        assertThat(minutes).hasSizeGreaterThan(1).allMatch(minute -> minute <= 10);
+    void aFeedThatOnlyAddsGoesOnAfterAGrowth() {
+        Counters world = new Counters(1, true, true);
+        Arrays.fill(world.kinds, 39);
+        world.partitions = 3;
+        assertThat(world.endsRight()).isTrue();
     }
 
     @Test
-    @KnownBug(value = "S54", failsWith = "the minutes that it waited")
-    void aGroupWaitsOnceItFallsBehindAnotherThatRunsBesideIt() {
-        List<Long> minutes = new ArrayList<>();
-        World world = new Events() {
-            @Override
-            public void write(List<Change> changes, long fromMs, long untilMs) {
-                minutes.add((nowMs - producedMs) / 60_000);
-                nowMs += minutes.size() == 1 ? 11 * 60_000 : 0;
-            }
-
+    void aNewGroupStopsAtAKeyInTwoPartitionsAndSoDoesItsNextRun() {
+        World world = new Grown(1) {
             @Override
             void mayCrash() {}
         };
-        comeBack(world, 0);
-        assertThat(minutes.get(1) - 11).as("the minutes that it waited").isGreaterThanOrEqualTo(10);
-    }
-
-    private static long comeBack(World world, int minutesAway) {
-        return comeBack(world, minutesAway, null);
-    }
-
-    /** The group has saved one message of each partition, and another group the rest. Returns when it starts again. */
-    private static long comeBack(World world, int minutesAway, Note.Intent intent) {
-        Note.Origin origin = new Note.Origin(new Note.Ends("d", 1, "id"), PARTITIONS.size(), 7, world.nowMs(), null);
-        PARTITIONS.forEach(source ->
-                world.commits.put(source, new OffsetAndMetadata(1, new Note(origin, 0, intent).text())));
-        world.mayReplay = true;
-        world.nowMs += minutesAway * 60_000L;
-        long backMs = world.nowMs();
+        assertThatThrownBy(world::run).hasMessageContaining("also in partition");
+        assertThatThrownBy(world::run).hasMessageContaining("--grown-at");
+        world.commits.clear();
+        world.grownAt = Grown.SWITCH;
         world.run();
-        return backMs;
+        assertThat(world.dataset).isEqualTo(world.lastMessages());
+    }
+
+    @Test
+    void aGroupThatIsPastTheSwitchInOnePartitionWritesNothingFromBeforeItInAnother() {
+        World world = new Grown(1);
+        world.commitAll("tarn-3 dataset d 1 topic id of 1 pass 7 caught up 0");
+        world.commits.compute(PARTITIONS.get(1), (_, commit) -> new OffsetAndMetadata(160, commit.metadata()));
+        world.grownAt = Grown.SWITCH;
+        assertThatThrownBy(world::run).hasMessageContaining("already written messages from after");
+        assertThat(world.dataset).isEmpty();
+    }
+
+    /** From offset 150 on, the partitions swap their keys. */
+    private static class Grown extends World {
+        static final List<Ingest.Switch> SWITCH = List.of(new Ingest.Switch(List.of(150L, 150L)));
+
+        Grown(long seed) {
+            super(seed, true, true);
+        }
+
+        @Override
+        byte key(TopicPartition source, long offset) {
+            return super.key(offset < 150 ? source : PARTITIONS.get(1 - source.partition()), offset);
+        }
+    }
+
+    private static WriteRules withIds(List<String> add) {
+        return WriteRules.of(false, false, false, add, List.of(), 0, null, "event", null);
     }
 
     @Test
@@ -349,10 +261,8 @@ class TopicFeedTest {
             void mayCrash() {}
         };
         World.Member member = world.new Member();
-        Group group =
-                new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, SavedWrites.getDefaultInstance());
-        TopicFeed feed = new TopicFeed(
-                member, group, new TopicFeed.Settings("t", "source", "feed", false, true, false, 0), world);
+        Group group = world.group(member);
+        TopicFeed feed = world.feed(member, group);
         do {
             feed.step(ENDS, world.nowMs());
         } while (!feed.hasSaved(ENDS));
@@ -375,10 +285,8 @@ class TopicFeedTest {
             public void checkHole(TopicPartition source, long ageMs) {}
         };
         World.Member member = world.new Member();
-        Group group =
-                new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, SavedWrites.getDefaultInstance());
-        TopicFeed feed = new TopicFeed(
-                member, group, new TopicFeed.Settings("t", "source", "feed", false, true, false, 0), world);
+        Group group = world.group(member);
+        TopicFeed feed = world.feed(member, group);
         Map<TopicPartition, Long> ends = Maps.transformValues(ENDS, end -> end + 5);
         for (int step = 0; step < 300; step++) {
             member.aborted = step < 200 ? 0 : 5;
@@ -392,24 +300,25 @@ class TopicFeedTest {
         Events world = new Events();
         PARTITIONS.forEach(source -> world.commits.put(
                 source, new OffsetAndMetadata(0, "tarn-2 caught up 0 writing to 50 from 900000 until 920000")));
-        world.run();
+        world.rules = withIds(List.of());
+        assertThatThrownBy(world::run).hasMessageContaining("--id is refused");
         assertThat(world.ids).contains("feed-0-1-0", "0/2").doesNotContain("0/0");
     }
 
     /** Each partition has one key, and rows with ids. Its second message is a tombstone. */
     private static class Events extends World {
         final Set<String> ids = new HashSet<>();
+        Set<Long> tombstones = Set.of(1L);
 
         Events() {
             super(1, true, true);
-            hasIds = true;
         }
 
         @Override
         public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
             byte[] key = {(byte) message.partition()};
             return List.of(
-                    message.offset() == 1
+                    tombstones.contains(message.offset())
                             ? Change.delete(key)
                             : Change.put(key, message.value()).withId(message.partition() + "/" + message.offset()));
         }
@@ -559,9 +468,11 @@ class TopicFeedTest {
         long nowMs = 1_000_000;
         final long producedMs = nowMs;
         int stepsBack;
-        String feedName = "feed";
-        boolean hasIds;
-        boolean mayReplay;
+        WriteRules rules = WriteRules.WHOLE_ROWS;
+        boolean ordered;
+        int partitions = PARTITIONS.size();
+        List<Ingest.Switch> grownAt = List.of();
+        Growth growth;
 
         World(long seed, boolean keepsNotes, boolean keepsWindows) {
             this.random = new Random(seed);
@@ -575,22 +486,9 @@ class TopicFeedTest {
             while (true) {
                 try {
                     Member member = new Member();
-                    Group group = new Group(
-                            member,
-                            "t",
-                            new Note.Ends("d", 1, "id"),
-                            () -> {},
-                            false,
-                            SavedWrites.getDefaultInstance());
-                    // Each poll makes a batch.
-                    TopicFeed feed = new TopicFeed(
-                            member,
-                            group,
-                            new TopicFeed.Settings("t", "source", feedName, false, hasIds, mayReplay, 0),
-                            this);
+                    TopicFeed feed = feed(member, group(member));
                     do {
                         feed.step(ENDS, nowMs());
-                        nowMs += mayReplay ? 200 : 0;
                     } while (!feed.hasSaved(ENDS));
                     return;
                 } catch (Crash expected) {
@@ -598,6 +496,31 @@ class TopicFeedTest {
                     stayDown();
                 }
             }
+        }
+
+        Group group(Member member) {
+            growth = new Growth("t", grownAt, false);
+            Restore none = new Restore(SavedWrites.getDefaultInstance(), false);
+            return new Group(
+                    member,
+                    "t",
+                    new Note.Ends("d", 1, "id"),
+                    growth,
+                    new Group.Checks(() -> partitions, _ -> true, false, none));
+        }
+
+        /** Each poll makes a batch. */
+        TopicFeed feed(Member member, Group group) {
+            return new TopicFeed(
+                    member,
+                    group,
+                    growth,
+                    new TopicFeed.Settings("t", "source", "feed", new IdRules(rules, ordered), 0),
+                    this);
+        }
+
+        void commitAll(String note) {
+            PARTITIONS.forEach(source -> commits.put(source, new OffsetAndMetadata(0, note)));
         }
 
         void stayDown() {}
@@ -632,16 +555,6 @@ class TopicFeedTest {
         @Override
         public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
             return change -> false;
-        }
-
-        @Override
-        public boolean hasRecentIds() {
-            return true;
-        }
-
-        @Override
-        public boolean remembersKeys(List<Change> changes, long afterMs, long beforeMs) {
-            return true;
         }
 
         @Override
@@ -769,7 +682,7 @@ class TopicFeedTest {
 
             @Override
             public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> sources) {
-                return Map.copyOf(commits);
+                return Map.copyOf(Maps.filterKeys(commits, source -> sources.contains(source)));
             }
 
             @Override
@@ -786,6 +699,11 @@ class TopicFeedTest {
             @Override
             public synchronized void seek(TopicPartition source, long offset) {
                 assertThat(offset).isZero();
+            }
+
+            @Override
+            public void seek(TopicPartition source, OffsetAndMetadata position) {
+                positions.put(source, position.offset());
             }
 
             @Override

@@ -1,0 +1,17 @@
+# W115: under `--order-by`, a row that followed its key's tombstone was ignored
+
+**Found by** a reviewer, a model: script ingest_misorders_a_key.py. With a source one second behind, 100 of 100 live keys were absent.
+
+**Cause.** A tombstone was ordered by its message's timestamp, which says when it was sent, and rows by when their events happened.
+
+**Fix.** A tombstone is a delete without an order. Replicas have always applied such a record, and left the key's order as it was, so no format changes. Only the client refused to send one.
+
+| Option | Why not |
+|---|---|
+| The feed remembers each key's last order | It would not know pushed rows, or rows from before a restart |
+| The feed reads the row first | A read for each tombstone, the read right, and a race with its own writes |
+| Delete only rows that are older than the message's timestamp | It would protect another writer's newer row from a feed that is behind. But a source whose clock is ahead would lose deletes, and it needs a new stream format |
+
+**Cost.** A tombstone now deletes its key whatever the row's order, as it does in Kafka. Order columns that aren't timestamps take tombstones too.
+
+**Test.** `MergingFeedsIT.lateRowsAndDeletesAreIgnoredByTheirOrder`, which had asserted the wrong result.

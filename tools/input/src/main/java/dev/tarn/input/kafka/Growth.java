@@ -1,0 +1,177 @@
+package dev.tarn.input.kafka;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.TarnException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Keeps a key's messages in order when its topic gains partitions. Producers then move keys, among the old partitions
+ * too, and nothing in the topic says which of a key's two partitions has the later message. So the feed stops until it
+ * is told where the producers switched, and then saves everything below those offsets first.
+ */
+final class Growth {
+    private static final int SAMPLED_KEYS = 1 << 16;
+    private static final String OFFSETS = "--grown-at OFFSETS: for each partition in turn, the offset at which the"
+            + " paused producers switched to the new count, and 0 for a new partition";
+
+    private record Seen(long hash, int partition) {}
+
+    private final String topic;
+    private final boolean confirmed;
+    /** The switches that the group has yet to reach, each with an offset for every partition that the topic then had. */
+    private final Queue<List<Long>> switches;
+    /** In each slot the lowest hash of a message key, so that the same keys stay however many there are. */
+    private final Map<Integer, Seen> sample = new HashMap<>();
+    /** For how many partitions the user has given offsets. */
+    private final int told;
+
+    /** For how many partitions all that the group has yet to read was produced. */
+    private int settled;
+
+    private int passed;
+    /** How far the group may have written when this member got its partitions. */
+    private final Map<TopicPartition, Long> written = new HashMap<>();
+
+    /** @param confirmed whether to go on though keys may be out of order */
+    Growth(String topic, List<Ingest.Switch> grownAt, boolean confirmed) {
+        this.topic = topic;
+        this.confirmed = confirmed;
+        switches = new ArrayDeque<>(grownAt.stream().map(Ingest.Switch::offsets).toList());
+        told = switches.stream().mapToInt(List::size).max().orElse(0);
+    }
+
+    /** Throws if a feed would wait for ever to reach the given offsets, or they are in the wrong order. */
+    void requireWithin(Map<TopicPartition, Long> ends) {
+        List<Long> before = List.of();
+        for (List<Long> offsets : switches) {
+            for (int partition = 0; partition < Math.max(offsets.size(), before.size()); partition++) {
+                Long end = ends.get(new TopicPartition(topic, partition));
+                long offset = partition < offsets.size() ? offsets.get(partition) : -1;
+                if (end == null || offset > end) {
+                    throw new TarnException(
+                            ErrorCode.INVALID,
+                            "--grown-at has the offset " + offset + " for partition " + partition + ", which "
+                                    + (end == null ? topic + " doesn't have" : "ends at " + end));
+                }
+                if (offset < (partition < before.size() ? before.get(partition) : 0)) {
+                    throw new TarnException(ErrorCode.INVALID, "Give each --grown-at in the order of the growths");
+                }
+            }
+            before = offsets;
+        }
+    }
+
+    /** @param committed of all partitions that have offsets */
+    void start(Map<TopicPartition, Group.Start> committed, int partitions) {
+        // Offsets that Kafka's tools have set have no note, and show only that their partitions were there.
+        int withOffsets = committed.keySet().stream()
+                .mapToInt(source -> source.partition() + 1)
+                .max()
+                .orElse(partitions);
+        int noted = committed.values().stream()
+                .map(start -> start.note().origin())
+                .filter(Objects::nonNull)
+                .mapToInt(Note.Origin::partitions)
+                .filter(count -> count > 0)
+                .min()
+                .orElse(withOffsets);
+        settled = Math.max(noted, passed);
+        committed.forEach((source, start) -> {
+            Note.Intent intent = start.note().intent();
+            written.put(source, intent == null ? start.position().offset() : intent.end());
+        });
+    }
+
+    /** The count for the group's notes. Before a switch it is too low, so that a run without the offsets stops. */
+    int noted() {
+        return switches.isEmpty()
+                ? settled
+                : Math.min(settled, Math.max(1, switches.element().size() - 1));
+    }
+
+    /** Whether the partition was there before the group's offsets were, so that its early messages aren't missed. */
+    boolean isOld(TopicPartition source) {
+        return source.partition() < settled;
+    }
+
+    /** The offsets of the next switch. Empty if there is none. */
+    Map<TopicPartition, Long> next() {
+        Map<TopicPartition, Long> next = new HashMap<>();
+        switches.stream()
+                .findFirst()
+                .ifPresent(offsets ->
+                        offsets.forEach(offset -> next.put(new TopicPartition(topic, next.size()), offset)));
+        return next;
+    }
+
+    /** Messages from this offset on wait for the next switch. */
+    long waitsFrom(TopicPartition source) {
+        List<Long> next = switches.peek();
+        return next == null ? Long.MAX_VALUE : source.partition() < next.size() ? next.get(source.partition()) : 0;
+    }
+
+    /** The group has saved everything below {@link #next}. */
+    void pass() {
+        passed = switches.remove().size();
+        settled = Math.max(settled, passed);
+        sample.clear();
+    }
+
+    /** Before writes whose order matters, with the topic's count from after their messages were fetched. */
+    void requireOrder(int partitions) {
+        if (partitions > Math.max(settled, told)) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Topic " + topic + " has grown to " + partitions + " partitions. That moves keys, so an older"
+                            + " message could overwrite a newer one, and the feed has stopped before its next batch."
+                            + " To go on, add " + OFFSETS);
+        }
+        if (!confirmed && written.entrySet().stream().anyMatch(end -> end.getValue() > waitsFrom(end.getKey()))) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The group has already written messages from after the offsets of --grown-at, and earlier ones"
+                            + " could overwrite those. With Kafka's tools, move it back to these offsets where it is"
+                            + " past them. If rows add or append, push a new batch instead, and move the group on to"
+                            + " where that ends. To go on as it is, add --confirm");
+        }
+    }
+
+    /** Kafka keeps no record of a growth from before the group began, but a key in two partitions shows it. */
+    void requireOnePartition(ConsumerRecord<byte[], byte[]> message) {
+        if (message.key() == null || confirmed) {
+            return;
+        }
+        long hash = KeyHash.of(message.key());
+        Seen first = sample.merge(
+                Math.floorMod(hash, SAMPLED_KEYS),
+                new Seen(hash, message.partition()),
+                (earlier, now) -> now.hash < earlier.hash ? now : earlier);
+        if (first.hash == hash && first.partition != message.partition()) {
+            throw new MovedKey("its key is also in partition " + first.partition + ", as after a topic has gained"
+                    + " partitions, so older messages can overwrite newer ones. With Kafka's tools, move the group back"
+                    + " to before that growth, and add " + OFFSETS + ". If the order doesn't matter, add --confirm");
+        }
+    }
+
+    /** Makes the next run stop too, though it may not meet a moved key at once. */
+    void doubt() {
+        settled = Math.max(1, settled - 1);
+    }
+
+    /** A message key was seen in two partitions. */
+    static final class MovedKey extends TarnException {
+        private static final long serialVersionUID = 1;
+
+        MovedKey(String message) {
+            super(ErrorCode.CONFLICT, message);
+        }
+    }
+}
