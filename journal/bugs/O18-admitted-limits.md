@@ -74,5 +74,6 @@ a session that has reached it. A run of pipelined writes shares one such read, a
 
 Within one pipeline, a row that an `HSET` has started counts as having only the fields given, not its defaults. `RedisAnswersTest` has the cases.
 
-**Resent writes.** A gateway asks the kernel, as it encodes a write, whether the caller has closed the connection, and drops the write if so. Netty alone would not know while the gateway is frozen
+**Resent writes.** A gateway asks the kernel, just before a write goes to the log, whether the caller has closed the connection, and drops the write if so. Netty alone would not know while the gateway is frozen
 or has stopped reading a long pipeline. A caller that only shuts its sending side looks the same, and gets an error. `LateChangesTest.nothingIsChangedForACallerThatHasClosed` shows it.
+The first try asked as the write was encoded, but a write can wait for many seconds after that, for room or for a controller. `WriteTest.aBatchWhoseCallerLeftWhileItWaitedIsNotSent` covers that.

@@ -3,11 +3,14 @@ package dev.tarn.client;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,5 +131,17 @@ public final class RawDataset {
      */
     public CompletableFuture<WriteResult> writeAsync(Function<Dataset, List<Write>> writes, @Nullable Session session) {
         return writer.write(name, List.of(), writes, session);
+    }
+
+    /**
+     * The same on behalf of another, who may give up while the batch waits its turn.
+     *
+     * @param lastRefusal is asked once nothing else keeps the batch from the log. It must not block
+     */
+    public CompletableFuture<WriteResult> writeAsync(
+            Function<Dataset, List<Write>> writes,
+            @Nullable Session session,
+            Supplier<Optional<TarnException>> lastRefusal) {
+        return writer.write(name, writes, session, lastRefusal);
     }
 }

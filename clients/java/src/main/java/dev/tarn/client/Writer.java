@@ -42,7 +42,7 @@ final class Writer {
             List<Schema> schemas,
             Function<Dataset, List<Write>> encoder,
             @Nullable Session session,
-            BooleanSupplier inTurn,
+            Supplier<Optional<TarnException>> lastRefusal,
             Way way) {}
 
     private static final int PACKERS = 64;
@@ -80,13 +80,23 @@ final class Writer {
 
     CompletableFuture<WriteResult> write(
             String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
-        return submit(new Request(name, schemas, encoder, session, () -> true, plain));
+        return submit(new Request(name, schemas, encoder, session, Optional::empty, plain));
+    }
+
+    CompletableFuture<WriteResult> write(
+            String name,
+            Function<Dataset, List<Write>> encoder,
+            @Nullable Session session,
+            Supplier<Optional<TarnException>> lastRefusal) {
+        return submit(new Request(name, List.of(), encoder, session, lastRefusal, plain));
     }
 
     /** @param inTurn is asked once nothing else keeps the batch from the log, and may refuse it */
     CompletableFuture<WriteResult> write(
             String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Way way) {
-        return submit(new Request(name, List.of(), encoder, null, inTurn, way));
+        Supplier<Optional<TarnException>> halted =
+                () -> inTurn.getAsBoolean() ? Optional.empty() : Optional.of(WriteSequence.halted());
+        return submit(new Request(name, List.of(), encoder, null, halted, way));
     }
 
     WriteSequence sequence(String name) {
@@ -247,7 +257,7 @@ final class Writer {
                 .or(() -> writes.earliestEventMs()
                         .flatMap(ms -> OldPushes.refusalOfEvent(control.state(), request.name(), ms)))
                 .or(control::logLost)
-                .or(() -> request.inTurn().getAsBoolean() ? Optional.empty() : Optional.of(WriteSequence.halted()))
+                .or(request.lastRefusal())
                 .orElse(null);
         List<CompletableFuture<@Nullable TarnException>> failures = new ArrayList<>(writes.records.length);
         for (int i = 0; i < writes.records.length; i++) {

@@ -24,7 +24,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericRecord;
@@ -55,6 +57,20 @@ class WriteTest {
 
     WriteTest() {
         cluster.putDataset(2, DatasetSpec.newBuilder().setName("r").addKeyColumns("id"), OLD.toString());
+    }
+
+    @Test
+    void aBatchWhoseCallerLeftWhileItWaitedIsNotSent() {
+        AtomicReference<TarnException> gone = new AtomicReference<>();
+        cluster.nodes("controller").forEach(node -> node.silent = true);
+        CompletableFuture<WriteResult> write =
+                bytes.writeAsync(dataset -> List.of(PUT), null, () -> Optional.ofNullable(gone.get()));
+        loop.runFor(2000);
+        gone.set(new TarnException(ErrorCode.INVALID, "The caller has gone"));
+        cluster.nodes("controller").forEach(node -> node.silent = false);
+
+        assertRefused(write, ErrorCode.INVALID);
+        assertThat(logged(1)).isZero();
     }
 
     private long logged(long datasetId) {

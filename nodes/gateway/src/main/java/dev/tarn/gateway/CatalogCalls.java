@@ -103,7 +103,9 @@ record CatalogCalls(
     }
 
     private CompletableFuture<?> change(String dataset, Supplier<CompletableFuture<?>> change) {
-        peer.requireWaiting();
+        peer.refusalIfGone().ifPresent(gone -> {
+            throw gone;
+        });
         return change.get().exceptionally(thrown -> {
             TarnException failure = TarnException.from(thrown);
             throw failure instanceof OutdatedRevisionException ? refusal(dataset) : failure;

@@ -50,9 +50,10 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletion
     }
 
     @Override
-    public CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session) {
+    public CompletableFuture<Void> write(
+            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, Peer peer) {
         return client.raw(dataset)
-                .writeAsync(current -> writes.apply(DatasetCodec.of(current)), session)
+                .writeAsync(current -> writes.apply(DatasetCodec.of(current)), session, peer::refusalIfGone)
                 .thenAccept(WriteResult::requireSaved);
     }
 

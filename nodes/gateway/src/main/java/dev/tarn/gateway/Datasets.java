@@ -18,8 +18,12 @@ interface Datasets {
     CompletableFuture<ReadResult<byte[]>> read(
             String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, ReadOptions options);
 
-    /** Fails with OUTCOME_UNKNOWN if some write may have been saved, and with another code if none was. */
-    CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session);
+    /**
+     * Fails with OUTCOME_UNKNOWN if some write may have been saved, and with another code if none was. None is sent to the log
+     * once the peer has gone.
+     */
+    CompletableFuture<Void> write(
+            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, Peer peer);
 
     /** See {@link dev.tarn.client.StreamEnds#reach}. */
     CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session);

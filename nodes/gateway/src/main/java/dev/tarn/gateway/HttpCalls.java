@@ -67,7 +67,7 @@ record HttpCalls(Datasets datasets) {
                 });
     }
 
-    CompletableFuture<Json.Content> write(String dataset, JsonNode json) {
+    CompletableFuture<Json.Content> write(String dataset, JsonNode json, Peer peer) {
         JsonObject body = new JsonObject(json, "writes", "session");
         List<JsonNode> writes = body.array("writes");
         int count = writes.size();
@@ -78,7 +78,8 @@ record HttpCalls(Datasets datasets) {
                             Write.Room room = new Write.Room(GatewayLimits.DEFAULT.requestBytes());
                             return each("writes", writes, write -> room.take(JsonWrites.parse(write, codec)));
                         },
-                        session)
+                        session,
+                        peer)
                 .thenApply(saved -> out -> {
                     out.writeStartObject();
                     out.writeNumberField("saved", count);

@@ -65,7 +65,7 @@ final class HttpRouter {
         this.peer = peer;
         this.resources = resources;
         this.room = room;
-        this.datasets = room.metered(new AwaitedDatasets(datasets, peer));
+        this.datasets = room.metered(datasets);
         this.guard = guard;
     }
 
@@ -146,7 +146,7 @@ final class HttpRouter {
             case "describe" -> changes.describe(dataset);
             case "define" -> change(changes.define(dataset, body));
             case "delete" -> change(changes.delete(dataset, body));
-            default -> change(calls.write(dataset, body));
+            default -> change(calls.write(dataset, body, peer));
         };
     }
 

@@ -65,9 +65,7 @@ final class Listeners implements AutoCloseable {
     int listenRedis(InetSocketAddress address, String ownHost) {
         return listen(
                 address,
-                channel -> new RedisConnection(
-                                channel, resources, new AwaitedDatasets(datasets, peers.apply(channel)), ownHost)
-                        .start());
+                channel -> new RedisConnection(channel, peers.apply(channel), resources, datasets, ownHost).start());
     }
 
     private int listen(InetSocketAddress address, Consumer<SocketChannel> accept) {

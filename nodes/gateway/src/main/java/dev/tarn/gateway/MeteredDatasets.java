@@ -35,8 +35,9 @@ record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datas
     }
 
     @Override
-    public CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session) {
-        return datasets.write(dataset, writes, session);
+    public CompletableFuture<Void> write(
+            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, Peer peer) {
+        return datasets.write(dataset, writes, session, peer);
     }
 
     @Override

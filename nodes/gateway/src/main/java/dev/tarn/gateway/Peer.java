@@ -1,9 +1,11 @@
 package dev.tarn.gateway;
 
+import dev.tarn.protocol.TarnException;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.SocketChannel;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +25,12 @@ class Peer {
     }
 
     /** A caller that has given up may since have sent its change elsewhere, and then a newer one. */
-    void requireWaiting() {
+    Optional<TarnException> refusalIfGone() {
         EpollTcpInfo info = info();
-        if ((info != null && info.state() != TCP_ESTABLISHED) || !channel.isActive() || channel.isInputShutdown()) {
-            throw Inputs.invalid("The caller has closed its end of the connection, so nothing was changed."
-                    + " Keep it open until the answer comes");
-        }
+        return (info == null || info.state() == TCP_ESTABLISHED) && channel.isActive() && !channel.isInputShutdown()
+                ? Optional.empty()
+                : Optional.of(Inputs.invalid("The caller has closed its end of the connection, so nothing was changed."
+                        + " Keep it open until the answer comes"));
     }
 
     /** By {@link System#nanoTime}: the caller's latest bytes reached this machine no later than this. */

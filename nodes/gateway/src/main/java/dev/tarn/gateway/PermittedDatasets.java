@@ -27,8 +27,9 @@ record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements 
     }
 
     @Override
-    public CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session) {
-        return require(Right.WRITE, dataset).thenCompose(_ -> datasets.write(dataset, writes, session));
+    public CompletableFuture<Void> write(
+            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, Peer peer) {
+        return require(Right.WRITE, dataset).thenCompose(_ -> datasets.write(dataset, writes, session, peer));
     }
 
     @Override

@@ -50,7 +50,7 @@ final class RedisConnection extends Connection<RedisCommand> {
 
     private long turnStartNanos;
 
-    RedisConnection(SocketChannel channel, Resources resources, Datasets datasets, String ownHost) {
+    RedisConnection(SocketChannel channel, Peer peer, Resources resources, Datasets datasets, String ownHost) {
         super(channel, resources);
         handshake = new RedisHandshake(
                 resources.keyring,
@@ -59,6 +59,7 @@ final class RedisConnection extends Connection<RedisCommand> {
         reads = new RedisReads(handshake.permitted(room.metered(datasets)), sessions);
         Datasets permitted = handshake.permitted(datasets);
         writes = new RedisWrites(
+                peer,
                 permitted,
                 sessions,
                 new RedisRows.Source(permitted, room.metered(datasets), sessions, room, channel.eventLoop()));

@@ -21,7 +21,7 @@ final class RedisHashes {
     private RedisHashes() {}
 
     /** HSCAN key cursor [MATCH pattern] [COUNT n] [NOVALUES]. One reply has all, as for a small hash in Redis. */
-    static Function<Map<String, Object>, Object> scan(RedisCommand command) {
+    static Function<Map<String, Object>, @Nullable Object> scan(RedisCommand command) {
         try {
             var _ = UnsignedLongs.parseUnsignedLong(command.text(1));
         } catch (NumberFormatException e) {
@@ -43,7 +43,7 @@ final class RedisHashes {
         return scan(new Glob(pattern), withValues);
     }
 
-    private static Function<Map<String, Object>, Object> scan(Glob pattern, boolean withValues) {
+    private static Function<Map<String, Object>, @Nullable Object> scan(Glob pattern, boolean withValues) {
         return fields -> {
             List<Object> found = new ArrayList<>();
             for (String name : fields.keySet()) {

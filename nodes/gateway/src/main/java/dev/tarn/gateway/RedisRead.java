@@ -102,11 +102,11 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
             case HKEYS -> allFields(command, fields -> List.copyOf(fields.keySet()));
             case HVALS -> allFields(command, fields -> List.copyOf(fields.values()));
             case HLEN -> allFields(command, Map::size);
-            case HSCAN -> allFields(command, RedisHashes.scan(command)::apply);
+            case HSCAN -> allFields(command, RedisHashes.scan(command));
             case HRANDFIELD -> allFields(command, RedisHashes.randomFields(command));
             case HGET -> field(command, value -> value);
             case HEXISTS -> field(command, value -> value == null ? 0 : 1);
-            case HSTRLEN -> field(command, value -> bytes(value) instanceof byte[] text ? text.length : 0);
+            case HSTRLEN -> field(command, value -> value == null ? 0 : Objects.requireNonNull(bytes(value)).length);
             case HMGET ->
                 someFields(
                         command,

@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Carries out the writes of one Redis connection, in its sessions. */
-record RedisWrites(Datasets datasets, RedisSessions sessions, RedisRows.Source rows) {
+record RedisWrites(Peer peer, Datasets datasets, RedisSessions sessions, RedisRows.Source rows) {
     /**
      * A command that only writes.
      *
@@ -202,6 +202,6 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, RedisRows.Source r
     }
 
     private CompletableFuture<Object> save(String dataset, Object reply, Function<DatasetCodec, List<Write>> writes) {
-        return datasets.write(dataset, writes, sessions.get(dataset)).thenApply(saved -> reply);
+        return datasets.write(dataset, writes, sessions.get(dataset), peer).thenApply(saved -> reply);
     }
 }

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -91,8 +92,13 @@ class LargeRequestsTest {
         String writes = String.join(",", Collections.nCopies(800, "{\"key\":1,\"value\":{}}"));
 
         // The stand-in has no limit of its own. A real client applies one, but only once it has all the rows.
-        Throwable refusal =
-                catchThrowable(() -> new HttpCalls(datasets).write("d", Json.parse("{\"writes\":[" + writes + "]}")));
+        Throwable refusal = catchThrowable(() -> new HttpCalls(datasets)
+                .write("d", Json.parse("{\"writes\":[" + writes + "]}"), new Peer(null) {
+                    @Override
+                    Optional<TarnException> refusalIfGone() {
+                        return Optional.empty();
+                    }
+                }));
 
         assertThat(refusal).as("a write whose rows come to 80 MB").isNotNull();
         assertThat(TarnException.from(refusal).code()).isEqualTo(ErrorCode.TOO_LARGE);

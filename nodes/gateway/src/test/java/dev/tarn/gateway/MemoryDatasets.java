@@ -124,7 +124,10 @@ final class MemoryDatasets implements Datasets, Catalog {
 
     @Override
     public synchronized CompletableFuture<Void> write(
-            String name, Function<DatasetCodec, List<Write>> writes, Session session) {
+            String name, Function<DatasetCodec, List<Write>> writes, Session session, Peer peer) {
+        peer.refusalIfGone().ifPresent(gone -> {
+            throw gone;
+        });
         DatasetCodec codec = codec(name);
         writeSessions.add(session);
         for (Write write : writes.apply(codec)) {

@@ -3,6 +3,7 @@ package dev.tarn.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tarn.net.Sockets;
+import dev.tarn.protocol.TarnException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -45,10 +47,8 @@ final class TestGateway implements AutoCloseable {
                 datasets,
                 channel -> new Peer(channel) {
                     @Override
-                    void requireWaiting() {
-                        if (seesClosing) {
-                            super.requireWaiting();
-                        }
+                    Optional<TarnException> refusalIfGone() {
+                        return seesClosing ? super.refusalIfGone() : Optional.empty();
                     }
                 },
                 new GatewayLimits(connections, bufferBytes, patience, patience.multipliedBy(2)),
