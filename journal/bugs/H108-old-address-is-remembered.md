@@ -15,6 +15,9 @@ the name as given if that fails. Tarn's own processes also set the cache's lifet
 | Netty's DNS client | Another library in the reader's jar, which passes over the system's resolver and its sources |
 | Servers publish their address in the control state | It would also outrun a name server's cache. But an address behind NAT differs by caller, and the state itself comes from those servers. Not built |
 
+**Wrong guess.** Not every resolver ignores case. The JDK's own hosts file (`jdk.net.hosts.file`), which the bug's script uses, doesn't, and with the JVM's 30 s the gap
+was still 25.5 s there. The system's resolver does: it gave the new address under a new spelling, while the JVM still had the old one.
+
 **Limits.** A name with under five letters has fewer spellings. A JVM that is set to keep answers for ever keeps those of all 32. An application's
 connections to log nodes still follow its JVM's cache, and name servers have caches of their own.
 

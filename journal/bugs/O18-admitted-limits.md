@@ -36,9 +36,12 @@ own timeout, as when a sequence aborts, is held until the deadline has passed.
 | Leaders extend deadlines over a step of the time | A node can't tell the whole log's step from its own waking, after which a late write would pass. One round of clear refusals is safer |
 
 **Limits.** An existing Kafka and release 0.3.0 know no deadlines. A client that is closed or killed gives no verdict, and its writes can land for 15 s more.
-While the log's time is being put back, a deadline lasts longer than the client waits.
+While the log's time runs at half speed, leaders bring deadlines forward, as those would otherwise last 28 s. That is checked only in a unit test.
 
 **Test.** `TimedAppendsTest`, `WriterClockTest`, `AppenderTest.anOutcomeIsNotCalledUnknownWhileTheLogWouldStillTakeTheWrite`, and a case of `KafkaLogIT` on real brokers.
+
+**Rerun.** A proxy held an application's put until it had been reported unknown and a gateway had saved a newer one. On release 0.3.0 the key then went back
+to the held value. With the fix it didn't, nor when that was the first write of a client whose wall clock was an hour ahead. That is one run of each.
 
 ## Limits of the design
 

@@ -30,6 +30,9 @@ meets before it has any control state, or one of under half a second. An existin
 **Test.** `StreamModelTest.stepsOfTheLogsTimeChangeNoAnswer` runs two replicas through steps, crashes and trims against a model that knows only the true time.
 `LogClockTest`, `TimedAppendsTest`, `ClockStepsTest` and three cases of `TimekeepingTest` cover the parts.
 
+**Rerun.** On a local cluster whose log nodes' clocks went forward an hour, 60 additions were each repeated after 16 s, across the step. Each counted once, and all replicas
+agreed. One request was refused for its [deadline](O18-admitted-limits.md), and saved at the next try. That is one run.
+
 ## The first fix, in release 0.3.0
 
 The replicas' rule stays, so they agree wherever they began, in any release. The log keeps out the records on which that rule would be wrong.

@@ -12,7 +12,7 @@ final class WriterClock {
     private static final long USEFUL_WITHIN_MS = 3_000;
 
     /** Servers ask the log only now and then, so after a step they are wrong for some seconds. */
-    private static final long HEARSAY_AFTER_MS = 10_000;
+    private static final long HEARSAY_AFTER_MS = 6_000;
 
     private final LongSupplier monotonicMs;
     private volatile OptionalLong offsetMs = OptionalLong.empty();

@@ -17,6 +17,7 @@ final class SteeredTime implements Time {
         }
     }
 
+    private static final int HALF_SPEED = 2;
     private static final ScopedValue<Long> STILL_MS = ScopedValue.newInstance();
 
     private final LongSupplier monotonicMs;
@@ -31,6 +32,11 @@ final class SteeredTime implements Time {
         return course.offsetAt(monotonicMs.getAsLong());
     }
 
+    boolean runsAtHalfSpeed() {
+        Course now = course;
+        return now.msPerStep == HALF_SPEED && now.offsetAt(monotonicMs.getAsLong()) > now.targetMs;
+    }
+
     /** Runs a tenth faster or slower until it has that offset. */
     void slewTo(long targetMs) {
         steer(offsetMs(), targetMs, 10);
@@ -38,7 +44,7 @@ final class SteeredTime implements Time {
 
     /** Steps forward to that offset, or runs at half speed until it is back at it. */
     void correctTo(long targetMs) {
-        steer(Math.max(offsetMs(), targetMs), targetMs, 2);
+        steer(Math.max(offsetMs(), targetMs), targetMs, HALF_SPEED);
     }
 
     private void steer(long offsetMs, long targetMs, int msPerStep) {

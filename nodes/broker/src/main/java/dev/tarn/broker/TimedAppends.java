@@ -31,6 +31,9 @@ final class TimedAppends {
     /** Nodes take the same step a round or two apart, so that it ends at slightly different times. */
     private static final long STEP_SLACK_MS = 3_000;
 
+    /** Half of a deadline's 14 s, and the 3 s by which a writer's figure runs ahead between two readings. */
+    private static final long HALF_SPEED_EARLY_MS = 10_000;
+
     private final KafkaLayout layout;
     private final Supplier<ClusterState> state;
     private final Supplier<SteeredTime> time;
@@ -48,8 +51,9 @@ final class TimedAppends {
     /** Why the records may not be appended, if there is a reason. A producer gives up a batch by its first record. */
     Optional<ApiException> objection(MemoryRecords records) {
         long nowMs = time.get().milliseconds();
+        long earlyMs = time.get().runsAtHalfSpeed() ? HALF_SPEED_EARLY_MS : 0;
         return records.firstBatch() instanceof DefaultRecordBatch batch
-                        && AppendDeadlines.hasPassed(batch.baseTimestamp(), nowMs)
+                        && AppendDeadlines.hasPassed(batch.baseTimestamp(), nowMs + earlyMs)
                 ? Optional.of(new PolicyViolationException(AppendDeadlines.refusal(nowMs)))
                 : Optional.empty();
     }

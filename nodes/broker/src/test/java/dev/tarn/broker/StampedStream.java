@@ -29,7 +29,7 @@ final class StampedStream implements AutoCloseable {
     private final KafkaLayout layout = new KafkaLayout(LogNodes.cluster(Path.of("unused"), 12000, 3));
     private final UnifiedLog log;
     private long stampMs;
-    private final SteeredTime time = new SteeredTime(() -> stampMs, 0);
+    final SteeredTime time = new SteeredTime(() -> stampMs, 0);
     int format = 4;
 
     StampedStream(Path dir) throws IOException {

@@ -44,6 +44,15 @@ class TimedAppendsTest {
     }
 
     @Test
+    void aDeadlineLastsNoLongerWhileTheTimeIsBeingPutBack() {
+        stream.time.correctTo(-60 * MINUTE);
+        long deadline = AppendDeadlines.timestamp(stream.time.milliseconds());
+        stream.append(7_000, ClockSteps.NONE, deadline);
+        assertThatThrownBy(() -> stream.append(14_000, ClockSteps.NONE, deadline))
+                .isInstanceOf(PolicyViolationException.class);
+    }
+
+    @Test
     void aWriterOfAnEarlierReleaseHasNoDeadline() {
         stream.append(50 * MINUTE, ClockSteps.NONE, MINUTE);
         assertThat(stream.skips()).hasSize(1);
