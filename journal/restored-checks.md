@@ -1,0 +1,17 @@
+# Restoring the checks that had been loosened
+
+**The problem.** A review of release 0.3.0 found seven checks that excused more than the promises do. Each had been loosened to get past
+a failure, and each could therefore hide a bug.
+
+| Check | Before | Now | Planted fault, and what the restored check did |
+|---|---|---|---|
+| Expiry under clock skew | With any skew, no value had to expire | After recovery the simulation runs on for the skew and one time to live, and every value must then have expired | Leaders expire nothing while the log's time is in doubt. 16 of 400 schedules broke Lag |
+| Fresh in `RandomSchedule` | Excused everywhere, for the whole of any schedule with a fault | Excused only in the regions that faults may strike, while a fault is in force, and everywhere while the whole log is stopped | Leaders stop reading the log while any region is dead. 6 of 100 long schedules broke Fresh, and 9 broke Served |
+| `Shape.TINY` in `EventTimesTest` | The writes were stopped before recovery was demanded | Recovery under writes, for every shape | None was needed: 13 of 100 schedules failed on [H143](bugs/H143-copy-from-abroad-never-ends.md) |
+| `CompressionIT` | Three groups of checks, exports included, were retried for a minute | No retry | The first export fails. The test failed |
+
+**Fresh needed longer schedules.** The promise allows 10 s, and 19 schedules in 20 last under 14 s. So `longFaultsLeaveTheOtherRegionsFresh` adds 100 of 40 s.
+The existing schedules draw the same faults as before, and all 2,000 passed the stricter checks.
+
+**A plant that wasn't noticed.** Followers that stay with a stale leader broke nothing in those 100 schedules. Presumably the
+controller's new line, or the clients' choice of fresher replicas, covers for it; that wasn't looked into.
