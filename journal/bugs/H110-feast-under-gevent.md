@@ -13,4 +13,4 @@ The shortcut for a single view, which only saved the loop, is gone.
 **Options.** Writing Feast's function again would tie the store to seven of its private helpers. Falling back to one request for each view when a loop is running
 would leave the first caller's loop visible to all other greenlets. A real thread can't use gevent's sockets.
 
-**Test.** `test_a_blocking_request_starts_no_loop_and_no_thread`, which failed on release 0.3.0.
+**Test.** `test_a_blocking_request_starts_no_loop_and_no_thread`, which failed on release 0.3.0. The tester's script now has 21 threads, and takes 0.8 s.

@@ -14,4 +14,4 @@ no server in reach. Real reads say nothing once a load balancer has stopped send
 
 **Left.** `tarn status` still shows a gateway as up if its port takes a connection.
 
-**Test.** `ServerWatchTest`, which is of the new class.
+**Test.** `ServerWatchTest`, which is of the new class. The tester's script no longer shows it. A real gateway stayed ready with all controllers and log nodes paused for 12 s, and not with all servers paused.

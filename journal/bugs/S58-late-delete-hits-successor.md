@@ -63,4 +63,6 @@ Java and the command line had the same kind of fault. A creation or a schema who
 format 4, the fold checks only the id, and a controller the number of schemas.
 
 **Test.** `RevisionsTest` for the fold, `LateChangesTest` for HTTP, `AdminAnswersTest` for Java, and `test_late_copies_of_definitions_and_deletions_change_nothing`, in which
-Python's requests are held back as by a proxy and then sent to a real cluster.
+Python's requests are held back as by a proxy and then sent to a real cluster. With the fold's check taken out, four cases of `RevisionsTest` fail.
+
+**Rerun.** A real gateway was frozen with a `DELETE`, a redefinition and two creations waiting on open connections, while another region changed three of those names. They got 412, 412, 409 and 200.

@@ -8,4 +8,4 @@
 
 **Options.** Comparing the keys as the caller gave them would miss `17` beside `"17"`, and arrays of bytes. Refusing a repeat would make every caller remove them first.
 
-**Test.** `ScoresTest.topNamesEachKeyOnce` and `HttpTest.aRankingNamesEachKeyOnceHoweverItIsSpelled`.
+**Test.** `ScoresTest.topNamesEachKeyOnce` and `HttpTest.aRankingNamesEachKeyOnceHoweverItIsSpelled`, which fail without the comparison of keys. The tester's script no longer shows it.
