@@ -21,4 +21,6 @@ With none, the start is refused. `tarn status DATASET` lists that dataset's trou
 
 **Limit.** A region reports its first 20 troubles, halts first, so with more than that a dataset's may be missing from its status.
 
+**Rerun.** Neither script shows it, in one run of each. Both made the temporary folder unusable, and left the root writable.
+
 **Test.** `ReadOnlyRootTest`, which failed before, and the dataset's status in `ServerDiskIT`.

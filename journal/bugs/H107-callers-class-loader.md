@@ -17,3 +17,5 @@ An appender that dies logs why, and names the cause to every later writer.
 | Load Kafka's classes in `connect` | That may be called from the common pool too, and a client that only reads would pay for it |
 
 **Test.** `ClassLoaderTest` and `AppenderTest.whatEndsItsThreadIsToldToEveryWriter`.
+
+**Rerun.** All three puts of its script were saved, in one run.

@@ -22,3 +22,5 @@ was still 25.5 s there. The system's resolver does: it gave the new address unde
 connections to log nodes still follow its JVM's cache, and name servers have caches of their own.
 
 **Test.** `HostNamesTest`, against a model of the JVM's cache.
+
+**Rerun.** Its script's gap was 0.2 s. With the JVM's 30 s, as in an application, and a hosts file that lists every spelling, it was 0.1 s. That is one run of each.

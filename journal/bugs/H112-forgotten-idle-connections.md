@@ -18,3 +18,5 @@ release 0.3.0 take it. It doesn't count as use, so a server at its limit of conn
 **Limit.** Connections to the log are Kafka's. Behind such a firewall the first write after a pause still takes a request's timeout, about 2 s.
 
 **Test.** `TransportTest.anIdleConnectionKeepsSendingReceiptsThatFreeNothing`.
+
+**Rerun.** In one run of its script, no read failed or left its region.
