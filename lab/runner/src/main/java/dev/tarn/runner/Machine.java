@@ -50,11 +50,19 @@ final class Machine {
         return cores.subList(0, count);
     }
 
-    /** Waits until there is room. */
-    synchronized Place admit(Cost cost) throws InterruptedException {
-        while (!hasRoom(cost)) {
+    /** Waits until one of the jobs fits, and returns the first that does. */
+    synchronized Job awaitRoom(List<Job> waiting) throws InterruptedException {
+        while (true) {
+            for (Job job : waiting) {
+                if (hasRoom(job.cost())) {
+                    return job;
+                }
+            }
             wait();
         }
+    }
+
+    synchronized Place admit(Cost cost) {
         if (!cost.exclusive()) {
             sharers.add(cost);
             return new Place(cost, List.copyOf(shared));

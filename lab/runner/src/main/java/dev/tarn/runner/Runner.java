@@ -71,7 +71,11 @@ public final class Runner {
         out.print(Files.readString(times));
         List<Future<Outcome>> started = new ArrayList<>();
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
-            for (Job job : jobs.stream().sorted(ORDER).toList()) {
+            List<Job> waiting = new ArrayList<>(jobs);
+            waiting.sort(ORDER);
+            while (!waiting.isEmpty()) {
+                Job job = machine.awaitRoom(waiting);
+                waiting.remove(job);
                 Machine.Place place = machine.admit(job.cost());
                 started.add(threads.submit(() -> {
                     try {

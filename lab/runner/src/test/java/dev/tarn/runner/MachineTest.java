@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
 class MachineTest {
     private final Machine machine = new Machine(List.of(4, 5, 6, 7), 1e12);
 
@@ -19,7 +17,7 @@ class MachineTest {
     }
 
     @Test
-    void noOtherJobGetsAnExclusiveJobsCoresUntilItEnds() throws InterruptedException {
+    void noOtherJobGetsAnExclusiveJobsCoresUntilItEnds() {
         Machine.Place timed = machine.admit(exclusive(3));
         assertThat(timed.cores()).containsExactly(4, 5, 6);
         assertThat(machine.admit(shared(1)).cores()).containsExactly(7);
@@ -32,7 +30,7 @@ class MachineTest {
     }
 
     @Test
-    void aJobThatIsTooLargeRunsAlone() throws InterruptedException {
+    void aJobThatIsTooLargeRunsAlone() {
         for (Cost large : List.of(exclusive(24), shared(24))) {
             Machine.Place place = machine.admit(large);
             assertThat(place.cores()).hasSize(4);
@@ -42,7 +40,7 @@ class MachineTest {
     }
 
     @Test
-    void littleMemoryLeavesCoresIdle() throws InterruptedException {
+    void littleMemoryLeavesCoresIdle() {
         Machine small = new Machine(List.of(0, 1, 2, 3), 6e9);
         small.admit(shared(2));
         assertThat(small.hasRoom(shared(1))).isFalse();
