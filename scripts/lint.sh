@@ -19,6 +19,7 @@ fi
 
 # Error Prone sees only what is compiled again, so it compiles into folders of its own, which the tests don't use.
 maven=(mvn --batch-mode --no-transfer-progress --fail-at-end --threads 2 -Dtarn.target=target/lint)
+export MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC ${MAVEN_OPTS:-}"
 rm -rf ./*/*/target/lint
 "${maven[@]}" --quiet spotless:check || status=1
 output=$("${maven[@]}" -Plint test-compile 2>&1) || { status=1 && tail -n 20 <<<"$output"; }

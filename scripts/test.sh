@@ -3,6 +3,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
+readonly ARCHIVE=$PWD/build/tests/classes.jsa
+
 format=text
 if [[ ${1:-} == --json ]]; then
   format=json
@@ -28,7 +30,8 @@ maven=(mvn --quiet --batch-mode --threads 1C -Ptests -DskipTests)
 if (($# > 0)); then
   maven+=(--projects "$projects" --also-make)
 else
-  rm -rf build/tests
+  rm -rf build/tests && mkdir build/tests
+  scripts/archive-classes.sh "$ARCHIVE" >"$ARCHIVE.log" 2>&1 &
   scope=-Dsimulation.schedules=250
   [[ -z ${TARN_LONG_TESTS:-} ]] || scope=-Dtarn.rounds=4
   export TARN_TEST_OPTS="$scope ${TARN_TEST_OPTS:-}"
@@ -36,6 +39,10 @@ fi
 rm -rf ./*/*/target/{clusters,*.classpath}
 MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" "${maven[@]}" package >&2 ||
   fail "the tests did not compile; Maven's messages are above."
+if (($# == 0)); then
+  wait $! || fail "a cluster of one region doesn't work: $(cat "$ARCHIVE.log")"
+  export TARN_CLASS_ARCHIVE=$ARCHIVE
+fi
 
 mkdir -p build/tests
 output=$(mktemp -d "build/tests/$(date +%H%M%S)-XXX")

@@ -147,10 +147,24 @@ final class LogCluster implements AutoCloseable {
                     String.valueOf(config.nodes().size()),
                     name(node));
             builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+            useClassArchive(builder);
             builder.redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(
                             root.resolve(name(node) + ".log").toFile()));
             processes.put(node, builder.start());
+        }
+    }
+
+    /** A whole test run has one. It holds for a class path that starts as the launcher's does. */
+    private static void useClassArchive(ProcessBuilder node) throws IOException {
+        String archive = System.getenv("TARN_CLASS_ARCHIVE");
+        if (archive != null) {
+            Path lib = Path.of(System.getProperty("tarn.home"), "lib");
+            try (var brokerJar = Files.newDirectoryStream(lib, "tarn-broker-*.jar")) {
+                String archived = brokerJar.iterator().next() + ":" + lib.resolve("*");
+                node.environment().merge("CLASSPATH", archived, (own, first) -> first + ":" + own);
+            }
+            node.command().add(node.command().indexOf(BrokerMain.class.getName()), "-XX:SharedArchiveFile=" + archive);
         }
     }
 

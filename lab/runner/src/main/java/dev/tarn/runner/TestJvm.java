@@ -35,23 +35,20 @@ public final class TestJvm {
 
     private TestJvm() {}
 
-    public static void main(String[] args) {
+    public static void main(String[] args) throws IOException, ClassNotFoundException {
+        // Exits explicitly, as tests may have left threads behind.
+        Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> {
+            failure.printStackTrace();
+            System.exit(1);
+        });
         ProcessHandle.of(Long.parseLong(requireNonNull(System.getenv(RUNNER_PID))))
                 .orElseThrow()
                 .onExit()
                 .thenRun(() -> System.exit(1));
         Runtime.getRuntime().addShutdownHook(new Thread(TestJvm::showThreadsIfUnfinished));
-        try {
-            run(
-                    Integer.parseInt(args[0]),
-                    Integer.parseInt(args[1]),
-                    List.of(args).subList(2, args.length));
-            finished = true;
-        } catch (Throwable failure) {
-            failure.printStackTrace();
-        }
-        // Tests may have left threads behind.
-        System.exit(finished ? 0 : 1);
+        run(Integer.parseInt(args[0]), Integer.parseInt(args[1]), List.of(args).subList(2, args.length));
+        finished = true;
+        System.exit(0);
     }
 
     private static void run(int part, int parts, List<String> selectors) throws IOException, ClassNotFoundException {

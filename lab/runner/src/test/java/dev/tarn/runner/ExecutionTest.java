@@ -2,6 +2,7 @@ package dev.tarn.runner;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.tarn.runner.Execution.Outcome;
@@ -140,7 +141,7 @@ class ExecutionTest {
     static class BadSetUp {
         @BeforeAll
         static void start() {
-            throw new IllegalStateException("no cluster");
+            fail("no cluster");
         }
 
         @Test

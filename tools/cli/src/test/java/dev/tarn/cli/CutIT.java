@@ -38,7 +38,7 @@ class CutIT {
               {"name": "id", "type": "int"}, {"name": "text", "type": "string"}]}""";
     private static final int TIME_INDEX_ENTRY_BYTES = 12;
 
-    private final TestCluster cluster = TestCluster.shared();
+    private final TestCluster cluster = TestCluster.sharedOneRegion();
     private final TarnClient client = TarnClient.connect(cluster.config(), "east");
     private final Session session = new Session();
 

@@ -36,7 +36,7 @@ class IngestRulesIT {
             {"type": "record", "name": "R", "fields": [{"name": "id", "type": "string"},
               {"name": "n", "type": ["null", "long"]}, {"name": "m", "type": ["null", "long"]}]}""";
 
-    private final TestCluster cluster = TestCluster.shared();
+    private final TestCluster cluster = TestCluster.sharedOneRegion();
     private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
     private final Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
     private final Producer<byte[], byte[]> producer =
@@ -144,7 +144,7 @@ class IngestRulesIT {
         Path schema = Files.writeString(dir.resolve("schema.avsc"), SCHEMA);
         cluster.tarn("dataset", "create", name, "--key", "id", "--partitions", "2", "--schema", schema.toString());
         try (Admin admin = Admin.create(settings)) {
-            admin.createTopics(List.of(new NewTopic(name, 1, (short) 3).configs(topicSettings)))
+            admin.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(topicSettings)))
                     .all()
                     .get();
         }

@@ -39,8 +39,8 @@ class SamplesIT {
     @BeforeAll
     static void connect() {
         assumeTrue(Files.isDirectory(SAMPLES), "Skipped, because there are no samples in " + SAMPLES);
-        cluster = TestCluster.shared();
-        client = TarnClient.connect(cluster.config(), "west");
+        cluster = TestCluster.sharedOneRegion();
+        client = TarnClient.connect(cluster.config(), "east");
     }
 
     @AfterAll
