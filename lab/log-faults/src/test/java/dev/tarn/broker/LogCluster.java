@@ -159,7 +159,7 @@ final class LogCluster implements AutoCloseable {
     private static void useClassArchive(ProcessBuilder node) throws IOException {
         String archive = System.getenv("TARN_CLASS_ARCHIVE");
         if (archive != null) {
-            Path lib = Path.of(System.getProperty("tarn.home"), "lib");
+            Path lib = Path.of(archive).getParent().resolveSibling("lib");
             try (var brokerJar = Files.newDirectoryStream(lib, "tarn-broker-*.jar")) {
                 String archived = brokerJar.iterator().next() + ":" + lib.resolve("*");
                 node.environment().merge("CLASSPATH", archived, (own, first) -> first + ":" + own);
