@@ -36,6 +36,7 @@ import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.util.TaskCompletionListener;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +57,6 @@ class SparkWriteIT {
 
     @BeforeAll
     static void start() {
-        cluster = TestCluster.shared();
         spark = SparkSession.builder()
                 .master("local[2,4]")
                 .config("spark.ui.enabled", false)
@@ -65,6 +65,11 @@ class SparkWriteIT {
                 .getOrCreate();
         // The tests fail tasks on purpose, and Spark would log each with its stack.
         spark.sparkContext().setLogLevel("OFF");
+    }
+
+    @BeforeEach
+    void useOneRegion() {
+        cluster = TestCluster.sharedOneRegion();
     }
 
     @AfterAll
@@ -160,7 +165,7 @@ class SparkWriteIT {
     void writesStreamedAfterTheCutWin() throws IOException {
         create("cut");
         cluster.runWithInput("{\"id\":0,\"n\":-1}", "write", "cut", "-");
-        try (TarnPush push = TarnPush.begin(cluster.file().toString(), "west", "cut")) {
+        try (TarnPush push = TarnPush.begin(cluster.file().toString(), "east", "cut")) {
             cluster.runWithInput("{\"id\":1,\"n\":-2}", "write", "cut", "-");
             spark.range(2)
                     .withColumn("n", col("id"))
@@ -188,6 +193,7 @@ class SparkWriteIT {
 
     @Test
     void aCanaryIsServedInItsRegionAlone() {
+        cluster = TestCluster.shared();
         create("trial");
         writer(spark.range(1).selectExpr("id", "1 n"), "trial").save();
         Dataset<Row> next = spark.range(1).selectExpr("id", "2 n");

@@ -32,7 +32,7 @@ class CheckpointIT {
             {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "int"},
               {"name": "x", "type": "int", "default": 0}, {"name": "y", "type": "int", "default": 0}]}""";
 
-    private final TestCluster cluster = TestCluster.shared();
+    private final TestCluster cluster = TestCluster.sharedOneRegion();
     private final HttpClient http = HttpClient.newHttpClient();
     private final Random random = new Random(1);
     private final Map<Integer, Map<String, Integer>> expected = new HashMap<>();
@@ -124,7 +124,7 @@ class CheckpointIT {
 
     private JsonNode post(String path, Object body) {
         try {
-            HttpRequest request = HttpRequest.newBuilder(cluster.gateway("west").resolve("/v1/datasets/" + path))
+            HttpRequest request = HttpRequest.newBuilder(cluster.gateway("east").resolve("/v1/datasets/" + path))
                     .header("Content-Type", "application/json")
                     .POST(HttpRequest.BodyPublishers.ofString(JSON.writeValueAsString(body)))
                     .build();

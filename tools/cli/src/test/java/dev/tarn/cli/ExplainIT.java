@@ -12,10 +12,12 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class ExplainIT {
-    private final TestCluster cluster = TestCluster.shared();
+    private TestCluster cluster = TestCluster.sharedOneRegion();
 
     @Test
     void eachWriteIsListedWithWhatBecameOfIt() {
+        // A canary needs another region.
+        cluster = TestCluster.shared();
         run("", "dataset create told --key id --partitions 2 --order-by seen");
         String push = run("{'id':1,'seen':5,'views':100}\n{'id':2,'seen':5,'views':7}", "push told - --as-of 1h")
                 .get("push")

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PushAndWriteIT {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-    private final TestCluster cluster = TestCluster.shared();
+    private final TestCluster cluster = TestCluster.sharedOneRegion();
 
     @TempDir
     Path dir;
@@ -196,7 +196,7 @@ class PushAndWriteIT {
         String tooLarge = opaqueRow("more", new byte[Limits.VALUE_BYTES + 1]);
         assertFails(cluster.run("push", "push-bytes", tooLarge, "--as-of", "now"), "line 1", "limit");
 
-        try (TarnClient client = TarnClient.connect(cluster.config(), "central")) {
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             RawDataset dataset = client.raw("push-bytes");
             assertThat(dataset.get("pushed".getBytes(UTF_8)).value()).isEqualTo(value);
             await().atMost(PATIENCE)
