@@ -117,14 +117,18 @@ class StuckClientsTest {
 
     @Test
     void soDoesAnAdmin() throws Exception {
-        findsSuccessors(KafkaLogAdmin::new, LogAdmin::topics, (admin, members) -> {
-            admin.follow(members);
-            admin.topics();
-        });
+        // Unlike a write or a read, its call may be answered before the brokers stop. Then only a new one asks anybody.
+        findsSuccessors(KafkaLogAdmin::new, LogAdmin::topics, KafkaLogAdmin::follow, LogAdmin::topics);
     }
 
     private static <T extends AutoCloseable> void findsSuccessors(
             Function<ClusterConfig, T> open, Consumer<T> use, BiConsumer<T, Members> tell) throws Exception {
+        findsSuccessors(open, use, tell, unused -> {});
+    }
+
+    private static <T extends AutoCloseable> void findsSuccessors(
+            Function<ClusterConfig, T> open, Consumer<T> use, BiConsumer<T, Members> tell, Consumer<T> useAgain)
+            throws Exception {
         try (MockBrokers retired = new MockBrokers();
                 MockBrokers successors = new MockBrokers();
                 T client = open.apply(retired.cluster())) {
@@ -132,6 +136,7 @@ class StuckClientsTest {
             await().atMost(Duration.ofMinutes(1)).until(() -> !retired.asked.isEmpty());
             tell.accept(client, Memberships.of(successors.cluster()));
             retired.stop();
+            useAgain.accept(client);
 
             await("the successors are asked").atMost(Duration.ofMinutes(1)).until(() -> !successors.asked.isEmpty());
         }

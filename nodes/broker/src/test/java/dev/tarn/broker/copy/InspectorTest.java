@@ -198,6 +198,8 @@ class InspectorTest {
         try (UnifiedLog log = open(copy, 0)) {
             log.truncateTo(END - 2);
         }
+        // Kafka rewrites its list of epochs in the background, and a node copies only once Kafka has stopped.
+        scheduler.scheduleOnce("after the list", () -> {}).get();
         assertThat(new CopyWriter(copy, new Tail(5, END - 2))
                         .append(good.read(END - 2).build()))
                 .isTrue();
