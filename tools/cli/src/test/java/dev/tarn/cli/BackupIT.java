@@ -55,8 +55,8 @@ class BackupIT {
     private static final String B = "{'name':'b','type':'long'}";
     private static final String ITEMS = "{'name':'items','type':{'type':'array','items':'string'},'default':[]}";
 
-    private final TestCluster cluster = TestCluster.shared();
-    private final TarnClient client = TarnClient.connect(cluster.config(), "east");
+    private TestCluster cluster = TestCluster.sharedOneRegion();
+    private TarnClient client = TarnClient.connect(cluster.config(), "east");
 
     @TempDir
     Path dir;
@@ -439,6 +439,9 @@ class BackupIT {
 
     @Test
     void aRegionThatIsAloneSaysHowOldItsBackupMayBe() throws Exception {
+        client.close();
+        cluster = TestCluster.shared();
+        client = TarnClient.connect(cluster.config(), "east");
         create("alone", schema(ID, A));
         write("alone", RecordWrite.put("k", Map.of("a", 1)));
         String region = regionOfStreamLeader("alone");
