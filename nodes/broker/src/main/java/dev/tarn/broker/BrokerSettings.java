@@ -86,7 +86,8 @@ final class BrokerSettings {
     private void durability(KafkaLayout layout) {
         set("log.flush.interval.messages", 1);
         set("min.insync.replicas", layout.majority());
-        // Kafka's three copies would leave a development cluster without consumer groups, which ingest needs of its source.
+        // Kafka's three copies would leave a development cluster without consumer groups, which ingest needs of its
+        // source.
         if (layout.brokers().size() == 1) {
             set("offsets.topic.replication.factor", (short) 1);
         }
