@@ -177,9 +177,7 @@ public final class PushJob {
 
     /** Throws if the seal would be refused for its key count. Call it before registering schemas, which keep their ids for good. */
     public void checkKeyCount(Collection<TaskResult> results, Option... options) {
-        Manifest manifest = TaskResult.manifest(target, results).toBuilder()
-                .setDoubtfulKeys(doubtfulKeys)
-                .build();
+        Manifest manifest = TaskResult.manifest(target, results);
         expected.check(States.keys(manifest));
         if (!List.of(options).contains(Option.CONFIRM)) {
             States.checkKeyCount(States.requireDataset(admin.state(), name(), target.datasetId()), manifest);
@@ -200,7 +198,9 @@ public final class PushJob {
 
     /** Names the attempts that count, one for each task. If that is refused, the push is aborted. */
     public CompletableFuture<Void> seal(Collection<TaskResult> results, Option... options) {
-        Manifest manifest = TaskResult.manifest(target, results);
+        Manifest manifest = TaskResult.manifest(target, results).toBuilder()
+                .setDoubtfulKeys(doubtfulKeys)
+                .build();
         PushColumns checked = columns;
         SealPush seal = SealPush.newBuilder()
                 .setPushId(target.pushId())
