@@ -24,4 +24,4 @@ damage is in the few records between the known saved end and the cut, the node e
 
 **Cost.** A truncation reads its segment up to the cut, with checksums. Kafka reads the same batches' headers just afterwards. The time was not measured.
 
-**Tests.** `DamagedTailIT` zeroes the unsaved batch of a leader that is then deposed, and failed in 4 runs of 4 before. `InspectorTest` has the wrong length.
+**Tests.** `DamagedTailIT` zeroes the unsaved batch of a leader that is then deposed, and failed in 4 runs of 4 before. Its second case zeroes saved batches before that too. `InspectorTest` has the wrong length. No test has the node end.

@@ -41,3 +41,5 @@ and each log node shows `time in doubt`. `aServerThatStaysUpKeepsTheTimeThroughA
 
 An expected failure had asked that the time stay unconfirmed after such a restart, which is the first option. `anOutageThatNothingMeasuredIsReportedByEveryNodeFromItsFirstAnswer` and
 `ClockWitnessTest.vouchesForNoSpanThatReachesIntoAnOutageThatNothingMeasured` replace it.
+
+On real processes, with all of them killed, every log node's boot id changed and all wall clocks two hours ahead, 0.3.0 expired 30 of 30 values with an hour to live. Now none expires, in one run each.

@@ -38,5 +38,10 @@ A copy that seemed to lack files is inspected again while the node waits, and a 
 
 **Cost.** A node ends on a passing error, and must be started again. The filter is in place only while Kafka opens its logs.
 
+**On real processes.** The reproduction loses a partition on 0.3.0. It now loses nothing with the error on all three nodes, with three errors on one, or with really full disks, in one run each.
+In 42 more starts of all three nodes, each node had one file call fail at random, of about the first 900 in Kafka's folder. No stream's segment got shorter, and writes went on afterwards.
+
+**Not guarded.** Kafka also takes a ballot file that it can't `stat` for a missing one. The guard reads that file a moment earlier, so the call needs no disk.
+
 **Tests.** `RecoveryVetoTest`, and two cases in `DamageIT`. They put a folder where Kafka writes its note, which needs no injected system call.
 `aCopyThatKafkaHasEmptiedIsNoticed` runs without the veto, so it shows Kafka's fault, and will fail once Kafka has mended it.

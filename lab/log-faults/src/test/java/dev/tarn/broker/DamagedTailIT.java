@@ -14,15 +14,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(400)
 @Tag("long")
 class DamagedTailIT {
-    @Test
-    void aDeposedLeaderWhoseUnsavedRecordsAreDamagedFollowsAgain(@TempDir Path root) throws Exception {
+    /** The zeros begin at the unsaved batch, or so many bytes before it, in saved ones. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 25_000})
+    void aDeposedLeaderWhoseUnsavedRecordsAreDamagedFollowsAgain(int before, @TempDir Path root) throws Exception {
         try (LogCluster cluster = new LogCluster(root, 3)) {
             cluster.start(0, 1, 2);
             cluster.awaitReady(0, 1, 2);
@@ -40,7 +43,7 @@ class DamagedTailIT {
                 eventually("the leader has it", () -> Files.size(file) > savedBytes);
                 cluster.signal("STOP", 0);
                 try (FileChannel segment = FileChannel.open(file, WRITE)) {
-                    segment.write(ByteBuffer.allocate(64), savedBytes);
+                    segment.write(ByteBuffer.allocate(before + 64), savedBytes - before);
                 }
                 for (Path free : full) {
                     Files.delete(free);
