@@ -40,4 +40,6 @@ ends when an id could be forgotten. After that the run reads the earlier ids fro
 | Read all recent ids at each start, as before | Every first run would pay for it. Now it reads 10 minutes of one partition |
 | Leave out whatever the log has | It would drop a daily file that uses its ids again |
 
-**Test.** `RerunTest`, on a model of the log. No test waits the 9 minutes on a real one.
+**Test.** `RerunTest`, on a model of the log. No test in CI waits the 9 minutes on a real one.
+
+**Rerun.** On a local cluster, 50 rows were written, and a second run of 100 from a pipe stalled for 615 s after its tenth. All 100 sums read 1, in one run.

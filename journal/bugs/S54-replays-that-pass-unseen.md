@@ -59,3 +59,5 @@ Giving only a row's addition its id would have refused less, but a duplicate wou
 A batch that 0.3.0 left unfinished is first finished under its ids. Otherwise the way on, leaving out `--id`, would count its additions twice.
 
 **Test.** `RowWritesTest.takesOwnIdsOnlyWhereAReplayCanUndoNothing`, and in `TopicFeedTest`, `idsOnPutsAreRefusedBeforeAnythingIsWritten` and the two cases after it.
+
+**Rerun.** A feed of 0.3.0 with `--add --id`, whose rows also set a field, was killed within its first batch. The new release finished that batch and stopped. Without `--id` it then read the other 90,000 messages, and all 1,000 sums were right. That is one run.

@@ -21,3 +21,5 @@
 **Limits.** A plain Avro value with a field inserted in the middle is, byte for byte, a damaged one. `tarn write` and Spark skip nothing, so they never had this fault.
 
 **Test.** `ScreenTest.skipsNoMessageForANewField` and `skipsNoAvroValueForFieldsAfterThoseOfItsSchema`, and `TopicFeedTest.aFeedThatStopsAtAMessageHasSavedThoseBeforeItAndNoLaterOneOfItsPartition`.
+
+**Rerun.** Its script no longer shows it, in one run.

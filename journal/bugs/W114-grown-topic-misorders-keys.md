@@ -24,3 +24,5 @@ restart doesn't slip through. That check is no proof: the two messages may go to
 **Limits.** A broker that hears of the growth later than a producer does can give the old count for that moment.
 
 **Test.** Five cases of `TopicFeedTest`, from `aTopicThatHasGrownStopsTheFeedUntilItKnowsWhere` on, and `IngestPositionIT.stopsWhenItsTopicGainsPartitionsAndThenReadsTheOldMessagesFirst`.
+
+**Rerun.** In its script the feed now stops. With `--grown-at`, a backlog of 23,000 messages across a growth from 3 to 4 partitions left none of 1,000 keys stale. That is one run of each.

@@ -15,3 +15,5 @@
 **Cost.** A tombstone now deletes its key whatever the row's order, as it does in Kafka. Order columns that aren't timestamps take tombstones too.
 
 **Test.** `MergingFeedsIT.lateRowsAndDeletesAreIgnoredByTheirOrder`, which had asserted the wrong result.
+
+**Rerun.** Its script no longer shows it, in one run.

@@ -19,3 +19,5 @@ would lose its rows unseen, so each task first looks for a file of the driver's.
 **Limits.** A batch that 0.3.0 left unfinished has no stored rows. It is computed again, and refused if it adds and Spark knows an expression not to be deterministic.
 
 **Test.** `SparkStreamIT.aBatchThatIsComputedAnewAfterACrashCountsOnce`, and `BatchNotesTest.ofTwoDriversThatComputeABatchOnlyOneKeepsItsRows`.
+
+**Rerun.** Its script no longer shows it, in one run.

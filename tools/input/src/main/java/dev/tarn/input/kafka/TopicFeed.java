@@ -330,6 +330,10 @@ final class TopicFeed {
         }
         renewNotes();
         finish();
+        if (writes > 0 && !saved.isEmpty()) {
+            // The way on may change the options, and the last batch would then be sent again under other ids.
+            return;
+        }
         throw stopped(refusal, "The messages before it are saved, and it and those after it in its partition are not");
     }
 
