@@ -44,6 +44,7 @@
     <module>lab/memory-log</module>
     <module>lab/fixtures</module>
     <module>lab/log-faults</module>
+    <module>lab/upgrade</module>
     <module>lab/bench</module>
     <module>lab/verify</module>
     <module>lab/simulation</module>

@@ -54,7 +54,7 @@ public final class ValueCodec {
 
     /** The id of a mixed row is negated. Any earlier schema may have written a part of it. */
     private List<String> findRemoved(int id) {
-        // Its own may be a failed push's, under which a client of release 0.2.0 writes.
+        // Its own may be a failed push's, under which a client of release 0.2.0 wrote.
         return IntStream.concat(IntStream.of(Math.abs(id)), schemas.usableIds().filter(earlier -> earlier < -id))
                 .mapToObj(earlier ->
                         Conversion.findRemoved(schemas.row(earlier), schemas.row(earlier), schemas.newestRow()))

@@ -32,7 +32,7 @@ public record GetReply(
 
     /**
      * A canary has replaced the version that was read in a region other than the server's, and the caller may be there.
-     * The reply's own lag counts it, since release 0.2.0 reads no other.
+     * The reply's own lag counts it.
      *
      * @param lagElsewhereMs the lag for callers of all other regions
      */

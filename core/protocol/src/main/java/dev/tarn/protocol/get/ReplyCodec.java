@@ -19,7 +19,6 @@ import java.nio.charset.StandardCharsets;
  *
  * The entries are as a server stores them. An answer whose outcome is 5 or 6 has no value, and stands for the next
  * entry: one of a base, or of a stream store. Its length is the entry's. Outcome 7 stands for the value that the caller holds.
- * Release 0.1.0 neither sends nor reads anything after the answers, nor 0.2.0 a {@link GetReply.Trial}.
  */
 public final class ReplyCodec {
     public static final int HEADER_BYTES = 20;

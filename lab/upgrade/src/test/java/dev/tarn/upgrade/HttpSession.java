@@ -1,4 +1,4 @@
-package dev.tarn.cli;
+package dev.tarn.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +18,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 
 /** One session that writes new keys through all gateways in turn, and reads back what was saved. It speaks HTTP alone. */
-final class UpgradeTraffic implements Callable<Integer> {
+final class HttpSession implements Callable<Integer> {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final HttpClient http = HttpClient.newHttpClient();
@@ -32,7 +32,7 @@ final class UpgradeTraffic implements Callable<Integer> {
     private String session;
     volatile boolean running = true;
 
-    UpgradeTraffic(List<URI> gateways, String dataset, int firstKey) {
+    HttpSession(List<URI> gateways, String dataset, int firstKey) {
         this.gateways = gateways;
         this.dataset = dataset;
         nextKey = firstKey;

@@ -1,0 +1,148 @@
+package dev.tarn.upgrade;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tarn.local.LocalNode;
+import dev.tarn.protocol.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+
+/** The last release runs its stored cluster, and this build takes that over node by node. */
+@Tag("long")
+@EnabledIfEnvironmentVariable(
+        named = RollingUpgradeIT.RELEASE,
+        matches = ".+",
+        disabledReason = "It needs that release")
+class RollingUpgradeIT {
+    static final String RELEASE = "TARN_PREVIOUS_RELEASE";
+
+    private static final int FORMAT = 3;
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private final Release old = new Release(Path.of(System.getenv(RELEASE)));
+    private final Expected expected = Expected.of(FORMAT);
+    private final List<Program> programs = new ArrayList<>();
+    private StoredCluster cluster;
+    private Datasets datasets;
+
+    private record Program(Process process, Path log) {
+        /** Ends its input, and returns the number that it then prints. */
+        long finish() throws Exception {
+            assertRuns();
+            process.getOutputStream().close();
+            String printed = new String(process.getInputStream().readAllBytes(), UTF_8);
+            assertThat(process.waitFor()).as(Files.readString(log)).isZero();
+            return Long.parseLong(printed.strip());
+        }
+
+        void kill() throws Exception {
+            assertRuns();
+            process.destroyForcibly().waitFor();
+        }
+
+        void assertRuns() throws IOException {
+            assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
+        }
+    }
+
+    @BeforeEach
+    void startOld() throws IOException {
+        cluster = StoredCluster.of(FORMAT);
+        datasets = new Datasets(cluster);
+        cluster.up(old);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        programs.forEach(program -> program.process.destroyForcibly());
+        cluster.close();
+    }
+
+    @Test
+    void itFailsNoReadAndLosesNoWriteAndTheLastReleasesProgramsRunOn() throws Exception {
+        Program client = start("client", old.java(JavaSession.class));
+        Program events = start("events", old.java(SendEvents.class, cluster.broker()));
+        Program ingest = start("ingest", datasets.ingest(old));
+        Program spark = start("spark", old.spark(SparkJob.class));
+        List<HttpSession> sessions = List.of(
+                new HttpSession(cluster.gateways(), "rows", 1_000_000),
+                new HttpSession(cluster.gateways(), "rows", 2_000_000),
+                new HttpSession(cluster.gateways(), "folded", 1_000_000));
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<Future<Integer>> saved = sessions.stream().map(threads::submit).toList();
+            try {
+                awaitBatchesOf(spark);
+                upgradeEachNode();
+                cluster.awaitNewestFormat();
+                awaitBatchesOf(spark);
+            } finally {
+                sessions.forEach(session -> session.running = false);
+            }
+            for (int i = 0; i < sessions.size(); i++) {
+                assertThat(saved.get(i).get()).isGreaterThan(10);
+                sessions.get(i).checkAll();
+            }
+        }
+        assertThat(client.finish()).isGreaterThan(10);
+        expected.ingested += events.finish();
+        datasets.assertCounted("ingested", expected.ingested);
+        ingest.kill();
+        spark.kill();
+
+        // This build takes up from the notes that they leave.
+        expected.ingested += Long.parseLong(cluster.run(old.java(SendEvents.class, cluster.broker()))
+                .stdout()
+                .strip());
+        cluster.run(datasets.ingest(Release.THIS, "--once"));
+        cluster.run(Release.THIS.spark(SparkJob.class, "once"));
+        expected.sparked = datasets.sparkEvents();
+        expected.assertAll(datasets).forEach(name -> cluster.tarn("verify", name));
+
+        cluster.tarn("rollback", "rows");
+        datasets.assertNight("rows", "first");
+        sessions.getFirst().checkAll();
+        assertThat(cluster.tarn(old, "get", "rows", "777").at("/values/0/text").asText())
+                .isEqualTo("first");
+        cluster.tarn(old, "push", "rows", datasets.night("third"), "--as-of=now", "--confirm");
+        assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
+                .isEqualTo("third");
+    }
+
+    private void upgradeEachNode() {
+        for (Role role : List.of(Role.LOG, Role.CONTROLLER, Role.SERVER, Role.GATEWAY)) {
+            for (LocalNode node : cluster.nodes(role)) {
+                cluster.local().stop(List.of(node));
+                assertThat(cluster.local().start(List.of(node), PATIENCE)).isEmpty();
+            }
+        }
+    }
+
+    private void awaitBatchesOf(Program spark) throws IOException {
+        long before = datasets.sparkEvents();
+        await("batches of Spark")
+                .atMost(PATIENCE)
+                .failFast(spark::assertRuns)
+                .until(() -> datasets.sparkEvents() >= before + 3 * SparkJob.ROWS_PER_BATCH);
+    }
+
+    private Program start(String name, ProcessBuilder command) throws IOException {
+        Path log = cluster.dir.resolve("logs").resolve(name + ".log");
+        programs.add(
+                new Program(cluster.prepare(command).redirectError(log.toFile()).start(), log));
+        return programs.getLast();
+    }
+}

@@ -1,0 +1,137 @@
+package dev.tarn.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.local.LocalCluster;
+import dev.tarn.protocol.config.ClusterFile;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A cluster that a release filled, and that was then killed, is started on this build. See {@link MakeFixture}. */
+@Tag("long")
+class StoredReleasesIT {
+    @Test
+    void format1OpensWholeAndIsRebuiltAlike() throws Exception {
+        opensWholeAndIsRebuiltAlike(1);
+    }
+
+    @Test
+    void format2OpensWholeAndIsRebuiltAlike() throws Exception {
+        opensWholeAndIsRebuiltAlike(2);
+    }
+
+    @Test
+    void format3OpensWholeAndIsRebuiltAlike() throws Exception {
+        opensWholeAndIsRebuiltAlike(3);
+    }
+
+    @Test
+    void format1KeepsItsCertificates() throws Exception {
+        keepsItsCertificatesAndIds(1);
+    }
+
+    @Test
+    void format2KeepsItsCertificatesAndIds() throws Exception {
+        keepsItsCertificatesAndIds(2);
+    }
+
+    @Test
+    void format3KeepsItsCertificatesAndIds() throws Exception {
+        keepsItsCertificatesAndIds(3);
+    }
+
+    private static void opensWholeAndIsRebuiltAlike(int format) throws Exception {
+        try (StoredCluster cluster = StoredCluster.of(format)) {
+            Datasets datasets = new Datasets(cluster);
+            Expected expected = Expected.of(format);
+            cluster.up(Release.THIS);
+            expected.assertAll(datasets);
+            cluster.awaitNewestFormat();
+            write(datasets, expected);
+            expected.assertAll(datasets).forEach(name -> cluster.tarn("verify", name));
+
+            cluster.wipeServers();
+            cluster.up(Release.THIS);
+            write(datasets, expected);
+            if (format >= 3) {
+                goOnFeeding(datasets, expected);
+            }
+            cluster.tarn("rollback", "rows");
+            expected.night = "first";
+            expected.assertAll(datasets);
+            cluster.tarn("push", "rows", datasets.night("third"), "--as-of=now");
+            assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
+                    .isEqualTo("third");
+            if (format >= 3) {
+                restoreBackups(datasets);
+            }
+        }
+    }
+
+    private static void write(Datasets datasets, Expected expected) throws Exception {
+        if (expected.format >= 2) {
+            writeLate(datasets, "ordered");
+            datasets.write("merged", "{'key':1,'add':{'visits':1000}}");
+            expected.visits += 1000;
+        }
+    }
+
+    /** The deletes must keep these out. The session shows that each region has them. */
+    private static void writeLate(Datasets datasets, String dataset) throws Exception {
+        StoredCluster cluster = datasets.cluster();
+        String session = datasets.write(
+                dataset, "{'key':1,'value':{'at':15}}", "{'key':2,'value':{'at':15}}", "{'key':3,'value':{'at':15}}");
+        for (var gateway : cluster.gateways()) {
+            assertThat(cluster.post(gateway, dataset + "/get", "{'keys':[1,2,3],'session':'" + session + "'}")
+                            .get("values"))
+                    .hasToString("[null,null,null]");
+        }
+    }
+
+    /** Each takes up from its notes. Spark first repeats the batch that it had saved. */
+    private static void goOnFeeding(Datasets datasets, Expected expected) throws Exception {
+        StoredCluster cluster = datasets.cluster();
+        cluster.run(Release.THIS.java(SendEvents.class, cluster.broker()));
+        cluster.run(datasets.ingest(Release.THIS, "--once"));
+        expected.ingested += 2;
+        cluster.run(Release.THIS.spark(SparkJob.class, "once"));
+        assertThat(datasets.sparkEvents()).isGreaterThanOrEqualTo(expected.sparked);
+        expected.sparked = datasets.sparkEvents();
+    }
+
+    private static void restoreBackups(Datasets datasets) throws Exception {
+        StoredCluster cluster = datasets.cluster();
+        for (String name : new String[] {"merged", "ordered"}) {
+            cluster.tarn("dataset", "delete", name, "--confirm");
+            cluster.tarn("dataset", "restore", name + ".backup");
+            cluster.tarn("push", name, name + ".backup");
+        }
+        datasets.assertMerged("merged", 116);
+        writeLate(datasets, "ordered");
+    }
+
+    /** Both last only a while, so this one runs a moment after the kill. */
+    private static void keepsItsCertificatesAndIds(int format) throws Exception {
+        try (StoredCluster cluster = StoredCluster.of(format)) {
+            cluster.setClock(Instant.parse(Files.readString(cluster.dir.resolve("killed-at")))
+                    .plusSeconds(60));
+            ClusterFile.addSecurity(cluster.dir.resolve(LocalCluster.FILE_NAME), "security");
+            cluster.up(Release.THIS);
+            assertThat(cluster.tarn("get", "rows", "3", "777").get("values").toString())
+                    .isEqualTo("[{\"n\":3,\"text\":\"set\"},{\"n\":777,\"text\":\"second\"}]");
+            cluster.tarn("verify", "rows");
+            if (format >= 2) {
+                String again = new Datasets(cluster)
+                        .file(
+                                "again.jsonl",
+                                Stream.of("{'id':1,'visits':100,'event':'once'}", "{'id':1,'visits':1,'event':'new'}"));
+                cluster.tarn("write", "merged", again, "--add=visits", "--id=event");
+                cluster.tarn("export", "merged", "after.jsonl");
+                assertThat(cluster.dir.resolve("after.jsonl")).content().contains("\"visits\":117,");
+            }
+        }
+    }
+}
