@@ -27,3 +27,5 @@ was wrong, a rollback goes one push too far back, with all streamed writes on to
 **Cost.** A compressed push hashes each key and value once more. That was not timed. Until the twin is retired, replicas hold one base more than `--keep`.
 
 **Test.** Three cases in `ReleasesTest`, which failed before, and `WayBackTest`.
+
+**Rerun.** Its script no longer shows it, in one run.

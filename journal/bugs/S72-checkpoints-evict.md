@@ -36,3 +36,5 @@ first, so the version keeps that date itself.
 takes one control record. Neither was timed.
 
 **Test.** In `ReleasesTest`, the case of the way back failed before; those of pins need the new command. `WayBackTest` reads the rolled back rows after their stream has been trimmed.
+
+**Rerun.** Its script no longer shows it, in one run.

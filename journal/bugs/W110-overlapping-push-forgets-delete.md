@@ -34,3 +34,5 @@ held push can't be read while it is indexed again, and for a moment before that 
 **Cost.** Each overlap scans the served version's deletes once more, and replicas index the push and fold its deltas again. That was not timed.
 
 **Test.** `OverlappingPushesTest`. Its case of W110 was expected to fail before. The others cover W119, a rollback, and servers that are away during the new seal.
+
+**Rerun.** The scripts of W119 and W7 no longer show them, in one run each.

@@ -11,6 +11,8 @@ public final class DeleteSeals {
     private DeleteSeals() {}
 
     /**
+     * Adds the deletes to the seal's manifest.
+     *
      * @param seal names the rows alone
      * @param parts by partition, the last page of the scan that carried the deletes
      */
