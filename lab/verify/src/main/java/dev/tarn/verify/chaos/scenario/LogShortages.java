@@ -9,7 +9,9 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.verify.chaos.LogWatch;
 import dev.tarn.verify.chaos.Run;
+import dev.tarn.verify.check.Checker;
 import dev.tarn.verify.history.Keys;
+import dev.tarn.verify.history.Promise;
 import dev.tarn.verify.traffic.RecordedPush.Moment;
 import dev.tarn.verify.traffic.Traffic;
 import java.time.Duration;
@@ -23,6 +25,7 @@ final class LogShortages {
 
     private static final long NO_WRITE_BYTES = 100 << 20;
     private static final long NOTICE_MS = 5_000;
+    private static final long LAST_WRITES_MS = 2_000;
 
     private LogShortages() {}
 
@@ -34,8 +37,10 @@ final class LogShortages {
         long lostMs = run.nowMs();
         run.loseRegion(lost);
         Regions.awaitWrites(run, lostMs, 10_000);
+        run.excuse(Promise.FRESH, null);
         run.faults().kill(List.of(LogWatch.quorumLeader(run)));
         long downMs = run.nowMs();
+        demandFreshButForTheLastWrites(run, downMs);
         TarnClient fresh = run.connect(home);
         run.await("Creating a dataset", Traffic.createDataset(fresh, "later", run.partitions(), Duration.ZERO));
         long commandMs = run.nowMs() - downMs;
@@ -70,6 +75,18 @@ final class LogShortages {
                                 .orElse(0));
         run.await("Deleting a dataset", fresh.admin().deleteDataset("later"));
         run.recoverUnaided();
+    }
+
+    /** A partition's last copy can't know that the writes just before the failure were saved, so it doesn't show them. */
+    private static void demandFreshButForTheLastWrites(Run run, long downMs) {
+        run.demand()
+                .none(
+                        "No read lacks a write for 10 s, unless it was saved just as the node died",
+                        figures -> figures.staleReads().stream()
+                                .filter(stale -> stale.ageMs() > Checker.FRESH_MS)
+                                .map(stale -> stale.read().startMs() - stale.ageMs())
+                                .filter(savedMs -> Math.abs(savedMs - downMs) > LAST_WRITES_MS)
+                                .count());
     }
 
     static void full(Run run) {
