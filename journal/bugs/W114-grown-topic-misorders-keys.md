@@ -18,7 +18,10 @@ The request that checks the topic's id already gave that count. `--grown-at` giv
 **A wrong guess.** At first a member passed the switch once it had saved all below it. A crash within the next commit then left one partition's note past the switch and another's before it, which the next
 run refused. The crash test showed it, and a member now commits before it passes.
 
-**A growth before the group began** leaves no trace in Kafka. Each process samples message keys, and stops at one that it meets in two partitions. It lowers the count in the notes, so that a
+**Two more, which a tester, a model, showed.** Sets went on in an ordered dataset, and 99 of 200 keys lost a field (S100): the order column drops an older set, and doesn't merge it. Only whole rows
+go on now. And the check below took the message's key, which may be a tenant's name, and advised an option that the next run refused (H150). It now takes the row's key, and names both options.
+
+**A growth before the group began** leaves no trace in Kafka. Each process samples keys, and stops at one that it meets in two partitions. It lowers the count in the notes, so that a
 restart doesn't slip through. That check is no proof: the two messages may go to different processes.
 
 **Limits.** A broker that hears of the growth later than a producer does can give the old count for that moment.

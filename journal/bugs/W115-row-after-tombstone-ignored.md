@@ -12,8 +12,16 @@
 | The feed reads the row first | A read for each tombstone, the read right, and a race with its own writes |
 | Delete only rows that are older than the message's timestamp | It would protect another writer's newer row from a feed that is behind. But a source whose clock is ahead would lose deletes, and it needs a new stream format |
 
+**A wrong guess.** That order depends on the version beneath. A tester, a model, pushed a dump from after its cut, so the tombstone met a newer row and took its order (S101). Whole rows heal, since the put of
+that order follows and wins the tie. Sets between the two were ignored, and their fields lost. So a tombstone among merged rows is now refused.
+
+| Option | Why not |
+|---|---|
+| A tombstone clears the order | All versions would agree, but any late row would bring a deleted key back |
+| It keeps only a streamed row's order | The same for keys that were only pushed. And an addition copies the pushed order into the key's delta |
+
 **Cost.** A tombstone now deletes its key whatever the row's order, as it does in Kafka. Order columns that aren't timestamps take tombstones too.
 
-**Test.** `MergingFeedsIT.lateRowsAndDeletesAreIgnoredByTheirOrder`, which had asserted the wrong result.
+**Test.** `MergingFeedsIT.lateRowsAndDeletesAreIgnoredByTheirOrder`, which had asserted the wrong result, and `ScreenTest.stopsAtATombstoneAmongOrderedRowsThatAreMerged`.
 
 **Rerun.** Its script no longer shows it, in one run.

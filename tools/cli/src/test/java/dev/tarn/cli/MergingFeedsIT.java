@@ -95,7 +95,7 @@ class MergingFeedsIT {
         }
         send(4, "{'views':2,'seen':'2026-01-01T00:00:00Z'}");
         send(5, "{'views':2,'seen':'2026-01-03T00:00:00Z'}");
-        cluster.tarn(ingest("--merge", "--once"));
+        cluster.tarn(ingest("--replace", "--once"));
         cluster.tarn(
                 "write",
                 name,

@@ -4,12 +4,12 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -28,7 +28,7 @@ final class Growth {
     private final boolean confirmed;
     /** The switches that the group has yet to reach, each with an offset for every partition that the topic then had. */
     private final Queue<List<Long>> switches;
-    /** In each slot the lowest hash of a message key, so that the same keys stay however many there are. */
+    /** In each slot the lowest hash of a key, so that the same keys stay however many there are. */
     private final Map<Integer, Seen> sample = new HashMap<>();
     /** For how many partitions the user has given offsets. */
     private final int told;
@@ -36,6 +36,7 @@ final class Growth {
     /** For how many partitions all that the group has yet to read was produced. */
     private int settled;
 
+    private int partitions;
     private int passed;
     /** How far the group may have written when this member got its partitions. */
     private final Map<TopicPartition, Long> written = new HashMap<>();
@@ -84,6 +85,7 @@ final class Growth {
                 .min()
                 .orElse(withOffsets);
         settled = Math.max(noted, passed);
+        this.partitions = partitions;
         committed.forEach((source, start) -> {
             Note.Intent intent = start.note().intent();
             written.put(source, intent == null ? start.position().offset() : intent.end());
@@ -126,11 +128,12 @@ final class Growth {
     }
 
     /** Before writes whose order matters, with the topic's count from after their messages were fetched. */
-    void requireOrder(int partitions) {
-        if (partitions > Math.max(settled, told)) {
+    void requireOrder(int now) {
+        if (now > Math.max(settled, told)) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    "Topic " + topic + " has grown to " + partitions + " partitions. That moves keys, so an older"
+                    "Topic " + topic + " has grown to " + now
+                            + " partitions, or an earlier run has met a key in two of them. An older"
                             + " message could overwrite a newer one, and the feed has stopped before its next batch."
                             + " To go on, add " + OFFSETS);
         }
@@ -145,19 +148,21 @@ final class Growth {
     }
 
     /** Kafka keeps no record of a growth from before the group began, but a key in two partitions shows it. */
-    void requireOnePartition(ConsumerRecord<byte[], byte[]> message) {
-        if (message.key() == null || confirmed) {
+    void requireOnePartition(byte[] key, int partition) {
+        if (confirmed) {
             return;
         }
-        long hash = KeyHash.of(message.key());
+        long hash = KeyHash.of(key);
         Seen first = sample.merge(
                 Math.floorMod(hash, SAMPLED_KEYS),
-                new Seen(hash, message.partition()),
+                new Seen(hash, partition),
                 (earlier, now) -> now.hash < earlier.hash ? now : earlier);
-        if (first.hash == hash && first.partition != message.partition()) {
+        if (first.hash == hash && first.partition != partition) {
             throw new MovedKey("its key is also in partition " + first.partition + ", as after a topic has gained"
                     + " partitions, so older messages can overwrite newer ones. With Kafka's tools, move the group back"
-                    + " to before that growth, and add " + OFFSETS + ". If the order doesn't matter, add --confirm");
+                    + " to before that growth, and add " + OFFSETS
+                    + ". If the order doesn't matter, add --confirm --grown-at "
+                    + String.join(",", Collections.nCopies(partitions, "0")));
         }
     }
 
@@ -166,7 +171,7 @@ final class Growth {
         settled = Math.max(1, settled - 1);
     }
 
-    /** A message key was seen in two partitions. */
+    /** A key was seen in two partitions. */
     static final class MovedKey extends TarnException {
         private static final long serialVersionUID = 1;
 

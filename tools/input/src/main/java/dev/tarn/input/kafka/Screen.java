@@ -7,6 +7,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
+import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.DatasetCodec;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ final class Screen {
 
     private final Ingest.Options options;
     private final Schemas schemas;
+    private final boolean ordered;
     private final MessageDecoder decoder;
     /** By partition, what {@link Schemas#catchUp} last returned. */
     private final Map<Integer, Long> knownBelow = new HashMap<>();
@@ -43,6 +45,7 @@ final class Screen {
     Screen(Ingest.Options options, Dataset dataset, Schemas schemas, MessageDecoder.Neighbours neighbours) {
         this.options = options;
         this.schemas = schemas;
+        ordered = !dataset.getSpec().getOrderBy().isEmpty();
         shownSchema = DatasetCodec.of(dataset).schemas().currentId();
         decoder = new MessageDecoder(
                 new RowWrites(dataset, options.rules()), options.avroSchema(), options.keys(), neighbours);
@@ -64,6 +67,7 @@ final class Screen {
     /** Empty if the message is skipped. */
     List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
         useNewestSchemas();
+        refuseTombstoneAmongSets(message);
         List<Change> changes;
         try {
             changes = decoder.decode(message);
@@ -79,6 +83,21 @@ final class Screen {
         }
         messages++;
         return changes;
+    }
+
+    /** Over a push with a newer row, it would take that row's order. A put of that order heals this, but sets don't. */
+    private void refuseTombstoneAmongSets(ConsumerRecord<byte[], byte[]> message) {
+        if (message.value() == null
+                && ordered
+                && options.rules().mode() == WriteRules.Mode.MERGE
+                && !options.confirm()) {
+            throw refusal(
+                    message,
+                    new OptionNeeded("a tombstone has no value in the order column, so after a later push the fields"
+                            + " that are merged after it could be ignored as late"),
+                    ". Send deletes as rows with that column, for --delete-if, or send whole rows. To accept that"
+                            + " loss, add --confirm");
+        }
     }
 
     private List<Change> withoutUnknown(ConsumerRecord<byte[], byte[]> message, TarnException failure) {

@@ -14,6 +14,7 @@ import dev.tarn.push.write.Change;
 import dev.tarn.push.write.Change.Kind;
 import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.WriteIds;
+import dev.tarn.push.write.WriteRules;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -248,8 +249,8 @@ final class TopicFeed {
             if (!resumed) {
                 Screen.locating(message, () -> {
                     settings.ids.requireSafe(changes);
-                    if (ordering) {
-                        growth.requireOnePartition(message);
+                    if (ordering && message.key() != null) {
+                        growth.requireOnePartition(changes.getFirst().key(), message.partition());
                     }
                 });
             }
@@ -273,16 +274,15 @@ final class TopicFeed {
         }
     }
 
-    /** Additions commute, and an order column decides between rows. It can't order a tombstone, or sums and a delete. */
+    /** Additions commute, and an order column decides between whole rows. It drops a late set, and doesn't merge it. */
     private boolean needsOrder(Change change, ConsumerRecord<byte[], byte[]> message) {
         return switch (change.kind()) {
             case ADD -> false;
-            case APPEND -> true;
-            case SET -> !settings.ordered();
+            case SET, APPEND -> true;
             case WHOLE ->
                 !settings.ordered()
                         || message.value() == null
-                        || settings.ids.rules().merges();
+                        || settings.ids.rules().mode() == WriteRules.Mode.MERGE;
         };
     }
 

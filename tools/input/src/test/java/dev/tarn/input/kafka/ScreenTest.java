@@ -194,6 +194,20 @@ class ScreenTest implements Screen.Schemas {
     }
 
     @Test
+    void stopsAtATombstoneAmongOrderedRowsThatAreMerged() {
+        Dataset ordered = OLD.toBuilder()
+                .setSpec(OLD.getSpec().toBuilder().setOrderBy("n"))
+                .build();
+        WriteRules merge = WriteRules.of(true, false, false, List.of(), List.of(), 0, null, null, null);
+        var merging = new Ingest.Options("t", Map.of(), null, null, merge, List.of(), true, true, false, false, false);
+        var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
+        assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}).decode(tombstone))
+                .hasMessageContaining("--delete-if");
+        assertThat(new Screen(SKIP_BAD, ordered, this, (_, _) -> {}).decode(tombstone))
+                .hasSize(1);
+    }
+
+    @Test
     void skipsAnIdWithHalfASurrogatePair() {
         Screen ids = screenOf(merging(List.of("n"), "event"), null, OLD.getSchemas(0));
         assertThat(ids.decode(message(0, "{'id':'ann','n':1,'event':'x\\ud83d'}")))

@@ -2,6 +2,7 @@ package dev.tarn.input.kafka;
 
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
@@ -213,13 +214,34 @@ class TopicFeedTest {
     }
 
     @Test
+    void anOrderColumnLetsWholeRowsGoOnAfterAGrowthButNoSets() {
+        World rows = new World(1, true, true) {
+            @Override
+            public void write(List<Change> changes, long fromMs, long untilMs) {}
+        };
+        Counters sets = new Counters(1, true, true);
+        Arrays.fill(sets.kinds, 1);
+        for (World world : List.of(rows, sets)) {
+            world.ordered = true;
+            world.partitions = 3;
+        }
+        assertThatCode(rows::run).doesNotThrowAnyException();
+        assertThatThrownBy(sets::run).hasMessageContaining("grown to 3");
+    }
+
+    @Test
     void aNewGroupStopsAtAKeyInTwoPartitionsAndSoDoesItsNextRun() {
         World world = new Grown(1) {
             @Override
             void mayCrash() {}
         };
-        assertThatThrownBy(world::run).hasMessageContaining("also in partition");
+        assertThatThrownBy(world::run).hasMessageContainingAll("also in partition", "--confirm --grown-at 0,0");
         assertThatThrownBy(world::run).hasMessageContaining("--grown-at");
+        world.confirmed = true;
+        world.grownAt = List.of(new Ingest.Switch(List.of(0L, 0L)));
+        world.run();
+
+        world.confirmed = false;
         world.commits.clear();
         world.grownAt = Grown.SWITCH;
         world.run();
@@ -470,6 +492,7 @@ class TopicFeedTest {
         int stepsBack;
         WriteRules rules = WriteRules.WHOLE_ROWS;
         boolean ordered;
+        boolean confirmed;
         int partitions = PARTITIONS.size();
         List<Ingest.Switch> grownAt = List.of();
         Growth growth;
@@ -499,7 +522,7 @@ class TopicFeedTest {
         }
 
         Group group(Member member) {
-            growth = new Growth("t", grownAt, false);
+            growth = new Growth("t", grownAt, confirmed);
             Restore none = new Restore(SavedWrites.getDefaultInstance(), false);
             return new Group(
                     member,
