@@ -41,7 +41,10 @@ A copy that seemed to lack files is inspected again while the node waits, and a 
 **On real processes.** The reproduction loses a partition on 0.3.0. It now loses nothing with the error on all three nodes, with three errors on one, or with really full disks, in one run each.
 In 42 more starts of all three nodes, each node had one file call fail at random, of about the first 900 in Kafka's folder. No stream's segment got shorter, and writes went on afterwards.
 
-**Not guarded.** Kafka also takes a ballot file that it can't `stat` for a missing one. The guard reads that file a moment earlier, so the call needs no disk.
+**The ballot.** Kafka also takes a ballot file that it can't `stat` for a missing one, and replaces it at once. The node could then vote twice in one epoch.
+A look beforehand would miss an error that passes, and a look afterwards comes too late. So `GuardedQuorum` wraps Kafka's store of the ballot, and ends the start
+if that finds none and the system doesn't say that the file is absent. Tarn's own check of the disk made the same mistake, and now counts such a ballot as unreadable.
+Two cases of `GuardedQuorumTest` failed before. They make `stat` fail with a link to itself; no error was injected on real processes.
 
 **Tests.** `RecoveryVetoTest`, and two cases in `DamageIT`. They put a folder where Kafka writes its note, which needs no injected system call.
 `aCopyThatKafkaHasEmptiedIsNoticed` runs without the veto, so it shows Kafka's fault, and will fail once Kafka has mended it.

@@ -4,7 +4,9 @@ import com.google.common.reflect.Reflection;
 import dev.tarn.broker.copy.Segment;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.nio.file.Files;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import kafka.raft.KafkaRaftManager;
 import kafka.server.KafkaConfig;
@@ -13,10 +15,12 @@ import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.properties.MetaPropertiesEnsemble;
+import org.apache.kafka.raft.FileQuorumStateStore;
 import org.apache.kafka.raft.Isolation;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.raft.QuorumState;
+import org.apache.kafka.raft.QuorumStateStore;
 import org.apache.kafka.raft.RaftLog;
 import org.apache.kafka.raft.RaftMessageQueue;
 import org.apache.kafka.server.ServerSocketFactory;
@@ -26,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of Kafka's server that keeps the metadata log. Once that log is open, and before the node fetches or votes, this
- * checks its end and guards against three faults of Kafka 4.4.0. {@code GuardedQuorumTest} shows each.
+ * checks its end and guards against four faults of Kafka 4.4.0. {@code GuardedQuorumTest} shows each.
  */
 final class GuardedQuorum extends SharedServer {
     private static final long OBSERVER_REST_MS = 10;
@@ -78,6 +82,10 @@ final class GuardedQuorum extends SharedServer {
                 // (KAFKA-21234).
                 arguments[2] = Math.min((Integer) arguments[2], KafkaRaftClient.MAX_BATCH_SIZE_BYTES);
             }
+            if (method.getName().equals("lastFetchedEpoch")) {
+                // The only call between Kafka's making its ballot's store and reading from it.
+                guardBallot(raft);
+            }
             Object result = call(log, method, arguments);
             if (method.getName().equals("truncateToEndOffset")) {
                 // Kafka would look for changes of the voters only past the log's old end (KAFKA-21753).
@@ -87,6 +95,21 @@ final class GuardedQuorum extends SharedServer {
             }
             return result;
         });
+    }
+
+    /** Kafka takes a ballot that it can't {@code stat} for a missing one. It would replace it, and could vote twice. */
+    private static void guardBallot(KafkaRaftClient<?> raft) {
+        if (Fields.get(raft, "quorum") instanceof QuorumState quorum
+                && Fields.get(quorum, "store") instanceof FileQuorumStateStore store) {
+            Fields.set(quorum, "store", Reflection.newProxy(QuorumStateStore.class, (_, method, arguments) -> {
+                Object result = call(store, method, arguments);
+                if (result instanceof Optional<?> ballot && ballot.isEmpty() && !Files.notExists(store.path())) {
+                    throw new IllegalStateException(
+                            "Kafka met an I/O error as it looked for " + store.path() + ". Start the node again");
+                }
+                return result;
+            }));
+        }
     }
 
     /** While no voter answers, a node without a vote never waits for its next message, and takes a core (KAFKA-21657). */

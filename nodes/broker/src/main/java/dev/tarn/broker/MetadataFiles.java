@@ -52,7 +52,7 @@ record MetadataFiles(Path dir) {
                 next = reader.nextOffset();
             }
         }
-        return Math.max(reached, next) >= end && (end == 0 || !Files.exists(ballotFile()) || ballot().isPresent());
+        return Math.max(reached, next) >= end && (end == 0 || Files.notExists(ballotFile()) || ballot().isPresent());
     }
 
     /** The last list of voters that can be read, or an empty one. */

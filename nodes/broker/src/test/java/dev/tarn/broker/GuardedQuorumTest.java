@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.metadata.MetadataRecordSerde;
 import org.apache.kafka.raft.Endpoints;
+import org.apache.kafka.raft.FileQuorumStateStore;
 import org.apache.kafka.raft.Isolation;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.LogOffsetMetadata;
@@ -63,6 +65,7 @@ class GuardedQuorumTest {
 
     private ServerSocket silentVoter;
     private KafkaConfig config;
+    private MetadataFiles metadata;
     private GuardedQuorum server;
     private KafkaRaftClient<?> raft;
     private RaftLog log;
@@ -76,6 +79,7 @@ class GuardedQuorumTest {
         ClusterConfig cluster = new ClusterConfig("test", List.of(node));
         KafkaFiles files = new KafkaFiles(cluster, node);
         files.format(Map.of());
+        metadata = files.metadata();
         config = BrokerSettings.of(new KafkaLayout(cluster), node, files.dir(), null, List.of(), false);
         open(0);
     }
@@ -171,6 +175,30 @@ class GuardedQuorumTest {
         server.stopForBroker();
 
         assertThatThrownBy(() -> open(2)).hasMessageContaining("up to offset 1, and it reached 2");
+    }
+
+    /** A link to itself makes {@code stat} fail, as an I/O error does. */
+    @Test
+    void aBallotThatCantBeLookedAtEndsTheStartAndIsNotReplaced() throws IOException {
+        server.stopForBroker();
+        Path ballot = metadata.dir().resolve(FileQuorumStateStore.DEFAULT_FILE_NAME);
+        Files.delete(ballot);
+        Files.createSymbolicLink(ballot, ballot);
+
+        assertThatThrownBy(() -> open(0)).hasMessageContaining("I/O error as it looked for");
+        assertThat(ballot).isSymbolicLink();
+    }
+
+    @Test
+    void norDoesADiskWithSuchABallotCountAsWhole() throws IOException {
+        log.appendAsFollower(setting(0, 10), 1);
+        server.stopForBroker();
+        assertThat(metadata.holds(1)).isTrue();
+        Path ballot = metadata.dir().resolve(FileQuorumStateStore.DEFAULT_FILE_NAME);
+        Files.delete(ballot);
+        Files.createSymbolicLink(ballot, ballot);
+
+        assertThat(metadata.holds(1)).isFalse();
     }
 
     private static MemoryRecords setting(long offset, int bytes) {
