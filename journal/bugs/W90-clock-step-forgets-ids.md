@@ -24,8 +24,8 @@ takes that off what the record adds to each id's age. Nothing is refused or held
 **Cost.** For 10 minutes after a step, each append reads the header of the batch before it. That was not timed. A step of one suspended node can lengthen the ids' memory
 in a partition that had no record meanwhile, which is harmless.
 
-**Limits.** Steps are recorded from control format 4 on, so one during the upgrade from 0.3.0 shortens the window. So does one that a log node
-meets before it has any control state, or one of under half a second. An existing Kafka records none.
+**Limits.** Steps are recorded from control format 4 on, so one during the upgrade from 0.3.0 shortens the window. So does one of under half a second.
+One that a log node met before it had any control state was lost too, until [W120](W120-unmeasured-outage-ages-ids.md). An existing Kafka records none.
 
 **Test.** `StreamModelTest.stepsOfTheLogsTimeChangeNoAnswer` runs two replicas through steps, crashes and trims against a model that knows only the true time.
 `LogClockTest`, `TimedAppendsTest`, `ClockStepsTest` and three cases of `TimekeepingTest` cover the parts.

@@ -8,7 +8,7 @@ import dev.tarn.proto.ClockStep;
 import java.util.Iterator;
 import java.util.List;
 
-/** The spans of time that log nodes have stepped over. No time passed in them, so they don't age a write's id. */
+/** The spans of time that log nodes have stepped over. No time is known to have passed in them, so they age no id. */
 public record ClockSteps(ImmutableRangeSet<Long> spans) {
     public static final ClockSteps NONE = new ClockSteps(ImmutableRangeSet.of());
 

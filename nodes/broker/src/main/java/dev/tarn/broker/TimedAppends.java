@@ -7,6 +7,7 @@ import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -66,7 +68,7 @@ final class TimedAppends {
                     throw late;
                 });
                 long skippedMs = skippedMs(log);
-                if (skippedMs >= Timekeeping.TOLERANCE_MS) {
+                if (skippedMs >= Timekeeping.TOLERANCE_MS && streamsRecordSteps()) {
                     var _ = append.apply(
                             MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(StreamMarks.step(skippedMs))));
                 }
@@ -75,13 +77,21 @@ final class TimedAppends {
         }
     }
 
+    /** A node that has just started can't tell yet. The step would be lost behind the record, so its writer must retry. */
+    private boolean streamsRecordSteps() {
+        ClusterState known = state.get();
+        if (known.equals(ControlFold.EMPTY)) {
+            throw new NotLeaderOrFollowerException("This log node has yet to hear from a controller or a server");
+        }
+        return States.inFormat(known, StreamMarks.STEP_FORMAT);
+    }
+
     /** Since the partition's last record, whichever leader stamped that. */
     private long skippedMs(UnifiedLog log) {
         long nowMs = time.get().milliseconds();
         ClockSteps known = steps.get();
         if (!known.anyEndsAfter(nowMs - Limits.ID_WINDOW_MS - STEP_SLACK_MS)
                 || log.logEndOffset() <= log.logStartOffset()
-                || !States.inFormat(state.get(), StreamMarks.STEP_FORMAT)
                 || layout.parse(log.topicPartition().topic())
                         .filter(topic -> topic.kind() == Topic.Kind.STREAM)
                         .isEmpty()) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Unset</b>, until a majority of regions answers. It then takes the log's time from a node that runs, or else
  *       the time on which a majority's wall clocks agree, and is confirmed. But a machine or a server that has stayed up has kept the time,
  *       and if the wall clocks differ from that, it goes on from there in doubt. With none of these, it guesses.
- *       If nothing has kept the time, all nodes report the outage as unmeasured, and it ages no value.
+ *       If nothing has kept the time, all nodes report the outage as unmeasured, and it ages no value and no id.
  *   <li><b>Confirmed</b>: it follows the majority within {@link #TOLERANCE_MS}, and runs on by itself without one.
  *   <li><b>In doubt</b>: the majority differs, or there has been none. If the majority comes round, the times were right
  *       all along. Otherwise the time is corrected, and the span in doubt is kept, so that no cut by time falls in it.
@@ -166,6 +166,7 @@ final class Timekeeping {
         if (running.isEmpty() && kept.isEmpty() && floor > 0) {
             // Clocks that are ahead alike look just like a longer outage.
             unmeasuredUntilMs = Math.max(unmeasuredUntilMs, nowMs);
+            keepStep(floor, nowMs);
         }
         // Nothing can now tell whether the times of an earlier run were right.
         closeDoubt(nowMs);
@@ -233,13 +234,8 @@ final class Timekeeping {
         }
         boolean outvoted = confirmedLogs(heard).stream().anyMatch(log -> log.distanceMs(wall) <= TOLERANCE_MS);
         if (corrected || !everConfirmed || outvoted || own.milliseconds() - confirmedAtMs > PATIENCE_MS) {
-            if (wall.offsetMs() > offsetMs) {
-                long nowMs = own.milliseconds();
-                keep(List.of(ClockStep.newBuilder()
-                        .setUntilMs(nowMs)
-                        .setToMs(nowMs + wall.offsetMs() - offsetMs)
-                        .build()));
-            }
+            long nowMs = own.milliseconds();
+            keepStep(nowMs, nowMs + wall.offsetMs() - offsetMs);
             if (!corrected && !outvoted) {
                 // The clocks may have been wrong ever since the log took its time from them, and be right only now.
                 open = open.toBuilder()
@@ -253,6 +249,14 @@ final class Timekeeping {
 
     private void learnSteps(List<Heard> heard) {
         heard.forEach(node -> keep(node.report.getStepsList()));
+    }
+
+    /** Only a step forward matters. */
+    private void keepStep(long untilMs, long toMs) {
+        if (toMs > untilMs) {
+            keep(List.of(
+                    ClockStep.newBuilder().setUntilMs(untilMs).setToMs(toMs).build()));
+        }
     }
 
     private void keep(List<ClockStep> more) {

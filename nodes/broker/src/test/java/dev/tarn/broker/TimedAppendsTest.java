@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +73,18 @@ class TimedAppendsTest {
             stream.append(minute * MINUTE, STEPPED);
         }
         assertThat(stream.skips()).containsOnly(0L);
+    }
+
+    @Test
+    void theFirstRecordAfterAStepWaitsUntilItsLeaderKnowsTheFormat() {
+        stream.hasState = false;
+        stream.append(99 * MINUTE, STEPPED);
+        assertThatThrownBy(() -> stream.append(161 * MINUTE, STEPPED)).isInstanceOf(RetriableException.class);
+        stream.hasState = true;
+        stream.append(161 * MINUTE, STEPPED);
+        stream.hasState = false;
+        stream.append(162 * MINUTE, STEPPED);
+        assertThat(stream.skips()).containsExactly(0L, 60 * MINUTE, 0L, 0L);
     }
 
     @Test

@@ -320,6 +320,31 @@ class TimekeepingTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"3600000, 60000", "300000, 60000", "0, 3600000"})
+    void norDoesAnOutageThatNothingMeasured(long errorMs, long outageMs, @TempDir Path dir) throws IOException {
+        try (StampedStream stream = new StampedStream(dir)) {
+            startAll();
+            long first = east.append(stream);
+            run(60_000);
+            nodes.forEach(node -> node.up = false);
+            run(outageMs);
+            nodes.forEach(node -> node.wallErrorMs = errorMs);
+            east.start();
+            central.start();
+            run(60_000);
+            west.start();
+            run(ROUND_MS);
+            for (Node node : List.of(west, central, east)) {
+                node.append(stream);
+                assertThat(stream.ageMs(first)).isCloseTo(120_000, within(1_000L));
+            }
+            run(Limits.ID_WINDOW_MS - 110_000);
+            west.append(stream);
+            assertThat(stream.ageMs(first)).isGreaterThan(Limits.ID_WINDOW_MS);
+        }
+    }
+
     @Test
     void norDoesASecondStep(@TempDir Path dir) throws IOException {
         try (StampedStream stream = new StampedStream(dir)) {
@@ -351,6 +376,22 @@ class TimekeepingTest {
             run(ROUND_MS + 1_000);
             west.append(stream);
             assertThat(stream.ageMs(first)).isLessThan(2_000);
+        }
+    }
+
+    @Test
+    void anOutageThatAMachineMeasuredAgesIds(@TempDir Path dir) throws IOException {
+        try (StampedStream stream = new StampedStream(dir)) {
+            startAll();
+            long first = east.append(stream);
+            nodes.forEach(node -> node.up = false);
+            run(HOUR_MS);
+            east.start();
+            central.start();
+            west.restartProcess();
+            run(1_000);
+            east.append(stream);
+            assertThat(stream.ageMs(first)).isGreaterThan(HOUR_MS);
         }
     }
 
