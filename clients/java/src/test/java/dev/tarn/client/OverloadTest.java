@@ -99,6 +99,18 @@ class OverloadTest {
         assertThreefoldLoadIsCutAndForgotten(100);
     }
 
+    /** One client gets nine tenths of the capacity under this load. */
+    @Test
+    @KnownBug(value = "H118", failsWith = "the reads that were answered")
+    void aHundredClientsWithShortTimeoutsGetMostOfTheCapacity() {
+        clients = Stream.generate(cluster::connect).limit(100).toList();
+        options = options.withTimeout(Duration.ofMillis(100));
+        limitServers();
+        offer(3 * CAPACITY, 8);
+        offer(3 * CAPACITY, 2);
+        assertThat(answeredInMs.size()).as("the reads that were answered").isGreaterThan(2 * CAPACITY * 3 / 4);
+    }
+
     /** No answer then comes in time to show that there is a queue. */
     private void overloadAfterAStall(int hastyClients) {
         clients = Stream.generate(cluster::connect).limit(hastyClients).toList();

@@ -1,7 +1,9 @@
 package dev.tarn.reader;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -10,7 +12,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -32,6 +36,44 @@ class ReaderJarIT {
                     .isNotEmpty()
                     .allMatch(name -> name.matches("(META-INF/(services/|native/(lib)?))?dev.tarn.*"));
         }
+    }
+
+    /** Avro 1.12.0 brings Jackson 2.17, and these methods of a JsonNode came with 2.19. */
+    @Test
+    @KnownBug(value = "H109", failsWith = "the classes that need Jackson 2.19")
+    void itNeedsNoNewerJacksonThanAvroBrings() throws IOException {
+        assertThat(classesThatName(List.of(JAR), "valueStream|propertyStream|forEachEntry"))
+                .as("the classes that need Jackson 2.19")
+                .isEmpty();
+    }
+
+    /** Spring Boot 3 puts Netty 4.1 in the place of the client's. A renamed Netty has a prefix, and doesn't match. */
+    @Test
+    @KnownBug(value = "H109", failsWith = "the classes that need the application's Netty to be 4.2")
+    void theClientThatWritesNeedsNoNewerNettyThanSpringBoot3Has() throws IOException {
+        List<String> jars = classPath("tarn-(client|net)-.*");
+        assertThat(classesThatName(jars, "(?<!/)io/netty/channel/(MultiThreadIoEventLoopGroup|IoHandlerFactory)"))
+                .as("the classes that need the application's Netty to be 4.2")
+                .isEmpty();
+    }
+
+    /** Of Tarn's own. A class file has the names of the classes and methods that it uses as plain text. */
+    private static List<String> classesThatName(List<String> jars, String names) throws IOException {
+        Pattern pattern = Pattern.compile(names);
+        List<String> found = new ArrayList<>();
+        for (String path : jars) {
+            try (ZipFile jar = new ZipFile(path)) {
+                for (ZipEntry entry : Collections.list(jar.entries())) {
+                    if (entry.getName().matches("dev/tarn/(?!shaded/).*\\.class")
+                            && pattern.matcher(
+                                            new String(jar.getInputStream(entry).readAllBytes(), ISO_8859_1))
+                                    .find()) {
+                        found.add(entry.getName());
+                    }
+                }
+            }
+        }
+        return found;
     }
 
     @Test

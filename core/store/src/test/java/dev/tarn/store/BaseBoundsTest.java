@@ -9,15 +9,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Manifest;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.batch.BlockTotals;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Neither the number of a base's keys nor their hashes can run a server out of memory or time. */
@@ -87,6 +92,33 @@ class BaseBoundsTest {
                     .isInstanceOf(BadPushException.class)
                     .hasMessageContaining("share a hash");
         }
+    }
+
+    /** A server's sealed bases wait for the same threads, so it serves nothing meanwhile. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @KnownBug(value = "H116", failsWith = "the bytes that were read again")
+    void anUnfinishedBaseIsResumedWithoutReadingWhatWasSynced() throws IOException {
+        int blocks = 64;
+        try (Base base = Base.open(dir)) {
+            for (int i = 0; i < blocks; i++) {
+                BlockBuilder builder = new BlockBuilder(ATTEMPT);
+                builder.add(Fixtures.key(i), new byte[256 << 10]);
+                append(base, builder.finish());
+            }
+            base.sync();
+        }
+        long before = bytesReadByThisThread();
+        try (Base base = Base.open(dir)) {
+            long read = bytesReadByThisThread() - before;
+            assertThat(base.position()).isEqualTo(blocks);
+            assertThat(read).as("the bytes that were read again").isLessThan(base.diskBytes() / 4);
+        }
+    }
+
+    private static long bytesReadByThisThread() throws IOException {
+        return Long.parseLong(
+                Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst().replace("rchar: ", ""));
     }
 
     /** Their hashes alone would take 48 MB, and their table takes 128 MB. */

@@ -11,6 +11,7 @@ import static dev.tarn.store.Fixtures.truncate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.batch.LittleEndian;
@@ -72,6 +73,23 @@ class StreamBoundsTest {
         }
         for (Path file : Disk.openDirectory(dir)) {
             assertThat(Files.readString(file, ISO_8859_1)).doesNotContain("secret");
+        }
+    }
+
+    /** A server gives its cache all the memory that its stores don't report. */
+    @Test
+    @KnownBug(value = "H115", failsWith = "the memory that the store reports")
+    void aSnapshotsMemoryIsCounted() {
+        try (StreamStore store = StreamStore.open(dir, 1 << 20)) {
+            IntStream.range(0, 3000).forEach(i -> applyPut(store, i, "old"));
+            long alone = store.memoryBytes();
+            try (StreamStore snapshot = store.snapshot()) {
+                // So that the two can share no part of an index.
+                IntStream.range(0, 3000).forEach(i -> applyPut(store, i, "new"));
+                assertThat(store.memoryBytes())
+                        .as("the memory that the store reports")
+                        .isGreaterThanOrEqualTo(alone + snapshot.memoryBytes());
+            }
         }
     }
 

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class SimServer extends SimNode {
     final SimDisk disk;
 
+    long keysAskedFor;
+
     private @Nullable Life life;
     private long starts;
 
@@ -108,6 +110,7 @@ final class SimServer extends SimNode {
 
     @Override
     public CompletableFuture<GetReply> get(GetRequest request) {
+        keysAskedFor += request.keys().length;
         ByteBuf encoded = Unpooled.buffer();
         RequestCodec.write(request, encoded);
         CompletableFuture<GetReply> reply = new CompletableFuture<>();
