@@ -16,6 +16,9 @@
 | Add the field to the schema | One JSON value doesn't give its type, and a schema can't be taken back |
 | Report the last commit, and save nothing more | Simpler, but the good messages of the batch would wait for the bad one, and a batch of 0.3.0 could not be finished before a refusal ([S54](S54-replays-that-pass-unseen.md)) |
 
+**A wrong guess.** At first `--ignore-unknown` also dropped the bytes after an Avro value's last field. A tester, a model, sent values with a schema registry's prefix, whose zeros read as nulls, and
+all rows were overwritten (W150). Left-over bytes are the only sign of a wrong schema, so they now always stop the feed.
+
 **Cost.** Garbage that is a JSON object with unknown names needs both options to be skipped. Messages that fit pay nothing.
 
 **Limits.** A plain Avro value with a field inserted in the middle is, byte for byte, a damaged one. `tarn write` and Spark skip nothing, so they never had this fault.

@@ -7,6 +7,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
+import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
@@ -28,15 +29,8 @@ import org.jspecify.annotations.Nullable;
  * otherwise from the message's key. A dataset of bytes takes both as they are.
  */
 final class MessageDecoder {
-    /** Stands for the fields that an Avro value has after those of its schema. */
-    static final String LEFT_OVER = "the bytes after the last field";
-
     /** Shows the messages around one. */
     interface Neighbours extends BiConsumer<ConsumerRecord<byte[], byte[]>, Consumer<ConsumerRecord<byte[], byte[]>>> {}
-
-    private static final String NOT_AVRO = "the value is not plain Avro binary of the given schema";
-
-    private record Parsed(Row row, boolean leftOver) {}
 
     private final @Nullable GenericDatumReader<GenericRecord> avro;
     private final MessageKeys keys;
@@ -64,7 +58,7 @@ final class MessageDecoder {
      */
     boolean hasUnfitSchema(ConsumerRecord<byte[], byte[]> message, boolean onlyKnown) {
         KnownFields known = avro == null ? null : knownFields(message);
-        if (avro == null || known == null || (!onlyKnown && known.unknown().contains(LEFT_OVER))) {
+        if (avro == null || known == null) {
             return false;
         }
         return !writes.takes(onlyKnown ? ((Row.Avro) known.row()).fields().getSchema() : avro.getSchema());
@@ -77,12 +71,7 @@ final class MessageDecoder {
             return null;
         }
         try {
-            Parsed parsed = parseStart(message.value());
-            KnownFields known = KnownFields.of(parsed.row, codec().schemas().newestRow(), writes::steers);
-            if (parsed.leftOver) {
-                known.unknown().add(LEFT_OVER);
-            }
-            return known;
+            return KnownFields.of(parse(message.value()), codec().schemas().newestRow(), writes::steers);
         } catch (TarnException garbage) {
             return null;
         }
@@ -144,35 +133,33 @@ final class MessageDecoder {
     }
 
     private Row parse(byte[] value) {
-        Parsed parsed = parseStart(value);
-        if (parsed.leftOver) {
-            throw new TarnException(ErrorCode.INVALID, NOT_AVRO);
-        }
-        return parsed.row;
-    }
-
-    private Parsed parseStart(byte[] value) {
         if (avro != null) {
-            return read(avro, value);
+            return new Row.Avro(read(avro, value));
         }
         JsonNode row = Json.parse(value);
         if (!row.isObject()) {
             throw new TarnException(ErrorCode.INVALID, "the value is not a JSON object");
         }
-        return new Parsed(new Row.Json(row), false);
+        return new Row.Json(row);
     }
 
     private DatasetCodec codec() {
         return writes.codec();
     }
 
-    private static Parsed read(GenericDatumReader<GenericRecord> reader, byte[] value) {
+    private static GenericRecord read(GenericDatumReader<GenericRecord> reader, byte[] value) {
         BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(value, null);
         try {
             GenericRecord row = reader.read(null, decoder);
-            return new Parsed(new Row.Avro(row), !decoder.isEnd());
+            if (decoder.isEnd()) {
+                return row;
+            }
         } catch (IOException | RuntimeException e) {
-            throw new TarnException(ErrorCode.INVALID, NOT_AVRO, e);
+            throw new TarnException(ErrorCode.INVALID, "the value is not plain Avro binary of the given schema", e);
         }
+        // It may be sound under another schema, so it can be neither skipped nor read in part.
+        throw new OptionNeeded("bytes are left over after the fields of the Avro schema. If a producer has added a"
+                + " field, give its schema with --avro. Values with a schema registry's prefix can't be read. If this"
+                + " message is damaged, move the group past it with Kafka's tools");
     }
 }

@@ -133,11 +133,8 @@ final class Screen {
         if (!DatasetCodec.blamesInput(failure)) {
             return refusal(message, failure, "");
         }
-        String cause = known.unknown().contains(MessageDecoder.LEFT_OVER)
-                ? "bytes are left over after the fields of the Avro schema, as when a producer has added one. Give its"
-                        + " schema with --avro, or if the new fields come last, add --ignore-unknown to leave them out"
-                : "the dataset's schema lacks " + show(known) + ". Register a schema that has such fields with `tarn"
-                        + " dataset schema`, or add --ignore-unknown to leave them out";
+        String cause = "the dataset's schema lacks " + show(known) + ". Register a schema that has such fields with"
+                + " `tarn dataset schema`, or add --ignore-unknown to leave them out";
         return refusal(message, new TarnException(ErrorCode.INVALID, cause, failure), "");
     }
 

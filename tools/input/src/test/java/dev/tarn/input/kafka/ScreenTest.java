@@ -189,8 +189,10 @@ class ScreenTest implements Screen.Schemas {
         assertThatThrownBy(() ->
                         screenOf(SKIP_BAD.rules(), avro, OLD.getSchemas(0)).decode(longer))
                 .hasMessageContainingAll("left over", "--avro");
-        assertThat(screenOf(SKIP_BAD.rules(), avro, true, OLD.getSchemas(0)).decode(longer))
-                .hasSize(1);
+        assertThatThrownBy(() -> screenOf(SKIP_BAD.rules(), avro, true, OLD.getSchemas(0))
+                        .decode(longer))
+                .as("its start may be misread")
+                .hasMessageContaining("left over");
     }
 
     @Test
