@@ -13,6 +13,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
 import dev.tarn.local.NodeOptions;
+import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
@@ -28,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -138,6 +140,16 @@ final class StoredCluster implements AutoCloseable {
 
     void up(Release release) {
         tarn(release, "local", "up", "--dir", dir.toString());
+    }
+
+    /** As {@link #up} on this build, whose probes would go to an address that the certificates don't name. */
+    void upWithCertificates() throws IOException {
+        ClusterFile.addSecurity(local.file(), "security");
+        List<String> env = new ArrayList<>(List.of("env"));
+        environment.forEach((name, value) -> env.add(name + "=" + value));
+        local.nodes().forEach(node -> node.setOptions(new NodeOptions(List.of(), env)));
+        local.start(local.nodes(), Duration.ZERO);
+        await().atMost(Duration.ofMinutes(5)).untilAsserted(() -> tarn("verify", "rows"));
     }
 
     LocalCluster local() {

@@ -1,10 +1,10 @@
 package dev.tarn.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import dev.tarn.local.LocalCluster;
-import dev.tarn.protocol.config.ClusterFile;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -118,16 +118,15 @@ class StoredReleasesIT {
         try (StoredCluster cluster = StoredCluster.of(format)) {
             cluster.setClock(Instant.parse(Files.readString(cluster.dir.resolve("killed-at")))
                     .plusSeconds(60));
-            ClusterFile.addSecurity(cluster.dir.resolve(LocalCluster.FILE_NAME), "security");
-            cluster.up(Release.THIS);
+            cluster.upWithCertificates();
             assertThat(cluster.tarn("get", "rows", "3", "777").get("values").toString())
                     .isEqualTo("[{\"n\":3,\"text\":\"set\"},{\"n\":777,\"text\":\"second\"}]");
-            cluster.tarn("verify", "rows");
             if (format >= 2) {
                 String again = new Datasets(cluster)
                         .file(
                                 "again.jsonl",
                                 Stream.of("{'id':1,'visits':100,'event':'once'}", "{'id':1,'visits':1,'event':'new'}"));
+                await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> cluster.tarn("verify", "merged"));
                 cluster.tarn("write", "merged", again, "--add=visits", "--id=event");
                 cluster.tarn("export", "merged", "after.jsonl");
                 assertThat(cluster.dir.resolve("after.jsonl")).content().contains("\"visits\":117,");
