@@ -25,3 +25,11 @@ that order follows and wins the tie. Sets between the two were ignored, and thei
 **Test.** `MergingFeedsIT.lateRowsAndDeletesAreIgnoredByTheirOrder`, which had asserted the wrong result, and `ScreenTest.stopsAtATombstoneAmongOrderedRowsThatAreMerged`.
 
 **Rerun.** Its script no longer shows it, in one run.
+
+## The bound
+
+The tester then showed that whole rows don't heal either, if the push stamps its rows with its own time (S102), and that an old tombstone from before a topic's growth deleted newer rows (W151). So the option that was
+turned down first, a bound by the message's timestamp, was built after all, and replaces "Fix" and "Cost" above. The record's `deletes_up_to` needs stream format 4. As in 0.3.0, the order column must be a timestamp,
+and a row that is dated after a tombstone's message is spared.
+
+**What is left.** A row whose time lies between a delete's event and the sending of its tombstone is deleted if the tombstone comes after it, as from a push. A put of that order in the stream heals that, and sets don't, so their refusal stays.

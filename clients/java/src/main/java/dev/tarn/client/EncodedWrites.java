@@ -51,7 +51,7 @@ final class EncodedWrites {
             byte[] key = write.record().getKey().toByteArray();
             Limits.checkKey(key);
             partitions[index] = placement.partition(key);
-            StreamRecord record = checked(write);
+            StreamRecord record = checked(write.record());
             plainBytes[index] = record.getSerializedSize();
             records[index++] = packer.apply(record).toByteArray();
             bytes += key.length + StreamRecords.valueBytes(write.record());
@@ -91,9 +91,9 @@ final class EncodedWrites {
     }
 
     /** Bytes that would be corrupt in a store are merely invalid as input. */
-    private StreamRecord checked(Write write) {
+    private StreamRecord checked(StreamRecord record) {
         try {
-            StreamRecord sound = validated(write);
+            StreamRecord sound = validated(record);
             return States.limitsExpiry(dataset)
                     ? sound.toBuilder()
                             .setExpiry(ExpiryLimit.getDefaultInstance())
@@ -104,16 +104,13 @@ final class EncodedWrites {
         }
     }
 
-    private StreamRecord validated(Write write) {
-        StreamRecord record = write.record();
+    private StreamRecord validated(StreamRecord record) {
         Limits.check("A value's size in bytes", StreamRecords.valueBytes(record), Limits.VALUE_BYTES);
         if (codec.isBytes() && !record.hasPut() && !record.hasDelete()) {
             throw invalid("holds opaque bytes, which have no fields to set");
         }
         StreamRecords.validate(record, codec, Origin.NEW);
-        if (!write.isTombstone()) {
-            checkOrder(record);
-        }
+        checkOrder(record);
         StreamRecord sent = StreamRecords.withNewestTies(record, codec);
         OptionalInt schemaId = StreamRecords.schemaId(sent, codec);
         return schemaId.isPresent() ? withFingerprint(sent, schemaId.getAsInt()) : sent;
@@ -127,14 +124,15 @@ final class EncodedWrites {
     private void checkOrder(StreamRecord record) {
         String column = dataset.getSpec().getOrderBy();
         if (column.isEmpty()) {
-            if (record.hasOrder()) {
+            if (record.hasOrder() || record.hasDeletesUpTo()) {
                 throw invalid("has no order column, so a delete takes no time");
             }
         } else if (record.hasAdd() || record.hasAppend()) {
             if (StreamRecords.fields(record).containsFields(column)) {
                 throw invalid("is ordered by " + column + ", which nothing can be added to");
             }
-        } else if (StreamRecords.order(record, column, codec).isEmpty()) {
+        } else if (!record.hasDeletesUpTo()
+                && StreamRecords.order(record, column, codec).isEmpty()) {
             throw invalid("is ordered by " + column + ", so each put, set and delete needs a value there");
         }
     }

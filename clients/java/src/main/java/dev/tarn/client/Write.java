@@ -31,14 +31,12 @@ public final class Write {
     }
 
     private final StreamRecord record;
-    private final boolean tombstone;
 
     private Write(byte[] key, StreamRecord.Builder change) {
-        this(change.setKey(ByteString.copyFrom(key)), false);
+        this(change.setKey(ByteString.copyFrom(key)));
     }
 
-    private Write(StreamRecord.Builder record, boolean tombstone) {
-        this.tombstone = tombstone;
+    private Write(StreamRecord.Builder record) {
         this.record = record.setFormat(StreamRecords.formatOf(record)).build();
     }
 
@@ -55,9 +53,9 @@ public final class Write {
         return new Write(key, StreamRecord.newBuilder().setDelete(true).setOrder(order));
     }
 
-    /** A delete that needs no order. It deletes whichever row its key has where the log puts it, and takes that row's order. */
-    public static Write tombstone(byte[] key) {
-        return new Write(delete(key).record.toBuilder(), true);
+    /** A delete whose order is only known to be at most this. It spares a newer row, and takes the order of any other. */
+    public static Write tombstone(byte[] key, long highestOrder) {
+        return new Write(key, StreamRecord.newBuilder().setDelete(true).setDeletesUpTo(highestOrder));
     }
 
     /** Replaces some fields of a record. */
@@ -83,7 +81,7 @@ public final class Write {
     /** The same add or append, which doesn't count in a version that was pushed as of a later time than its event. */
     public Write at(Instant event) {
         try {
-            return new Write(record.toBuilder().setEventMs(event.toEpochMilli()), tombstone);
+            return new Write(record.toBuilder().setEventMs(event.toEpochMilli()));
         } catch (ArithmeticException e) {
             throw new TarnException(ErrorCode.INVALID, "The event time " + event + " is out of range", e);
         }
@@ -94,7 +92,7 @@ public final class Write {
         if (id.isEmpty()) {
             throw new TarnException(ErrorCode.INVALID, "A write's id can't be empty");
         }
-        return new Write(record.toBuilder().setId(id), tombstone);
+        return new Write(record.toBuilder().setId(id));
     }
 
     /**
@@ -102,14 +100,8 @@ public final class Write {
      * a writer that takes over from a frozen one can wait until nothing of that one's can count.
      */
     public Write within(long fromMs, long untilMs) {
-        return new Write(
-                record.toBuilder()
-                        .setWindow(AppendWindow.newBuilder().setFromMs(fromMs).setUntilMs(untilMs)),
-                tombstone);
-    }
-
-    boolean isTombstone() {
-        return tombstone;
+        return new Write(record.toBuilder()
+                .setWindow(AppendWindow.newBuilder().setFromMs(fromMs).setUntilMs(untilMs)));
     }
 
     StreamRecord record() {

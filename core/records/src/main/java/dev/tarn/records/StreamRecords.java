@@ -28,6 +28,9 @@ public final class StreamRecords {
 
     /** The lowest that can say what the record does, which is the one that it must state. */
     public static int formatOf(StreamRecordOrBuilder record) {
+        if (record.hasDeletesUpTo()) {
+            return 4;
+        }
         if (record.getSkippedMs() != 0) {
             return 4;
         }
@@ -111,7 +114,7 @@ public final class StreamRecords {
         if (record.hasEventMs() && !record.hasAdd() && !record.hasAppend()) {
             throw new Misfit("Only an add or an append has an event time");
         }
-        if (record.hasOrder() && !record.hasDelete()) {
+        if ((record.hasOrder() || record.hasDeletesUpTo()) && !record.hasDelete()) {
             throw new Misfit("Only a delete has its order apart from its fields");
         }
         if (record.getIfPresent() && !record.hasSet()) {

@@ -95,6 +95,9 @@ class MergingFeedsIT {
         }
         send(4, "{'views':2,'seen':'2026-01-01T00:00:00Z'}");
         send(5, "{'views':2,'seen':'2026-01-03T00:00:00Z'}");
+        // It spares a row that is newer than its message.
+        send(6, "{'views':1,'seen':'2200-01-01T00:00:00Z'}");
+        send(6, null);
         cluster.tarn(ingest("--replace", "--once"));
         cluster.tarn(
                 "write",
@@ -104,7 +107,8 @@ class MergingFeedsIT {
         assertRows(
                 "{'id':1,'views':2,'recent':null,'seen':'2026-01-02T00:00:00Z'}",
                 "{'id':3,'views':1,'recent':null,'seen':'2026-01-02T00:00:00Z'}",
-                "{'id':5,'views':2,'recent':null,'seen':'2026-01-03T00:00:00Z'}");
+                "{'id':5,'views':2,'recent':null,'seen':'2026-01-03T00:00:00Z'}",
+                "{'id':6,'views':1,'recent':null,'seen':'2200-01-01T00:00:00Z'}");
     }
 
     @Test

@@ -32,8 +32,8 @@ public record Change(
         return new Change(Kind.WHOLE, key, Write.delete(key), key.length, null);
     }
 
-    static Change tombstone(byte[] key) {
-        return new Change(Kind.WHOLE, key, Write.tombstone(key), key.length, null);
+    static Change tombstone(byte[] key, long highestOrder) {
+        return new Change(Kind.WHOLE, key, Write.tombstone(key, highestOrder), key.length, null);
     }
 
     static Change delete(byte[] key, long order) {

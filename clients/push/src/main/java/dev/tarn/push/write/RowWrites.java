@@ -20,6 +20,7 @@ import dev.tarn.records.Names;
 import dev.tarn.records.Row;
 import dev.tarn.records.Times;
 import dev.tarn.records.Types;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -137,10 +138,18 @@ public final class RowWrites {
         return changes;
     }
 
-    /** A delete that has no columns. Its message's time says when it was sent, which can be after a later row's event. */
-    public Change tombstone(byte[] key) {
+    /** A delete that has no columns. Its message was sent after its event, and perhaps after a later row's event too. */
+    public Change tombstone(byte[] key, Instant sent) {
         codec.requireKeyTypes();
-        return Change.tombstone(key);
+        if (orderBy.isEmpty()) {
+            return Change.delete(key);
+        }
+        try {
+            return Change.tombstone(key, codec.orderColumn().of(sent));
+        } catch (TarnException e) {
+            throw new OptionNeeded("a tombstone is ordered by its message's time, but '" + orderBy + "' is not a"
+                    + " timestamp. Send deletes as rows with that column and a flag, and add --delete-if");
+        }
     }
 
     private boolean deletes(Map<String, Object> cells) {

@@ -78,6 +78,9 @@ final class DeltaBuilder {
         if (write.hasOrder() && write.getOrder() < order.orElse(Long.MIN_VALUE)) {
             return false;
         }
+        if (stored.hasDeletesUpTo() && stored.getDeletesUpTo() < order.orElse(Long.MIN_VALUE)) {
+            return false;
+        }
         boolean ties = write.hasOrder() && order.equals(OptionalLong.of(write.getOrder()));
         if (ties && write.hasRow() && losesTie.test(stored, row)) {
             return false;

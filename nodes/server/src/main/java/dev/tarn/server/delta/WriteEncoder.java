@@ -62,6 +62,9 @@ public final class WriteEncoder {
                 // A write without one is applied, and leaves the row's as it is.
                 StreamRecords.order(record, orderBy, codec).ifPresent(delta::setOrder);
             }
+            if (record.hasDeletesUpTo()) {
+                write.setDeletesUpTo(record.getDeletesUpTo());
+            }
             if (record.hasEventMs()) {
                 write.setEventMs(record.getEventMs());
             }

@@ -211,7 +211,8 @@ final class KeyHistory {
         }
         OptionalLong own =
                 rules.orderBy.isEmpty() ? OptionalLong.empty() : StreamRecords.order(write, rules.orderBy, rules.codec);
-        if (own.orElse(order) < order || (own.equals(OptionalLong.of(order)) && losesTie(write))) {
+        long bound = write.hasDeletesUpTo() ? write.getDeletesUpTo() : order;
+        if (own.orElse(bound) < order || (own.equals(OptionalLong.of(order)) && losesTie(write))) {
             return Effect.LATE;
         }
         order = own.orElse(order);

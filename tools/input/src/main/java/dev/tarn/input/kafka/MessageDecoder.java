@@ -13,6 +13,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Row;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -84,7 +85,7 @@ final class MessageDecoder {
 
     List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
         if (message.value() == null) {
-            return List.of(writes.tombstone(messageKey(message)));
+            return List.of(writes.tombstone(messageKey(message), Instant.ofEpochMilli(message.timestamp())));
         }
         if (codec().isBytes()) {
             Limits.checkValue(message.value());

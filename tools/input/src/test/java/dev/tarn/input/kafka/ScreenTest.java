@@ -204,9 +204,7 @@ class ScreenTest implements Screen.Schemas {
         var merging = new Ingest.Options("t", Map.of(), null, null, merge, List.of(), true, true, false, false, false);
         var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
         assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}).decode(tombstone))
-                .hasMessageContaining("--delete-if");
-        assertThat(new Screen(SKIP_BAD, ordered, this, (_, _) -> {}).decode(tombstone))
-                .hasSize(1);
+                .hasMessageContaining("merged after it");
     }
 
     @Test
