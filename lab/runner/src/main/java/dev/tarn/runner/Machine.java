@@ -90,15 +90,30 @@ final class Machine {
         notifyAll();
     }
 
+    /** The jobs that started beside an exclusive one would otherwise stay crowded on the cores that it left them. */
+    synchronized void spreadOut() throws IOException, InterruptedException {
+        if (shared.size() == size && canPin()) {
+            for (ProcessHandle process : ProcessHandle.current().descendants().toList()) {
+                new ProcessBuilder("taskset", "--all-tasks", "--pid", "-c", list(shared), "" + process.pid())
+                        .redirectErrorStream(true)
+                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                        .start()
+                        .waitFor();
+            }
+        }
+    }
+
     /** What to put before a job's command to keep it in its place. Without Linux's taskset, nothing does. */
     List<String> pinning(Place place) {
-        if (place.cores().size() == size || !System.getProperty("os.name").equals("Linux")) {
-            return List.of();
-        }
-        return List.of(
-                "taskset",
-                "-c",
-                String.join(",", place.cores().stream().map(String::valueOf).toList()));
+        return place.cores().size() < size && canPin() ? List.of("taskset", "-c", list(place.cores())) : List.of();
+    }
+
+    private static boolean canPin() {
+        return System.getProperty("os.name").equals("Linux");
+    }
+
+    private static String list(List<Integer> cores) {
+        return String.join(",", cores.stream().map(String::valueOf).toList());
     }
 
     private int ownCores(Cost cost) {

@@ -82,6 +82,9 @@ public final class Runner {
                         return note(new Execution(job, dir, PATIENCE).run(machine.pinning(place)));
                     } finally {
                         machine.release(place);
+                        if (job.cost().exclusive()) {
+                            machine.spreadOut();
+                        }
                     }
                 }));
             }
