@@ -1,0 +1,52 @@
+# Running the tests from one queue
+
+**Problem.** CI took 2,316 s on 32 cores for 3,075 passed and 22 skipped tests. Maven tests a module before it compiles the
+modules that depend on it, so the unit tests, the command line's end-to-end tests and the chaos scenarios ran one after
+another. The aim is 20 minutes on 32 cores, and 10 minutes for `./tarn test` on 8.
+
+All figures come from a machine that was busy with other work, so they are rough. **Neither aim has been measured on an idle one.**
+
+## The runner
+
+Surefire's and Failsafe's forks belong to one module, and know neither a class's cost nor the other modules' forks. So
+`lab/runner` starts JUnit's launcher in JVMs of its own. A file states each job's time and cores, and unlisted classes get a default.
+
+| Tried | Result |
+|---|---|
+| Strictly longest first | On five cores, a job of six waited for an empty machine and held up all behind it. The shorter suite took 1,248 s for 4,460 CPU-seconds |
+| The first job in that order that fits | Chosen. A wide job can then wait until the end, so the simulation is listed first |
+| `ChaosIT` on 24 cores of its own | 32 scenarios on three clusters took 584 s and 6,721 CPU-seconds, which is half of those cores |
+| The other jobs pinned to the remaining eight cores for their whole life | Wrong. Later jobs used those cores too, and three JVMs of the log's fault tests timed out there at a load of 300 to 500. Jobs now get all cores when `ChaosIT` ends |
+
+`ChaosIT` keeps eight cores for each cluster, as before. Fewer would save the most, but its limits in time were set with eight.
+
+## What each saving gave by itself
+
+| Change | Before | After |
+|---|---|---|
+| A class-data archive: CPU until a log node is ready | 5.7 to 6.8 s | 3.4 s |
+| The same for a controller, a server and a gateway | 3.4, 2.6 and 2.4 s | 1.8, 1.3 and 1.2 s |
+| The same for `tarn get` | 2.6 s | 1.2 s |
+| The same with `-XX:+AOTClassLinking` | | No further gain, so it is off |
+| Linting with only the quick compiler and the serial collector | 500 CPU-s | 340 |
+| One region in place of three: cores used with one idle dataset | 2.3 | 0.4 |
+| An eighth of the simulation's seeds outside CI | | Not measured apart |
+
+The archive takes 20 to 40 s to make, beside the tests' compilation, so only a whole run makes it. It fits only JVMs with
+compressed pointers, which a default heap of 32 GB turns off. A node under `faketime` refuses it, and starts without.
+
+**Wrong guess.** Starting clusters and commands looked like the main cost. But 24 nodes use 1.6 cores with no dataset at all,
+spread over many threads that poll. Five classes on one such cluster took 1,071 CPU-seconds in 417 s, most of it in this way.
+So a JVM keeps only one shared cluster, and tests of features use one region. Making idle nodes cheaper is the next step.
+
+**Commands in the test's JVM** lose what they log, because the logger writes to the process's standard error. So only the calls
+that keep nothing but the JSON result run there.
+
+**A cluster in one JVM over `MemoryLog`** was not built. One region of real processes is ready in 7 s, and needs no second wiring.
+
+## The development cluster
+
+`tarn local up --regions 1` starts four nodes with the serial collector and the quick compiler. On five cores it was ready in
+6.6 s with 616 MB resident, and had 698 MB after a push of 100,000 rows. Two regions are refused, since they stop saving when
+either is lost. Moving the tests of `ingest` there showed that a log of one node had no consumer groups, because Kafka wants
+three copies of their offsets.
