@@ -17,6 +17,7 @@ Surefire's and Failsafe's forks belong to one module, and know neither a class's
 | The first job in that order that fits | Chosen. A wide job can then wait until the end, so the simulation is listed first |
 | `ChaosIT` on 24 cores of its own | 32 scenarios on three clusters took 584 s and 6,721 CPU-seconds, which is half of those cores |
 | The other jobs pinned to the remaining eight cores for their whole life | Wrong. Later jobs used those cores too, and three JVMs of the log's fault tests timed out there at a load of 300 to 500. Jobs now get all cores when `ChaosIT` ends |
+| All jobs in the runner's session | Wrong. With `sched_autogroup_enabled`, Linux divides the CPU evenly among sessions, and each node of a local cluster has its own. On a full machine `OverrideIT` got 0.4 cores, and timed out. Now each job, and each node of the log's fault tests, has a session too |
 
 `ChaosIT` keeps eight cores for each cluster, as before. Fewer would save the most, but its limits in time were set with eight.
 

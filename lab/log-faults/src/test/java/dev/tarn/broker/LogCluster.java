@@ -53,6 +53,8 @@ final class LogCluster implements AutoCloseable {
     private static final int LAST_PORT = 16_320;
     private static final int PORTS_PER_CLUSTER = 40;
 
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+
     final ClusterConfig config;
     private final ServerSocket portLock;
     private final Path root;
@@ -148,6 +150,10 @@ final class LogCluster implements AutoCloseable {
                     name(node));
             builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
             useClassArchive(builder);
+            // As a local cluster's nodes do. Linux may divide the CPU evenly among sessions, and they would get it all.
+            if (Files.isExecutable(SETSID)) {
+                builder.command().addFirst(SETSID.toString());
+            }
             builder.redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(
                             root.resolve(name(node) + ".log").toFile()));

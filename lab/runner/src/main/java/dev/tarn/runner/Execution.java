@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 /** Runs a job's process to its end. A crash or a hang becomes one more failure among its results. */
 final class Execution {
     private static final Duration TIME_TO_EXIT = Duration.ofSeconds(20);
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final int LOG_TAIL_LINES = 60;
     /** Only a shell can tell the CPU time of a process's finished children. */
     private static final String TIMED = "\"$@\"; status=$?; times >\"$0\"; exit $status";
@@ -85,6 +86,10 @@ final class Execution {
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());
+        // Linux may divide the CPU evenly among sessions, and each node of a local cluster has its own.
+        if (Files.isExecutable(SETSID)) {
+            builder.command().addFirst(SETSID.toString());
+        }
         builder.command().addAll(pinning);
         builder.command().addAll(job.command());
         builder.environment().put(TestJvm.RESULTS_FILE, resultsFile.toString());
