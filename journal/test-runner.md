@@ -5,6 +5,8 @@ modules that depend on it, so the unit tests, the command line's end-to-end test
 another. The aim is 20 minutes on 32 cores, and 10 minutes for `./tarn test` on 8.
 
 All figures come from a machine that was busy with other work, so they are rough. **Neither aim has been measured on an idle one.**
+A whole run at a load of 180 to 500 had used 31,000 CPU-seconds with six jobs left. Overload inflates that, since idle nodes
+poll for longer, but it leaves no slack: 20 minutes on 32 cores are 38,400.
 
 ## The runner
 
