@@ -32,6 +32,8 @@ final class RandomSchedule {
     private final List<String> regions;
     private final List<SimServer> servers = new ArrayList<>();
     private final long durationMs;
+    private boolean schemaMayBeUnknown;
+    private long controllersBackMs;
 
     private RandomSchedule(Simulation simulation, Severity severity, long durationMs) {
         this.severity = severity;
@@ -100,11 +102,11 @@ final class RandomSchedule {
                                 Rows.DATASET,
                                 world.pick(world.truth.dataset().getVersionsList())
                                         .getNumber())),
-                () -> faults.ask(admin().addSchema(
-                                Rows.DATASET, Rows.schema(world.truth.dataset().getSchemasCount()))),
+                () -> withUnknownSchema(() -> faults.ask(admin().addSchema(
+                                Rows.DATASET, Rows.schema(world.truth.dataset().getSchemasCount())))),
                 () -> faults.drainRegion(admin(), world.pick(regions), someTime()),
                 () -> faults.drainServer(admin(), world.pick(servers), someTime()),
-                faults::appendMalformedRecord,
+                () -> withUnknownSchema(faults::appendMalformedRecord),
                 this::verify);
     }
 
@@ -206,12 +208,30 @@ final class RandomSchedule {
                 simulation.excuse(Promise.FRESH, null, forMs);
                 faults.stopLog(forMs);
             }
-            case 1 -> faults.stopControllers(forMs);
+            case 1 -> {
+                controllersBackMs = Math.max(controllersBackMs, world.scheduler.nowMs() + forMs);
+                excuseWaitForSchema();
+                faults.stopControllers(forMs);
+            }
             case 2 -> faults.degrade("everywhere", someTrouble((_, _) -> true), forMs);
             default -> {
                 SimDisk.Fate fate = someFate();
                 world.nodes().forEach(node -> faults.crash(node, fate, random.nextLong(forMs + 1)));
             }
+        }
+    }
+
+    private void withUnknownSchema(Runnable operation) {
+        schemaMayBeUnknown = true;
+        excuseWaitForSchema();
+        operation.run();
+    }
+
+    /** A replica waits at a record with an unknown schema until a controller answers. */
+    private void excuseWaitForSchema() {
+        long forMs = controllersBackMs - world.scheduler.nowMs();
+        if (schemaMayBeUnknown && forMs > 0) {
+            simulation.excuse(Promise.FRESH, null, forMs);
         }
     }
 
