@@ -12,4 +12,4 @@ the collection. `StreamIndex.copy` and `BaseIndexer` do the same.
 An index that grows would still stall its own partition, until it is split into small tables.
 
 **Test.** `LibcTest.aLargeAllocationHoldsUpNoSafepoint` is expected to fail. It asks for safepoints while another thread fills 512 MiB, and tells by that thread's page
-faults, not by a clock, whether any falls in the middle. It doesn't cover the other two places.
+faults, not by a clock, whether any falls in the middle. It passes with the trial's change to `Libc`. It doesn't cover the other two places.

@@ -33,3 +33,6 @@ Without Linux's boot id, every restart of the whole cluster is such an outage.
 
 **Tests.** `TimekeepingTest.norDoesAnOutageThatNothingMeasured` and `TimedAppendsTest.theFirstRecordAfterAStepWaitsUntilItsLeaderKnowsTheFormat` failed before.
 `anOutageThatAMachineMeasuredAgesIds` is the control.
+
+**On real processes.** All were killed, every log node's boot id was changed, and all wall clocks were put two hours ahead. 30 additions were then repeated within a minute.
+On 0.3.0 all 30 counted again, and now none does, in one run each.
