@@ -123,16 +123,21 @@ final class Simulation {
         if (world.oneIn(4)) {
             push(world.pick(World.REGIONS));
         }
-        awaitLateExpiry();
         settle();
+        checkLateExpiry();
         judge();
     }
 
-    /** While the log's time is in doubt, values may expire late until a leader has run for one time to live. */
-    private void awaitLateExpiry() {
+    /**
+     * While the log's time is in doubt, values may expire late until a leader has run for one time to live. This comes after
+     * {@link #settle}, whose reads could miss no write once all had expired.
+     */
+    private void checkLateExpiry() {
         if (world.shape.ttlMs() > 0 && world.log.clockRangeMs() > 0) {
             expiresLateUntilMs = scheduler.nowMs() + world.shape.ttlMs() + EXPIRY_MS;
             scheduler.runFor(world.shape.ttlMs() + world.log.clockRangeMs() + 2 * EXPIRY_MS);
+            // A checkpoint may have changed the version since the settled reads.
+            readEverything(world.shape.checkpointMs() == 0);
         }
     }
 
@@ -167,10 +172,14 @@ final class Simulation {
         } while (version != world.truth.version());
         long quietMs = scheduler.nowMs();
         world.applications.forEach(application -> scheduler.await(RECOVERY_MS, () -> application.behind(quietMs)));
+        readEverything(true);
+    }
+
+    private void readEverything(boolean settled) {
         // The checker wants one version in all of the last reads, and checkpoints never stop.
         List<SimClient> readers =
                 traffic.clients().subList(0, world.shape.checkpointMs() == 0 ? World.REGIONS.size() : 1);
-        readers.forEach(client -> traffic.readAll(client, true));
+        readers.forEach(client -> traffic.readAll(client, settled));
         if (world.shape.checkpointMs() == 0) {
             world.applications.forEach(traffic::readAllSettled);
         }
