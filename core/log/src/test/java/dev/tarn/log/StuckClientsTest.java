@@ -117,17 +117,23 @@ class StuckClientsTest {
 
     @Test
     void soDoesAnAdmin() throws Exception {
-        // Unlike a write or a read, its call may be answered before the brokers stop. Then only a new one asks anybody.
-        findsSuccessors(KafkaLogAdmin::new, LogAdmin::topics, KafkaLogAdmin::follow, LogAdmin::topics);
+        findsSuccessors(KafkaLogAdmin::new, LogAdmin::topics, KafkaLogAdmin::follow, (admin, retired) -> {
+            // Unlike a write or a read, its call would otherwise be answered before they stop.
+            retired.silent = true;
+            admin.topics();
+        });
     }
 
     private static <T extends AutoCloseable> void findsSuccessors(
             Function<ClusterConfig, T> open, Consumer<T> use, BiConsumer<T, Members> tell) throws Exception {
-        findsSuccessors(open, use, tell, unused -> {});
+        findsSuccessors(open, use, tell, (client, retired) -> {});
     }
 
     private static <T extends AutoCloseable> void findsSuccessors(
-            Function<ClusterConfig, T> open, Consumer<T> use, BiConsumer<T, Members> tell, Consumer<T> useAgain)
+            Function<ClusterConfig, T> open,
+            Consumer<T> use,
+            BiConsumer<T, Members> tell,
+            BiConsumer<T, MockBrokers> beforeStop)
             throws Exception {
         try (MockBrokers retired = new MockBrokers();
                 MockBrokers successors = new MockBrokers();
@@ -135,8 +141,8 @@ class StuckClientsTest {
             use.accept(client);
             await().atMost(Duration.ofMinutes(1)).until(() -> !retired.asked.isEmpty());
             tell.accept(client, Memberships.of(successors.cluster()));
+            beforeStop.accept(client, retired);
             retired.stop();
-            useAgain.accept(client);
 
             await("the successors are asked").atMost(Duration.ofMinutes(1)).until(() -> !successors.asked.isEmpty());
         }
@@ -151,6 +157,7 @@ class StuckClientsTest {
         volatile int hangsUp;
 
         volatile boolean cutOff;
+        volatile boolean silent;
 
         private final Uuid topicId = Uuid.randomUuid();
         private final Map<Short, Integer> sequenceByEpoch = new ConcurrentHashMap<>();
@@ -205,7 +212,7 @@ class StuckClientsTest {
                 while (true) {
                     ByteBuffer request = ByteBuffer.wrap(in.readNBytes(in.readInt()));
                     RequestHeader header = RequestHeader.parse(request);
-                    if (cutOff && header.apiKey() == ApiKeys.PRODUCE) {
+                    if (silent || (cutOff && header.apiKey() == ApiKeys.PRODUCE)) {
                         continue;
                     }
                     ResponseHeader head = header.toResponseHeader();

@@ -40,6 +40,7 @@ class CodecTest {
         for (View view : Arrays.asList(SCORE, null, new View.Fields(List.of("a", "é")))) {
             codec.read(request(view));
             assertThat(codec.view()).usingRecursiveComparison().isEqualTo(view);
+            assertThat(codec.abroad()).isFalse();
             assertThat(List.of(codec.datasetId(), codec.version(), codec.minPosition(0), codec.minPosition(2)))
                     .containsExactly(7L, 3L, 0L, 1L << 40);
             for (int i = 0; i < KEYS.length; i++) {
