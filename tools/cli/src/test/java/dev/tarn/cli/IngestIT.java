@@ -41,7 +41,8 @@ class IngestIT {
     private static final String SCHEMA = """
             {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"}, {"name": "n", "type": "long"}]}""";
 
-    private final TestCluster cluster = TestCluster.sharedOneRegion();
+    // Three regions, so that a killed ingest leaves writes that are still being copied.
+    private final TestCluster cluster = TestCluster.shared();
     private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
     private final Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
     private final Producer<byte[], byte[]> producer =
@@ -175,7 +176,7 @@ class IngestIT {
         Path schema = Files.writeString(dir.resolve("schema.avsc"), SCHEMA);
         cluster.tarn("dataset", "create", name, "--key", "id", "--partitions", "2", "--schema", schema.toString());
         try (Admin admin = Admin.create(settings)) {
-            admin.createTopics(List.of(new NewTopic(name, 1, (short) 1))).all().get();
+            admin.createTopics(List.of(new NewTopic(name, 1, (short) 3))).all().get();
         }
         return name;
     }

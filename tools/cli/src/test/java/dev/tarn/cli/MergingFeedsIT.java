@@ -41,7 +41,8 @@ class MergingFeedsIT {
               {"name": "recent", "type": ["null", {"type": "array", "items": "long"}]},
               {"name": "seen", "type": ["null", {"type": "long", "logicalType": "timestamp-millis"}]}]}""";
 
-    private final TestCluster cluster = TestCluster.sharedOneRegion();
+    // Three regions, so that a killed ingest leaves writes that are still being copied.
+    private final TestCluster cluster = TestCluster.shared();
     private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
     private final Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
     private final Admin kafka = Admin.create(settings);
@@ -187,6 +188,6 @@ class MergingFeedsIT {
         String[] create = {"dataset", "create", name, "--key", "id", "--partitions", "2", "--schema", file("s", SCHEMA)
         };
         cluster.tarn(ObjectArrays.concat(create, options, String.class));
-        kafka.createTopics(List.of(new NewTopic(name, 1, (short) 1))).all().get();
+        kafka.createTopics(List.of(new NewTopic(name, 1, (short) 3))).all().get();
     }
 }
