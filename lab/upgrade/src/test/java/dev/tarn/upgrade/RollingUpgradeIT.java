@@ -85,6 +85,7 @@ class RollingUpgradeIT {
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             List<Future<Integer>> saved = sessions.stream().map(threads::submit).toList();
             try {
+                awaitCheckpointByOld();
                 awaitBatchesOf(spark);
                 upgradeEachNode();
                 cluster.awaitNewestFormat();
@@ -117,7 +118,7 @@ class RollingUpgradeIT {
         sessions.getFirst().checkAll();
         assertThat(cluster.tarn(old, "get", "rows", "777").at("/values/0/text").asText())
                 .isEqualTo("first");
-        cluster.tarn(old, "push", "rows", datasets.night("third"), "--as-of=now", "--confirm");
+        cluster.tarn(old, "push", "rows", datasets.night("third"), "--as-of=now");
         assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
                 .isEqualTo("third");
     }
@@ -129,6 +130,15 @@ class RollingUpgradeIT {
                 assertThat(cluster.local().start(List.of(node), PATIENCE)).isEmpty();
             }
         }
+    }
+
+    private void awaitCheckpointByOld() {
+        long stored = foldedVersion();
+        await("a checkpoint by the old release").atMost(PATIENCE).until(() -> foldedVersion() > stored);
+    }
+
+    private long foldedVersion() {
+        return cluster.tarn(old, "status", "folded").get("version").asLong();
     }
 
     private void awaitBatchesOf(Program spark) throws IOException {
