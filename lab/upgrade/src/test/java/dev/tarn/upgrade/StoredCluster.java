@@ -13,7 +13,6 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
 import dev.tarn.local.NodeOptions;
-import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
@@ -143,13 +142,21 @@ final class StoredCluster implements AutoCloseable {
     }
 
     /** As {@link #up} on this build, whose probes would go to an address that the certificates don't name. */
-    void upWithCertificates() throws IOException {
-        ClusterFile.addSecurity(local.file(), "security");
+    void upWithCertificates(String... datasets) {
         List<String> env = new ArrayList<>(List.of("env"));
         environment.forEach((name, value) -> env.add(name + "=" + value));
         local.nodes().forEach(node -> node.setOptions(new NodeOptions(List.of(), env)));
         local.start(local.nodes(), Duration.ZERO);
-        await().atMost(Duration.ofMinutes(5)).untilAsserted(() -> tarn("verify", "rows"));
+        for (String dataset : datasets) {
+            await("every replica of " + dataset).atMost(Duration.ofMinutes(5)).until(() -> isVerified(dataset));
+        }
+    }
+
+    /** A replica may not answer yet, but none may differ. */
+    private boolean isVerified(String dataset) {
+        CommandResult result = CommandRunner.run(prepare(Release.THIS.tarn("--json", "verify", dataset)), "");
+        assertThat(result.json().path("differing")).as("%s", result).isEmpty();
+        return result.exitCode() == 0;
     }
 
     LocalCluster local() {
@@ -166,6 +173,7 @@ final class StoredCluster implements AutoCloseable {
                         .allSatisfy(
                                 controller -> assertThat(controller.metrics().orElseThrow())
                                         .containsPattern("(?m)^tarn_controller_format\\S* " + ControlFold.FORMAT)));
+        run(Release.THIS.java(AwaitIdentities.class));
     }
 
     void wipeServers() throws IOException {

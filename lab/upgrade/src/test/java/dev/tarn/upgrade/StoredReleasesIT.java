@@ -1,10 +1,9 @@
 package dev.tarn.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
+import dev.tarn.protocol.config.ClusterFile;
 import java.nio.file.Files;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -61,7 +60,7 @@ class StoredReleasesIT {
             }
             cluster.tarn("rollback", "rows");
             expected.night = "first";
-            expected.assertAll(datasets);
+            expected.assertAll(datasets).forEach(name -> cluster.tarn("verify", name));
             cluster.tarn("push", "rows", datasets.night("third"), "--as-of=now");
             assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
                     .isEqualTo("third");
@@ -118,19 +117,27 @@ class StoredReleasesIT {
         try (StoredCluster cluster = StoredCluster.of(format)) {
             cluster.setClock(Instant.parse(Files.readString(cluster.dir.resolve("killed-at")))
                     .plusSeconds(60));
-            cluster.upWithCertificates();
+            ClusterFile.addSecurity(cluster.local().file(), "security");
+            cluster.upWithCertificates("rows");
             assertThat(cluster.tarn("get", "rows", "3", "777").get("values").toString())
                     .isEqualTo("[{\"n\":3,\"text\":\"set\"},{\"n\":777,\"text\":\"second\"}]");
             if (format >= 2) {
-                String again = new Datasets(cluster)
-                        .file(
-                                "again.jsonl",
-                                Stream.of("{'id':1,'visits':100,'event':'once'}", "{'id':1,'visits':1,'event':'new'}"));
-                await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> cluster.tarn("verify", "merged"));
-                cluster.tarn("write", "merged", again, "--add=visits", "--id=event");
-                cluster.tarn("export", "merged", "after.jsonl");
-                assertThat(cluster.dir.resolve("after.jsonl")).content().contains("\"visits\":117,");
+                repeatAnId(cluster, "new", 117);
+                cluster.wipeServers();
+                repeatAnId(cluster, "newer", 118);
             }
         }
+    }
+
+    private static void repeatAnId(StoredCluster cluster, String newId, int visits) throws Exception {
+        cluster.upWithCertificates("merged");
+        String again = new Datasets(cluster)
+                .file(
+                        "again.jsonl",
+                        Stream.of(
+                                "{'id':1,'visits':100,'event':'once'}", "{'id':1,'visits':1,'event':'" + newId + "'}"));
+        cluster.tarn("write", "merged", again, "--add=visits", "--id=event");
+        cluster.tarn("export", "merged", newId + ".jsonl");
+        assertThat(cluster.dir.resolve(newId + ".jsonl")).content().contains("\"visits\":" + visits + ",");
     }
 }
