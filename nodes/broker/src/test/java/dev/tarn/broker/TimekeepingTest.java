@@ -365,11 +365,13 @@ class TimekeepingTest {
     void norDoesAMachineThatLeadsAsItWakes(@TempDir Path dir) throws IOException {
         try (StampedStream stream = new StampedStream(dir)) {
             startAll();
-            east.append(stream);
+            long old = east.append(stream);
             run(60_000);
             east.up = false;
             run(HOUR_MS);
             west.append(stream);
+            // An age never falls again, as LogClockTest shows.
+            assertThat(stream.ageMs(old)).isGreaterThan(Limits.ID_WINDOW_MS);
             east.frozenMs = HOUR_MS;
             east.up = true;
             long first = east.append(stream);
