@@ -13,6 +13,7 @@ import dev.tarn.proto.WriteCheckpoint;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.OldPrograms;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
@@ -52,6 +53,7 @@ public final class FeedServer {
                     reply(StreamFeed.newBuilder().setIncomplete(true).setLost(LossWitnesses.testimony(asked, halt))));
         }
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
+        refuseOldReader(replica, fetch);
         long from = checkOffset(fetch.getFrom());
         boolean sameHistory = fetch.getLossesAccepted() == replica.lossesAccepted();
         if (fetch.getProbe()) {
@@ -92,6 +94,17 @@ public final class FeedServer {
         return fetch.getEmbedded()
                 ? embedded.feed(fetch.getDatasetId(), news, step)
                 : news.thenCompose(_ -> step.get());
+    }
+
+    /** Release 0.3.0 knows neither a tombstone's bound nor a resealed push, so it would fold other rows than the servers. */
+    private static void refuseOldReader(HostedReplica replica, FetchStream fetch) {
+        if (fetch.getRecordFormat() < 4
+                && !replica.dataset().getSpec().getOrderBy().isEmpty()
+                && States.inFormat(replica.host().state().get(), 4)) {
+            throw new TarnException(
+                    ErrorCode.NEWER_FORMAT,
+                    "The caller's release would misread a dataset with an order column. Upgrade it");
+        }
     }
 
     private CompletableFuture<Reply> copy(

@@ -4,6 +4,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.StreamFeed;
 import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.records.StreamRecords;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.store.FeedChunk;
 import java.util.HashMap;
@@ -46,6 +47,7 @@ final class Survey {
                         .setDatasetId(id.datasetId())
                         .setPartition(id.partition())
                         .setFormat(FeedChunk.FORMAT)
+                        .setRecordFormat(StreamRecords.FORMAT)
                         .setLossesAccepted(replica.lossesAccepted())
                         .setProbe(true))
                 .build();
