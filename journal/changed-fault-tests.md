@@ -49,3 +49,94 @@ These too were checked, by reading, by a model that didn't write the change.
 | `ServerDiskIT` | As strict | East's gauge must still be 1, and is awaited, as two other regions are enough for the refusal |
 | `IngestPositionIT`, of a restored dataset | Stricter | Its first push is held, and a feed must be refused then too. All earlier assertions stay |
 | `LateChangesTest`, S58's former expected failure | Another case, and stricter in it | A minute now passes, as in the bug, and the answer must be 409. Before, no time passed. A wait under 3 s counts as no freeze, and has an expected failure of its own |
+
+## Release 0.4.0
+
+A model that wrote none of the changes went through each removed or changed line of the tests, checkers, fixtures and test scripts between 0.3.0 (`d6214121`)
+and `f02d74a2`. "Read" means that it judged from the diff and the code around it. "Run" means that it also ran the test as it now stands. The restored checks
+are its own work, and nobody else has looked at them.
+
+### Weaker, and restored
+
+| Test | What was lost | Judged by |
+|---|---|---|
+| `Simulation` | With a time to live and skewed clocks, the new wait for late expiry came before the settled reads. They then saw only expired keys, so they could miss no write, and recovery had that much longer. Now it settles as before, waits, and reads again | Run |
+| `IngestIT`, `MergingFeedsIT` | They kill `ingest` in mid-write, and had moved to one region. A log with one copy leaves fewer writes in flight. They are back on three | Read. Not run |
+| `StuckClientsTest`, of an admin | To end a race, its call came after the brokers' stop, so no call had to outlive them. Now the brokers leave it unanswered | Run |
+| `RollingUpgradeIT` | It no longer waited for the old release to make a checkpoint under load, and the old release's last push had gained `--confirm` | Read. A run got through the wait and the upgrade, and was stopped before that push |
+| `StoredReleasesIT` | After the wipe of all servers it neither compared the replicas nor repeated a write id. It didn't ask for the log's and the streams' ids. Its secure cases tried `verify` until it passed, and now fail at the first difference | Read. Not run |
+| `aSecureClusterThatWasKilledOpensWhole` | The stored clusters were filled with their certificates off. `SecureUpgradeIT` has the old case, from 0.3.0 | Read. Not run |
+| `TimekeepingTest`, of a waking leader | It no longer asked that an hour-old id age | Run |
+| `BackupGapsTest`, `CodecTest` | Cases that were deleted for old programs also covered code that remains: no gap if the server counts none, and a request that isn't from abroad | Run |
+
+### Weaker, and not restored
+
+All judged by reading. In the first four the behaviour is unchanged, and an expected failure was dropped.
+
+| Test | What is no longer demanded | In its place |
+|---|---|---|
+| `LostRecordsTest` (O5) | That a replica notices a write that an existing Kafka has lost | No test. It is listed as not promised, and the cluster file must accept the risk |
+| `AcceptedLossTest` (W56) | That a session sees its write after an accepted loss, if its old writer reaches only the log | `OldProgramsTest`, for such a writer that reaches a server or controller. The rest is listed as not promised |
+| `UnfinishedFolderTest` (O7) | That a folder without its last part is refused | `PushAndWriteIT`, with `--expect-rows`. The rest is listed as not promised |
+| `UnshownSchemasTest` (W78) | That rows which were saved under a failed push's schema hide its column | `LostOffsetsTest`: no new row is saved so. Older rows still show it |
+| `TimekeepingTest` (O6) | That a time which all restarted clocks have wrong is unconfirmed | Cases for its two harms, early expiry and forgotten ids |
+| `UpgradeFormat1IT`, `UpgradeFormat2IT` | A rolling upgrade from 0.1.0 or 0.2.0, which is no longer supported. Data that those releases wrote with certificates on, and a clean stop of 0.2.0 | `StoredReleasesIT`: killed clusters of both, opened with and without their certificates |
+| `ArchitectureTest` | That `StreamedColumns` has no thread of its own | Nothing. It is no fault test, and `StreamScan` has the same exception |
+
+### As strict, or stricter
+
+| Test | Verdict | Why | Judged by |
+|---|---|---|---|
+| `CompressionIT`, `EventTimesTest`, `Overload`, `SlowLog` | Stricter | A retry, an exception or an excuse is gone, and nothing else changed | Read |
+| `RandomSchedule`, `Faults` | Stricter | Fresh is excused only in the faulty regions, for each fault's time. Seeds draw the same schedules | Read |
+| `RandomSchedule`, while all controllers are down | Stricter than in 0.3.0 | The form above failed seed 15 of `LargeRowsTest`, and was wrong: replicas wait at an unknown schema until a controller answers, as the manual says. `2f6e9a0a` excuses Fresh everywhere for that outage, and only after a new schema or a malformed record | Read, and the failure was run |
+| `Expiry`, `Event`, `Checker`, `Traffic`, `ExpiryTest` | Stricter | Expiry under skew is demanded from a set time on, and was never. Without skew it is the same | Read |
+| `region-and-node` | Stricter than in 0.3.0 | It joins CI. Its excuse of Fresh was removed, the scenario failed, and the excuse came back (`6ce97870`). A new demand limits it to writes within 2 s of the kill. That is looser than the form that failed. Fresh is promised only in steady state | Read |
+| `ChaosIT` | As strict | The file is unchanged. On 24 cores of its own it has three clusters in place of four, with 8 cores each as before | Read |
+| `DamagedTailIT`, `FullDiskIT`, `DoubtfulCutsTest`, `OverlappingPushesTest`, `ControlFoldTest` | Stricter | Expected failures must now pass, with the same steps | Read |
+| `OldDiskIT` | As strict | Stock brokers must lose records under the same faults | Read |
+| `LateWitnessIT`, `SecurityIT`, `GuardTest`, `StateFeedTest`, `GroupTest`, `PushColumnsTest`, `LargeRequestsTest`, `CheckpointerTest`, `AppenderTest`, `ScoresTest`, `Quiet`, the Python tests | As strict | New signatures, or hand-made calls that must not look like an old release's | Read |
+| log-faults' `LogCluster` | As strict | Other ports, a session for each node, and a class archive that shortens a start. No wait changed | Read |
+| `InspectorTest` | As strict | It waits for Kafka's own write before the step under test | Read |
+| `StreamModelTest` | Stricter | The old seeds draw the same writes, and eight more have steps | Read |
+| `TimekeepingTest`'s steps, `StampedStream`, `StrandedIdsTest` (deleted) | As strict | The clocks and timing are the same. A repeat had to be refused, and its id must now stay in the window. `LogClockTest` and `StreamModelTest` show that replicas count so | Read |
+| `LateChangesTest`, `AdminAnswersTest`, `CredentialsIT` | Stricter | A late change is refused after any wait, and S58 and W113 must pass. The revision check there is the mock's, so `RevisionsTest` and `test_cluster.py` carry the real one. The closed caller's case runs only on Linux | Read |
+| `TestGateway`, `MemoryDatasets`, `HttpTest` | As strict | Replicas still lag, but for a session at the log's end. Closings were seen only by changes of datasets, whose tests turn them on | Read |
+| `RedisTest`, `RedisClientsIT` | As strict | They expected a wrong count, and are as exact about the right one | Read |
+| `IdentityTest`, `FakeCluster`, `PushSchemasTest`, `FeedTest` | As strict | `OldProgramsTest` has the same steps one format later, and demands refusals for older programs | Read |
+| `FormatOneViewTest`, and one case each of `LargeTokenTest` and `ConditionalSetsTest` (deleted), `SessionTokenTest` | Subject gone | Their code served only programs of 0.1.0 and 0.2.0 | Read |
+| `ReleasesTest`, `ControllerTest` | As strict | Pushes differ by checksum. The case of an accepted loss moved to `ControlFoldTest` with its assertions | Read |
+| `ReleasedKeysTest` (W40), `ExportedEventsTest` (S65), `AsOfTest`, `BackupIT`'s JSON Lines | Another outcome | The same steps must now end in a refusal, where a wrong answer was the expected failure | Read |
+| `IdReplayIT`, `SentIdsTest`, `ReplayWatchTest`, and the cases of waits in `TopicFeedTest`, `BatchNotesTest` and `IngestPositionIT` (S54, S62) | Subject gone | Feeds that needed the wait are refused, which is tested. `TopicFeedTest`'s random crashes keep their seeds | Read |
+| `MergingFeedsIT`'s rules, `IngestPositionIT`'s ids, `ScreenTest`, `AwkwardTextTest`, `TextInputTest` | Another outcome | Input that was skipped or misread must now be refused, and the accepted form is still checked exactly | Read |
+| `CutIT`, `SparkWriteIT`, `BackupIT`, on one region | As strict | Their faults are a damaged index in every copy, Spark's tasks, and an export's pause or clock. None depends on replication. The cases that need regions keep three | Read |
+| `PushAndWriteIT`, `CheckpointIT`, `SamplesIT`, `IngestRulesIT`, `ExplainIT`, on one region | No fault tests | The assertions are the same, on fewer replicas | Read |
+| `TestCluster`, `InProcessCommands` | As strict | Only a shared cluster's command that must succeed runs in the test's JVM, with the same time limit. One that is killed or may fail is a process | Read |
+| `HttpSession` | As strict | Only its name changed. The rolling upgrade has the same layout, order and waits, and more traffic | Read |
+| The bench's `Target`, `ValueViewsTest`, `ReaderJarIT`, `MonitoringIT` | As strict | The same bytes or files, by another call or name | Read |
+| The stand-ins for the scripts of S22 and W19 | As strict | S22's adds only the new setting. W19's sends the same topic, takes only the fix's own refusal, and repeats the events in the form that is allowed | Read |
+
+### The runner
+
+Each fault was planted in a copy of the repository, beside a test that passes. That test alone gave status 0.
+
+| Planted | The run's status |
+|---|---|
+| A failed assertion, a failed `assert`, an `OutOfMemoryError` | 1 |
+| A JVM that is killed, or that calls `halt(0)` or `exit(0)` | 1 |
+| A failure in `@BeforeAll`, `@AfterAll`, a static initializer, a constructor or a `@TestFactory` | 1 |
+| A class without tests | 1 |
+| An unused variable, which Error Prone warns of | 1 |
+| A private `@Test` method that would fail | 0, since JUnit doesn't run those |
+
+By reading, the JVMs' flags, `tarn.rounds=4` and the 2,000 schedules of CI are as before, and so are the linters. No class that depends on the order of its methods is split.
+
+A failed assertion, a kill and a failed `@BeforeAll` were planted again after jobs got sessions of their own, with the same result.
+
+### What CI runs
+
+The results of 0.3.0's CI run were not kept, so its tests were taken from its sources: 1,687 methods in 316 classes. There are now 1,818 in 338. Of the old
+methods 63 are gone or renamed, and each is in a table above. None gained a tag or a condition that keeps it out of CI on Linux.
+
+A whole run at `bea2c310`, on an overloaded machine, had 3,242 cases passed, 17 failures and 4 known bugs skipped. It had a result for each method in the
+sources but six of the simulation, whose two JVMs were ended from outside and counted as failures. `lab/upgrade` came later, and was not in it.
