@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.LogVitals;
+import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.RegionLink;
 import dev.tarn.protocol.config.NodeConfig;
@@ -23,7 +24,7 @@ final class Probes {
     /** Three calls, and as long as TCP takes to resend a packet. */
     private static final long SILENT_MS = 700;
 
-    private record Answer(long atMs, long roundTripMs, LogVitals vitals) {}
+    private record Answer(long atMs, long roundTripMs, LogVitals vitals, boolean leadsQuorum) {}
 
     private final Transport transport;
     private final LongSupplier clockMs;
@@ -42,9 +43,8 @@ final class Probes {
             long sentMs = clockMs.getAsLong();
             transport.call(node.guardAddress(), ASK, TIMEOUT_MS).thenAccept(reply -> {
                 long nowMs = clockMs.getAsLong();
-                answers.put(
-                        node,
-                        new Answer(nowMs, nowMs - sentMs, reply.getNodeReport().getVitals()));
+                NodeReport report = reply.getNodeReport();
+                answers.put(node, new Answer(nowMs, nowMs - sentMs, report.getVitals(), report.hasSupervision()));
             });
         }
     }
@@ -63,6 +63,12 @@ final class Probes {
     boolean isGone(NodeConfig node) {
         Answer answer = answers.get(node);
         return answer != null && clockMs.getAsLong() - answer.atMs > 2 * SILENT_MS;
+    }
+
+    /** Whether it led Kafka's quorum when it last answered. */
+    boolean lastLed(NodeConfig node) {
+        Answer answer = answers.get(node);
+        return answer != null && answer.leadsQuorum;
     }
 
     /** A region is as near as its nearest node, so one dead or busy node says nothing about a link. */

@@ -215,7 +215,7 @@ public final class Supervisor implements AutoCloseable {
             running.resign(resignedEpoch);
         } else if (epoch.get() > sweptEpoch && voter.controller().isActive()) {
             sweptEpoch = epoch.get();
-            fenceLostRegions(voter, image, survey.connected());
+            fenceLost(voter, image, survey.connected());
         } else if (election.isDone()) {
             placeLeaders(new Leaders(voter.controller(), image), verdict, survey);
         }
@@ -261,11 +261,11 @@ public final class Supervisor implements AutoCloseable {
         return nodes.map(KafkaLayout::brokerId).collect(toSet());
     }
 
-    /** A new leader would give every broker a whole session, even those that fell silent with the old one. */
-    private void fenceLostRegions(BenchingController voter, MetadataImage image, List<String> connected) {
+    /** A new leader would give every broker a whole session, even the old leader and those that fell silent with it. */
+    private void fenceLost(BenchingController voter, MetadataImage image, List<String> connected) {
         lineup.nodes().stream()
-                .filter(node ->
-                        connected.contains(self.region()) && !connected.contains(node.region()) && probes.isGone(node))
+                .filter(node -> connected.contains(self.region()) && probes.isGone(node))
+                .filter(node -> !connected.contains(node.region()) || probes.lastLed(node))
                 .flatMap(node -> Stream.ofNullable(image.cluster().broker(KafkaLayout.brokerId(node))))
                 .forEach(voter::fence);
     }
