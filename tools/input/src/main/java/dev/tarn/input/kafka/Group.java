@@ -73,7 +73,9 @@ final class Group {
     /** With the leader's epoch, Kafka can tell whether the topic has lost what lay before the position. */
     OffsetAndMetadata offset(OffsetAndMetadata position, Progress progress, @Nullable Intent intent) {
         Note note = new Note(
-                new Origin(ends, growth.noted(), progress.pass(), progress.wroteMs()), progress.caughtUpMs(), intent);
+                new Origin(ends, growth.noted(), growth.isDoubted(), progress.pass(), progress.wroteMs()),
+                progress.caughtUpMs(),
+                intent);
         return new OffsetAndMetadata(position.offset(), position.leaderEpoch(), note.text());
     }
 
@@ -91,7 +93,7 @@ final class Group {
      */
     boolean announce(Map<TopicPartition, OffsetAndMetadata> intents, boolean needsOrder) {
         int partitions = checks.partitions.getAsInt();
-        if (needsOrder) {
+        if (needsOrder || growth.isDoubted()) {
             growth.requireOrder(partitions);
         }
         return checks.mayCommit.test(true) && send(intents);

@@ -22,7 +22,15 @@ final class Growth {
     private static final String OFFSETS = "--grown-at OFFSETS: for each partition in turn, the offset at which the"
             + " paused producers switched to the new count, and 0 for a new partition";
 
-    private record Seen(long hash, int partition) {}
+    /** A key's first partition, the last other one or else the same, and whether any of its messages needs order. */
+    private record Seen(long hash, int first, int other, boolean needsOrder) {
+        Seen and(Seen next) {
+            if (next.hash != hash) {
+                return next.hash < hash ? next : this;
+            }
+            return new Seen(hash, first, next.first == first ? other : next.first, needsOrder || next.needsOrder);
+        }
+    }
 
     private final String topic;
     private final boolean confirmed;
@@ -36,6 +44,7 @@ final class Growth {
     /** For how many partitions all that the group has yet to read was produced. */
     private int settled;
 
+    private boolean doubted;
     private int partitions;
     private int passed;
     /** How far the group may have written when this member got its partitions. */
@@ -85,6 +94,10 @@ final class Growth {
                 .min()
                 .orElse(withOffsets);
         settled = Math.max(noted, passed);
+        doubted = settled < partitions
+                && committed.values().stream()
+                        .map(start -> start.note().origin())
+                        .anyMatch(origin -> origin != null && origin.moved());
         this.partitions = partitions;
         committed.forEach((source, start) -> {
             Note.Intent intent = start.note().intent();
@@ -124,6 +137,7 @@ final class Growth {
     void pass() {
         passed = switches.remove().size();
         settled = Math.max(settled, passed);
+        doubted = false;
         sample.clear();
     }
 
@@ -147,18 +161,20 @@ final class Growth {
         }
     }
 
-    /** Kafka keeps no record of a growth from before the group began, but a key in two partitions shows it. */
-    void requireOnePartition(byte[] key, int partition) {
+    /**
+     * Kafka keeps no record of a growth from before the group began, but a key in two partitions shows it. That matters
+     * if any of its messages needs order, whichever is read first.
+     */
+    void requireOnePartition(byte[] key, int partition, boolean needsOrder) {
         if (confirmed) {
             return;
         }
         long hash = KeyHash.of(key);
-        Seen first = sample.merge(
-                Math.floorMod(hash, SAMPLED_KEYS),
-                new Seen(hash, partition),
-                (earlier, now) -> now.hash < earlier.hash ? now : earlier);
-        if (first.hash == hash && first.partition != partition) {
-            throw new MovedKey("its key is also in partition " + first.partition + ", as after a topic has gained"
+        Seen seen = sample.merge(
+                Math.floorMod(hash, SAMPLED_KEYS), new Seen(hash, partition, partition, needsOrder), Seen::and);
+        if (seen.hash == hash && seen.needsOrder && seen.first != seen.other) {
+            throw new MovedKey("its key is also in partition " + (seen.first == partition ? seen.other : seen.first)
+                    + ", as after a topic has gained"
                     + " partitions, so older messages can overwrite newer ones. With Kafka's tools, move the group back"
                     + " to before that growth, and add " + OFFSETS
                     + ". If the order doesn't matter, add --confirm --grown-at "
@@ -169,6 +185,12 @@ final class Growth {
     /** Makes the next run stop too, though it may not meet a moved key at once. */
     void doubt() {
         settled = Math.max(1, settled - 1);
+        doubted = true;
+    }
+
+    /** Whether every batch needs order, since the messages that made a run stop may lie behind the group. */
+    boolean isDoubted() {
+        return doubted;
     }
 
     /** A key was seen in two partitions. */

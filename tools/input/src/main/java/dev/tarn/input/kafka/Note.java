@@ -24,7 +24,7 @@ record Note(
     private static final String ID = "([0-9a-z]{1,13})";
     private static final Pattern FORMAT_1 = Pattern.compile("tarn-1 writing to " + NUMBER + " until " + NUMBER);
     private static final Pattern FORMATS_2_AND_3 = Pattern.compile("tarn-(?:2|3 dataset (\\S+) " + ID
-            + " topic (\\S+) of ([0-9]{1,9}) pass " + ID + "(?: wrote " + NUMBER + ")?"
+            + " topic (\\S+) of ([0-9]{1,9})( moved)? pass " + ID + "(?: wrote " + NUMBER + ")?"
             // Release 0.3.0 could note a wait for write ids to be forgotten.
             + "(?: replaying to [0-9]+ since [0-9]+(?: after [0-9]+)?)?) caught up " + NUMBER
             + "(?: writing to " + NUMBER + " from " + NUMBER + " until " + NUMBER + ")?");
@@ -34,10 +34,11 @@ record Note(
 
     /**
      * @param partitions for how many the messages from the offset on were produced; see {@link Growth}
+     * @param moved whether the feed has stopped at a key in two partitions
      * @param pass starts the ids of the partition's writes; see {@link Progress#pass}
      * @param wroteMs when the group last saved a batch with messages of the partition; 0 if never
      */
-    record Origin(Ends ends, int partitions, long pass, long wroteMs) {}
+    record Origin(Ends ends, int partitions, boolean moved, long pass, long wroteMs) {}
 
     /** The messages below {@code end} were first sent at {@code fromMs}, and can count only before {@code untilMs}. */
     record Intent(long end, long fromMs, long untilMs) {}
@@ -62,10 +63,11 @@ record Note(
                         : new Origin(
                                 new Ends(parts.group(1), id(parts, 2), parts.group(3)),
                                 (int) number(parts, 4),
-                                id(parts, 5),
-                                parts.group(6) == null ? 0 : number(parts, 6)),
-                number(parts, 7),
-                parts.group(8) == null ? null : new Intent(number(parts, 8), number(parts, 9), number(parts, 10)));
+                                parts.group(5) != null,
+                                id(parts, 6),
+                                parts.group(7) == null ? 0 : number(parts, 7)),
+                number(parts, 8),
+                parts.group(9) == null ? null : new Intent(number(parts, 9), number(parts, 10), number(parts, 11)));
     }
 
     /** Whether no feed is known to have written up to this offset, as when Kafka's tools have set it. */
@@ -82,7 +84,8 @@ record Note(
         return (origin == null
                         ? "tarn-2"
                         : "tarn-3 dataset " + origin.ends.dataset + " " + text(origin.ends.datasetId) + " topic "
-                                + origin.ends.topicId + " of " + origin.partitions + " pass " + text(origin.pass)
+                                + origin.ends.topicId + " of " + origin.partitions + (origin.moved ? " moved" : "")
+                                + " pass " + text(origin.pass)
                                 + (origin.wroteMs == 0 ? "" : " wrote " + origin.wroteMs))
                 + " caught up " + caughtUpMs
                 + (intent == null

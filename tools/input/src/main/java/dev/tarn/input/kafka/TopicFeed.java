@@ -249,8 +249,8 @@ final class TopicFeed {
             if (!resumed) {
                 Screen.locating(message, () -> {
                     settings.ids.requireSafe(changes);
-                    if (ordering && message.key() != null) {
-                        growth.requireOnePartition(changes.getFirst().key(), message.partition());
+                    if (!changes.isEmpty() && message.key() != null) {
+                        growth.requireOnePartition(changes.getFirst().key(), message.partition(), ordering);
                     }
                 });
             }

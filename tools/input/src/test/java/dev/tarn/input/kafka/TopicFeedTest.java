@@ -249,6 +249,41 @@ class TopicFeedTest {
     }
 
     @Test
+    void aNewGroupStopsAtAMovedKeyIfEitherOfItsMessagesNeedsOrder() {
+        for (long setAt : new long[] {0, MESSAGES - 1, -1}) {
+            World world = new Grown(1) {
+                @Override
+                void mayCrash() {}
+
+                @Override
+                byte key(TopicPartition source, long offset) {
+                    // One key moves: it is first in partition 0, and last in partition 1.
+                    return offset == source.partition() * (MESSAGES - 1L) ? 100 : (byte) source.partition();
+                }
+
+                @Override
+                public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
+                    boolean moved = message.key()[0] == 100;
+                    return moved && message.offset() == setAt
+                            ? List.of(Change.set(message.key(), FieldUpdates.getDefaultInstance()))
+                            : super.decode(message);
+                }
+
+                @Override
+                public void write(List<Change> changes, long fromMs, long untilMs) {}
+            };
+            world.ordered = true;
+            if (setAt >= 0) {
+                assertThatThrownBy(world::run).hasMessageContaining("also in partition 0");
+                assertThatThrownBy(world::run).hasMessageContaining("--grown-at");
+                world.confirmed = true;
+                world.grownAt = List.of(new Ingest.Switch(List.of(0L, 0L)));
+            }
+            assertThatCode(world::run).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
     void aGroupThatIsPastTheSwitchInOnePartitionWritesNothingFromBeforeItInAnother() {
         World world = new Grown(1);
         world.commitAll("tarn-3 dataset d 1 topic id of 1 pass 7 caught up 0");
