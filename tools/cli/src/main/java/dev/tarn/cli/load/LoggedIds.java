@@ -42,16 +42,18 @@ final class LoggedIds implements Rerun.Stream {
     }
 
     @Override
-    public List<Long> sends(Change change, long fromMs) {
-        List<Long> times = new ArrayList<>();
+    public List<Rerun.Send> sends(Change change, long fromMs) {
+        List<Rerun.Send> sends = new ArrayList<>();
         ByteString key = ByteString.copyFrom(change.key());
         IntStream partition = IntStream.of(KeyPlacement.of(dataset.getSpec()).partition(change.key()));
         ask(() -> StreamScan.readIds(client, dataset, partition, fromMs, nowMs(), false, (write, sentMs) -> {
             if (sentMs >= fromMs && write.getKey().equals(key) && write.getId().equals(change.id())) {
-                times.add(sentMs);
+                // Feeds have windows too, but theirs have a start.
+                sends.add(new Rerun.Send(
+                        sentMs, write.hasWindow() && write.getWindow().getFromMs() == 0));
             }
         }));
-        return times;
+        return sends;
     }
 
     @Override

@@ -25,13 +25,16 @@ final class Rerun {
     /** The time that a write is given to reach the log. */
     private static final long UNDER_WAY_MS = 60_000;
 
+    /** @param again whether a rerun sent it, so that there was a send in the 10 minutes before */
+    record Send(long timeMs, boolean again) {}
+
     /** The dataset's stream, as far as the log keeps it. */
     interface Stream {
         /** On the log's clock. */
         long nowMs();
 
         /** The times, in order, at which a write was sent from that time on. */
-        List<Long> sends(Change change, long fromMs);
+        List<Send> sends(Change change, long fromMs);
 
         /** Gives keys and ids, on many threads. Throws if some are gone. */
         void forEachId(long fromMs, long untilMs, BiConsumer<byte[], String> reader);
@@ -56,13 +59,13 @@ final class Rerun {
         if (!begun && !row.isEmpty()) {
             begun = true;
             beganMs = stream.nowMs();
-            List<Long> recent = stream.sends(row.getFirst(), beganMs - Limits.ID_WINDOW_MS);
+            List<Send> recent = stream.sends(row.getFirst(), beganMs - Limits.ID_WINDOW_MS);
             if (recent.isEmpty()) {
                 return row;
             }
             earlierMs = earliest(row.getFirst(), recent.getFirst());
             // It is never left out, since a further run knows this one by it.
-            return within(row, recent.getLast() + Limits.ID_WINDOW_MS);
+            return within(row, recent.getLast().timeMs + Limits.ID_WINDOW_MS);
         }
         Long fromMs = earlierMs;
         if (fromMs == null) {
@@ -79,11 +82,17 @@ final class Rerun {
     }
 
     /** Goes back over all runs that each began in time for the one before. */
-    private long earliest(Change first, long sentMs) {
-        long beforeMs = stream.sends(first, sentMs - Limits.ID_WINDOW_MS).stream()
-                .findFirst()
-                .orElse(sentMs);
-        return beforeMs < sentMs ? earliest(first, beforeMs) : sentMs;
+    private long earliest(Change first, Send send) {
+        long fromMs = send.timeMs - Limits.ID_WINDOW_MS;
+        Send before = stream.sends(first, fromMs).stream().findFirst().orElse(send);
+        if (before.timeMs < send.timeMs) {
+            return earliest(first, before);
+        }
+        if (send.again) {
+            // That run may have left rows out, which only the run before it shows. This throws if that one is trimmed.
+            stream.forEachId(fromMs, fromMs, (_, _) -> {});
+        }
+        return send.timeMs;
     }
 
     private Set<HashCode> read(long fromMs) {

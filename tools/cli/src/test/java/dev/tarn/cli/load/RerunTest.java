@@ -15,11 +15,12 @@ class RerunTest implements Rerun.Stream {
     private static final byte[] KEY = {1};
     private static final long MINUTE = 60_000;
 
-    private record Sent(String id, long timeMs) {}
+    private record Sent(String id, long timeMs, boolean again) {}
 
     private final List<Sent> log = new ArrayList<>();
     private final List<Integer> counted = new ArrayList<>();
     private long nowMs = 100 * MINUTE;
+    private long trimmedMs;
 
     @Test
     void eachRowCountsOnceThoughTheLaterRunsAreSlower() {
@@ -46,14 +47,27 @@ class RerunTest implements Rerun.Stream {
         assertThat(counted).doesNotHaveDuplicates();
     }
 
+    @Test
+    void aThirdRunStopsIfTheFirstIsTrimmed() {
+        run(5, 1_000, 1_000);
+        nowMs += 9 * MINUTE;
+        trimmedMs = 100 * MINUTE;
+        run(5, 1_000, 1_000);
+        nowMs += 4 * MINUTE;
+        trimmedMs = 102 * MINUTE;
+        assertThatThrownBy(() -> run(5, 1_000, 1_000)).hasMessage("trimmed");
+        assertThat(counted).containsExactly(0, 1, 2, 3, 4);
+    }
+
     private void run(int rows, long rowMs, long mostIds) {
         Rerun rerun = new Rerun(this, mostIds);
         for (int row = 0; row < rows; row++, nowMs += rowMs) {
-            for (Change change : rerun.admit(List.of(Change.delete(KEY).withId("" + row)))) {
+            Change given = Change.delete(KEY).withId("" + row);
+            for (Change change : rerun.admit(List.of(given))) {
                 if (sends(change, nowMs - Limits.ID_WINDOW_MS).isEmpty()) {
                     counted.add(row);
                 }
-                log.add(new Sent(change.id(), nowMs));
+                log.add(new Sent(change.id(), nowMs, !change.equals(given)));
             }
         }
     }
@@ -64,15 +78,18 @@ class RerunTest implements Rerun.Stream {
     }
 
     @Override
-    public List<Long> sends(Change change, long fromMs) {
+    public List<Rerun.Send> sends(Change change, long fromMs) {
         return log.stream()
-                .filter(sent -> sent.id.equals(change.id()) && sent.timeMs >= fromMs)
-                .map(Sent::timeMs)
+                .filter(sent -> sent.id.equals(change.id()) && sent.timeMs >= Math.max(fromMs, trimmedMs))
+                .map(sent -> new Rerun.Send(sent.timeMs, sent.again))
                 .toList();
     }
 
     @Override
     public void forEachId(long fromMs, long untilMs, BiConsumer<byte[], String> reader) {
+        if (fromMs < trimmedMs) {
+            throw new IllegalStateException("trimmed");
+        }
         log.stream()
                 .filter(sent -> sent.timeMs >= fromMs && sent.timeMs <= untilMs)
                 .forEach(sent -> reader.accept(KEY, sent.id));
