@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -43,9 +44,9 @@ public final class IngestCommand extends Subcommand {
     @Option(
             names = "--avro",
             paramLabel = "SCHEMA",
-            description = "Values are Avro binary of the schema in this file. Default: JSON objects.")
-    @Nullable
-    Path avro;
+            description = "Values are Avro binary of the schema in this file. Repeat it while producers differ,"
+                    + " oldest first. Default: JSON objects.")
+    List<Path> avro = new ArrayList<>();
 
     @Option(
             names = "--consumer-config",
@@ -106,11 +107,14 @@ public final class IngestCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException {
-        Schema schema = avro == null ? null : Schemas.parse(TextFile.read(avro));
+        List<Schema> schemas = new ArrayList<>();
+        for (Path file : avro) {
+            schemas.add(Schemas.parse(TextFile.read(file)));
+        }
         Ingest.Options options = new Ingest.Options(
                 topic,
                 consumerSettings(),
-                schema,
+                schemas,
                 keys,
                 checkUsage(writes::rules),
                 grownAt,

@@ -3,6 +3,7 @@ package dev.tarn.input.kafka;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
@@ -45,7 +46,7 @@ public final class Ingest {
      * What to read.
      *
      * @param consumer Kafka's settings, {@code bootstrap.servers} among them
-     * @param avroSchema the schema of the values; null for JSON
+     * @param avroSchemas those that the values may have; none for JSON
      * @param keys null to learn it from the messages
      * @param grownAt in their order
      * @param skipBad whether to pass over a message that doesn't fit, rather than stop at it
@@ -58,7 +59,7 @@ public final class Ingest {
     public record Options(
             String topic,
             Map<String, String> consumer,
-            @Nullable Schema avroSchema,
+            List<Schema> avroSchemas,
             @Nullable KeyFormat keys,
             WriteRules rules,
             List<Switch> grownAt,
@@ -78,11 +79,8 @@ public final class Ingest {
     private final String defaultGroup;
 
     public Ingest(TarnClient client, String name, Options options) {
-        Schema avro = options.avroSchema;
-        SchemaPlan schemas = SchemaPlan.forWrites(
-                await(client.admin().describe(name)),
-                options.rules,
-                () -> avro == null ? Map.of() : Map.of(avro, "The Avro schema"));
+        Map<Schema, String> avro = Maps.toMap(options.avroSchemas, _ -> "The Avro schema");
+        SchemaPlan schemas = SchemaPlan.forWrites(await(client.admin().describe(name)), options.rules, () -> avro);
         this.options = options;
         dataset = schemas.dataset();
         // With the id in the group's name, a dataset that is made again starts from the topic's beginning.

@@ -1,27 +1,21 @@
 package dev.tarn.input.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tarn.input.ExactAvroReader;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
-import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Row;
-import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.avro.Schema;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
-import org.apache.avro.io.BinaryDecoder;
-import org.apache.avro.io.DecoderFactory;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -33,17 +27,16 @@ final class MessageDecoder {
     /** Shows the messages around one. */
     interface Neighbours extends BiConsumer<ConsumerRecord<byte[], byte[]>, Consumer<ConsumerRecord<byte[], byte[]>>> {}
 
-    private final @Nullable GenericDatumReader<GenericRecord> avro;
+    private final @Nullable AvroValues avro;
     private final MessageKeys keys;
     private final Neighbours neighbours;
     private RowWrites writes;
     private boolean lookedAround;
 
-    /** With a schema, values are plain Avro binary; without, JSON objects. */
-    MessageDecoder(
-            RowWrites writes, @Nullable Schema avroSchema, @Nullable KeyFormat keyFormat, Neighbours neighbours) {
+    /** With schemas, values are plain Avro binary; without, JSON objects. */
+    MessageDecoder(RowWrites writes, List<Schema> avroSchemas, @Nullable KeyFormat keyFormat, Neighbours neighbours) {
         this.writes = writes;
-        this.avro = avroSchema == null ? null : new ExactAvroReader(avroSchema);
+        this.avro = avroSchemas.isEmpty() ? null : new AvroValues(avroSchemas);
         this.keys = new MessageKeys(keyFormat);
         this.neighbours = neighbours;
     }
@@ -62,7 +55,8 @@ final class MessageDecoder {
         if (avro == null || known == null) {
             return false;
         }
-        return !writes.takes(onlyKnown ? ((Row.Avro) known.row()).fields().getSchema() : avro.getSchema());
+        GenericRecord row = onlyKnown ? ((Row.Avro) known.row()).fields() : avro.read(message.value());
+        return !writes.takes(row.getSchema());
     }
 
     /** Null if the message has no row, or the dataset no schema. */
@@ -135,7 +129,7 @@ final class MessageDecoder {
 
     private Row parse(byte[] value) {
         if (avro != null) {
-            return new Row.Avro(read(avro, value));
+            return new Row.Avro(avro.read(value));
         }
         JsonNode row = Json.parse(value);
         if (!row.isObject()) {
@@ -146,21 +140,5 @@ final class MessageDecoder {
 
     private DatasetCodec codec() {
         return writes.codec();
-    }
-
-    private static GenericRecord read(GenericDatumReader<GenericRecord> reader, byte[] value) {
-        BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(value, null);
-        try {
-            GenericRecord row = reader.read(null, decoder);
-            if (decoder.isEnd()) {
-                return row;
-            }
-        } catch (IOException | RuntimeException e) {
-            throw new TarnException(ErrorCode.INVALID, "the value is not plain Avro binary of the given schema", e);
-        }
-        // It may be sound under another schema, so it can be neither skipped nor read in part.
-        throw new OptionNeeded("bytes are left over after the fields of the Avro schema. If a producer has added a"
-                + " field, give its schema with --avro. Values with a schema registry's prefix can't be read. If this"
-                + " message is damaged, move the group past it with Kafka's tools");
     }
 }

@@ -48,7 +48,7 @@ final class Screen {
         ordered = !dataset.getSpec().getOrderBy().isEmpty();
         shownSchema = DatasetCodec.of(dataset).schemas().currentId();
         decoder = new MessageDecoder(
-                new RowWrites(dataset, options.rules()), options.avroSchema(), options.keys(), neighbours);
+                new RowWrites(dataset, options.rules()), options.avroSchemas(), options.keys(), neighbours);
     }
 
     Ingest.Counts counts(long writes) {
@@ -153,6 +153,13 @@ final class Screen {
                     failure,
                     ". If that name is new, register a schema that has it with `tarn dataset schema`. To pass over"
                             + " such messages, give both --ignore-unknown and --skip-bad");
+        }
+        if (failure instanceof AvroValues.UnknownChoice && !(options.ignoreUnknown() && options.skipBad())) {
+            throw refusal(
+                    message,
+                    failure,
+                    ". If a producer has added it, give its schema with --avro. To pass over such messages, give both"
+                            + " --ignore-unknown and --skip-bad");
         }
         if (!options.skipBad()) {
             throw refusal(message, failure, ". To pass over such messages, add --skip-bad");

@@ -86,7 +86,10 @@ class MessageDecoderTest {
 
     private MessageDecoder decoder(KeyFormat keys) {
         return new MessageDecoder(
-                new RowWrites(DATASET, WriteRules.WHOLE_ROWS), null, keys, (_, action) -> neighbours.forEach(action));
+                new RowWrites(DATASET, WriteRules.WHOLE_ROWS),
+                List.of(),
+                keys,
+                (_, action) -> neighbours.forEach(action));
     }
 
     private static String rowKey(MessageDecoder decoder, String key, String value) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.push.write.Change;
@@ -30,7 +32,7 @@ class ScreenTest implements Screen.Schemas {
     private static final Ingest.Options SKIP_BAD = new Ingest.Options(
             "t",
             Map.of(),
-            null,
+            List.of(),
             null,
             new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, null),
             List.of(),
@@ -196,12 +198,68 @@ class ScreenTest implements Screen.Schemas {
     }
 
     @Test
+    void skipsNoAvroValueOfAnEarlierSchemaAndReadsItOnceThatIsGiven() {
+        Schema older = fields().endRecord();
+        Schema newer = fields().optionalString("city").endRecord();
+        String[] both = NEW.getSchemasList().toArray(String[]::new);
+        var early = binary(2, 'k', 2);
+        var late = binary(2, 'k', 2, 2, 2, 'x');
+        assertThatThrownBy(() -> screenOf(SKIP_BAD.rules(), newer, true, both).decode(early))
+                .hasMessageContainingAll("ends before", "another --avro");
+        assertThat(screenOf(SKIP_BAD.rules(), newer, both).decode(binary(2, 'k', 2, 2, 4, 'x')))
+                .as("cut within a field")
+                .isEmpty();
+
+        Screen mixed = screenOfAll(SKIP_BAD.rules(), List.of(older, newer), false, both);
+        assertThat(List.of(mixed.decode(early), mixed.decode(late)))
+                .allMatch(changes -> changes.size() == 1)
+                .usingRecursiveComparison()
+                .isEqualTo(List.of(
+                        screenOf(SKIP_BAD.rules(), older, both).decode(early),
+                        screenOf(SKIP_BAD.rules(), newer, both).decode(late)));
+    }
+
+    @Test
+    void stopsAtAnAvroValueThatTwoSchemasReadDifferently() {
+        Schema other = SchemaBuilder.record("R")
+                .fields()
+                .requiredString("id")
+                .requiredInt("m")
+                .endRecord();
+        Screen screen = screenOfAll(SKIP_BAD.rules(), List.of(fields().endRecord(), other), true, OLD.getSchemas(0));
+        assertThatThrownBy(() -> screen.decode(binary(2, 'k', 2))).hasMessageContaining("fits two");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "{'type':'enum','name':'P','symbols':['FREE','PAID']}",
+                "['null','int']",
+                "['null',{'type':'map','values':'int'}]"
+            })
+    void skipsAnAvroValueWithANewSymbolOrBranchOnlyWithBothOptions(String type) {
+        String schema = row("{'name':'plan','type':" + type + "}");
+        Schema avro = new Schema.Parser().parse(schema.replace('\'', '"'));
+        var third = binary(2, 'k', 4);
+        assertThatThrownBy(() -> screenOf(SKIP_BAD.rules(), avro, schema).decode(third))
+                .hasMessageContainingAll("enum symbol", "--avro", "both --ignore-unknown and --skip-bad");
+        assertThat(screenOf(SKIP_BAD.rules(), avro, true, schema).decode(third)).isEmpty();
+    }
+
+    private static ConsumerRecord<byte[], byte[]> binary(int... bytes) {
+        return new ConsumerRecord<>("t", 0, 0, null, Bytes.toArray(Ints.asList(bytes)));
+    }
+
+    @Test
     void stopsAtATombstoneAmongOrderedRowsThatAreMerged() {
         Dataset ordered = OLD.toBuilder()
                 .setSpec(OLD.getSpec().toBuilder().setOrderBy("n"))
                 .build();
         WriteRules merge = WriteRules.of(true, false, false, List.of(), List.of(), 0, null, null, null);
-        var merging = new Ingest.Options("t", Map.of(), null, null, merge, List.of(), true, true, false, false, false);
+        var merging =
+                new Ingest.Options("t", Map.of(), List.of(), null, merge, List.of(), true, true, false, false, false);
         var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
         assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}).decode(tombstone))
                 .hasMessageContaining("merged after it");
@@ -245,6 +303,10 @@ class ScreenTest implements Screen.Schemas {
     }
 
     private static Screen screenOf(WriteRules rules, @Nullable Schema avro, boolean ignoreUnknown, String... schemas) {
+        return screenOfAll(rules, avro == null ? List.of() : List.of(avro), ignoreUnknown, schemas);
+    }
+
+    private static Screen screenOfAll(WriteRules rules, List<Schema> avro, boolean ignoreUnknown, String... schemas) {
         Dataset.Builder builder = OLD.toBuilder().clearSchemas();
         List.of(schemas).forEach(schema -> builder.addSchemas(schema.replace('\'', '"')));
         Dataset dataset = builder.build();
