@@ -53,3 +53,13 @@ that keep nothing but the JSON result run there.
 6.6 s with 616 MB resident, and had 698 MB after a push of 100,000 rows. Two regions are refused, since they stop saving when
 either is lost. Moving the tests of `ingest` there showed that a log of one node had no consumer groups, because Kafka wants
 three copies of their offsets.
+
+## A whole run
+
+`.ci/run` at 1b6db1f6 took 1,602 s on 32 cores, with 3,275 tests passed and 12 skipped. Release 0.3.0's took 2,316 s for 3,075 and 22, on a machine of the same size.
+Some other tests ran beside the new run, which also built release 0.3.0. **The goal of 20 minutes is missed.** The jobs took 33,200 CPU-seconds, which is 17 minutes
+of all cores before the build is counted, and a third of the machine idles during `ChaosIT`'s 8 minutes. So a better order alone won't do: idle nodes must get cheaper.
+`./tarn test` has not been timed on 8 cores.
+
+An earlier run beside other heavy work, at a load of 300 to 500, failed `RegionLossIT` and timed out in six of the log's tests. On this kernel each session gets an equal share of the CPU,
+and those tests' nodes all shared one. With a session for each node they passed, unchanged.
