@@ -1,0 +1,3 @@
+# H150: the advised --confirm for a moved key was itself refused
+
+**Found by** a tester, a model. Its cause, the options and the fix are in [W114](W114-grown-topic-misorders-keys.md), as they are of one kind.

@@ -1,0 +1,3 @@
+# W151: old tombstones deleted live keys of a topic that had grown
+
+**Found by** a tester, a model. Its cause, the options and the fix are in [W115](W115-row-after-tombstone-ignored.md), as they are of one kind.
