@@ -1,7 +1,7 @@
 package dev.tarn.server;
 
 import com.google.common.base.CharMatcher;
-import dev.tarn.server.feed.MemoryKeeper;
+import dev.tarn.server.space.MemoryKeeper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -9,7 +9,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.runtime.Transport;
-import dev.tarn.server.feed.MemoryKeeper;
+import dev.tarn.server.space.MemoryKeeper;
 import dev.tarn.server.work.ClockWitness;
 import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Resources;

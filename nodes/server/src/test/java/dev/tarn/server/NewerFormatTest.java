@@ -15,7 +15,7 @@ import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.LittleEndian;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.records.StreamRecords;
-import dev.tarn.server.feed.ServerDisk;
+import dev.tarn.server.space.ServerDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

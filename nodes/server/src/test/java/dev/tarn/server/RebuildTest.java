@@ -10,7 +10,7 @@ import dev.tarn.proto.Placement;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
-import dev.tarn.server.feed.ServerDisk;
+import dev.tarn.server.space.ServerDisk;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

@@ -10,6 +10,10 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.records.StreamRecords;
+import dev.tarn.server.host.Count;
+import dev.tarn.server.host.Halt;
+import dev.tarn.server.host.Host;
+import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Resources.Lane;
@@ -21,8 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Feeds a replica from its stream log, and finds out how fresh it is: from log nodes, or else by heartbeats. */
-final class LogReader {
-    static final long HEARTBEAT_MS = 1_000;
+public final class LogReader {
+    public static final long HEARTBEAT_MS = 1_000;
     private static final long RETRY_MS = 50;
     /** One beat before the replica would count as stale. */
     private static final long CONTROL_AWAY_MS = Timing.STALE_MS - HEARTBEAT_MS;
@@ -82,11 +86,11 @@ final class LogReader {
     }
 
     /** For how long the log has given no record, nor shown that it has none. */
-    long silentMs() {
+    public long silentMs() {
         return host.nowMs() - heardMs;
     }
 
-    void close() {
+    public void close() {
         activity.stop();
         cursor.close();
     }

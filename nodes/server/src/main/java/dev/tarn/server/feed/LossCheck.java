@@ -10,6 +10,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.server.host.HostedReplica;
 import dev.tarn.store.StreamState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,7 @@ import java.util.concurrent.Executor;
  * Compares a store from before an accepted loss with the log. A replica that was away then may hold what was given up,
  * and no peer's feed is sure to show that. So until this has passed it takes no feed, and gives none to those that have.
  */
-record LossCheck(HostedReplica replica) {
+public record LossCheck(HostedReplica replica) {
     private static final long PATIENCE_MS = 10_000;
     /** Short, since a log that has lost nothing may have no record to give. */
     private static final long PROBE_MS = 2_000;
@@ -42,7 +43,7 @@ record LossCheck(HostedReplica replica) {
     }
 
     /** Completes with whether the log has all records that the store was made from. */
-    CompletableFuture<Boolean> logHoldsAll() {
+    public CompletableFuture<Boolean> logHoldsAll() {
         StreamState state = replica.stream().state();
         return matchesLog(state)
                 .thenComposeAsync(matches -> matches ? logHas(state.trim()) : completedFuture(false), loop());

@@ -5,7 +5,11 @@ import dev.tarn.proto.FetchStream;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.StreamRecords;
-import dev.tarn.server.feed.Survey.Answer;
+import dev.tarn.server.host.Count;
+import dev.tarn.server.host.Halt;
+import dev.tarn.server.host.Host;
+import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.source.Survey.Answer;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources.Lane;
@@ -15,7 +19,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds a replica with chunks from another's store: the live feed, a catch-up and a rebuild alike. */
-final class PeerReader {
+public final class PeerReader {
     private static final long RETRY_MS = 50;
     private static final long LAP_MS = 5_000;
 
@@ -58,16 +62,16 @@ final class PeerReader {
         next();
     }
 
-    String address() {
+    public String address() {
         return latest.address();
     }
 
     /** What the peer said last. */
-    Answer latest() {
+    public Answer latest() {
         return latest;
     }
 
-    void close() {
+    public void close() {
         activity.stop();
     }
 

@@ -20,13 +20,13 @@ import java.util.OptionalInt;
  * Tells a stream log's sound records from those to skip. The verdict is the same on every replica, whenever it is
  * reached: a writer can know a schema's fingerprint only once that schema is in the control log.
  */
-final class RecordScreen {
+public final class RecordScreen {
     private final Dataset dataset;
     private final DatasetCodec codec;
     private final KeyPlacement placement;
     private final int partition;
 
-    RecordScreen(Dataset dataset, int partition) {
+    public RecordScreen(Dataset dataset, int partition) {
         this.dataset = dataset;
         this.partition = partition;
         placement = KeyPlacement.of(dataset.getSpec());

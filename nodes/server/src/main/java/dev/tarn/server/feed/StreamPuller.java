@@ -1,16 +1,23 @@
 package dev.tarn.server.feed;
 
-import dev.tarn.server.feed.ReplicaState.Choosing;
-import dev.tarn.server.feed.ReplicaState.Copying;
-import dev.tarn.server.feed.ReplicaState.Following;
-import dev.tarn.server.feed.ReplicaState.Leading;
+import dev.tarn.server.host.Halt;
+import dev.tarn.server.host.Host;
+import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.host.ReplicaState;
+import dev.tarn.server.host.ReplicaState.Choosing;
+import dev.tarn.server.host.ReplicaState.Copying;
+import dev.tarn.server.host.ReplicaState.Following;
+import dev.tarn.server.host.ReplicaState.Leading;
+import dev.tarn.server.source.Source;
+import dev.tarn.server.source.SourceRule;
+import dev.tarn.server.source.Survey;
 import dev.tarn.server.work.Activity;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the {@link SourceRule} each second and whenever the source ends, and moves the replica to the state it names. */
-final class StreamPuller {
+public final class StreamPuller {
     private static final long REVIEW_MS = 1_000;
 
     private final HostedReplica replica;
@@ -22,13 +29,13 @@ final class StreamPuller {
     private boolean outrunAbroad;
 
     /** It runs until the activity stops. */
-    StreamPuller(HostedReplica replica, Activity activity) {
+    public StreamPuller(HostedReplica replica, Activity activity) {
         this.replica = replica;
         this.activity = activity;
         host = replica.host();
     }
 
-    void start() {
+    public void start() {
         activity.repeat(REVIEW_MS, () -> review(new SourceRule(replica)));
     }
 

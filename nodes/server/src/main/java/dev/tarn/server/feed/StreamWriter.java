@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The synchronized methods block; the others run on the loop.
  */
-final class StreamWriter {
+public final class StreamWriter {
     /** By about this much a put's or a delete's entry is larger than its record. */
     private static final int ENTRY_GROWTH_BYTES = 24;
 
@@ -77,7 +77,7 @@ final class StreamWriter {
     record Written(Obstacle obstacle, List<String> skipped) {}
 
     /** @param chunkBytes a chunk that is made from the log ends with the record that passes this */
-    StreamWriter(StreamStore store, Supplier<Dataset> dataset, int chunkBytes) {
+    public StreamWriter(StreamStore store, Supplier<Dataset> dataset, int chunkBytes) {
         this.store = store;
         this.dataset = dataset;
         this.chunkBytes = chunkBytes;
@@ -85,12 +85,12 @@ final class StreamWriter {
     }
 
     /** Keeps the store from passing a position until that is released. */
-    void hold(long position) {
+    public void hold(long position) {
         holds.add(position);
         limit = Collections.min(holds);
     }
 
-    void release(long position) {
+    public void release(long position) {
         holds.remove(Long.valueOf(position));
         limit = holds.isEmpty() ? Long.MAX_VALUE : Collections.min(holds);
     }
@@ -103,12 +103,12 @@ final class StreamWriter {
         return store.state().position() >= limit;
     }
 
-    long memoryBytes() {
+    public long memoryBytes() {
         return ids.memoryBytes();
     }
 
     /** Keeps the deltas up to date from now on. False if they are further behind than the stream may wait for. */
-    synchronized boolean attach(DeltaStore derived) {
+    public synchronized boolean attach(DeltaStore derived) {
         for (int step = 0; step < STEPS_TO_ATTACH; step++) {
             derived.catchUp(dataset.get());
             if (derived.isCloseBehind()) {
@@ -119,24 +119,24 @@ final class StreamWriter {
         return false;
     }
 
-    synchronized void detach(DeltaStore derived) {
+    public synchronized void detach(DeltaStore derived) {
         deltas.remove(derived);
     }
 
     /** The state, with nothing stored beyond it. */
-    synchronized StreamState settledState() {
+    public synchronized StreamState settledState() {
         show();
         return store.state();
     }
 
     /** The rows of a version as they are now. Writing waits only while the indexes are copied. */
-    synchronized RowCursor snapshot(Layers version) {
+    public synchronized RowCursor snapshot(Layers version) {
         show();
         return new RowCursor(version, DatasetCodec.of(dataset.get()));
     }
 
     /** The same as they would be if these records came next. Nothing is stored. */
-    synchronized RowCursor snapshot(Layers version, List<LaterRecord> later, RecordScreen screen) {
+    public synchronized RowCursor snapshot(Layers version, List<LaterRecord> later, RecordScreen screen) {
         RowCursor rows = snapshot(version);
         try {
             Draft draft = new Draft(new WriteEncoder(screen.dataset()), 0);
@@ -158,12 +158,12 @@ final class StreamWriter {
     }
 
     /** The same for a checkpoint of that version. */
-    synchronized CheckpointRows checkpoint(Layers version, long pushId, long cut, Sizes sizes) {
+    public synchronized CheckpointRows checkpoint(Layers version, long pushId, long cut, Sizes sizes) {
         show();
         return new CheckpointRows(version, dataset.get(), pushId, cut, sizes);
     }
 
-    synchronized void trim(long mark) {
+    public synchronized void trim(long mark) {
         store.trim(mark);
     }
 
@@ -209,7 +209,7 @@ final class StreamWriter {
     }
 
     /** Once no job runs any more. */
-    synchronized void close() {
+    public synchronized void close() {
         ids.close();
     }
 

@@ -1,23 +1,23 @@
 package dev.tarn.server.feed;
 
 /** The times of the feed. They decide how soon a fault is routed around, and never what is applied. */
-final class Timing {
+public final class Timing {
     /** How long a source holds a poll when it has nothing new. */
-    static final int POLL_WAIT_MS = 700;
+    public static final int POLL_WAIT_MS = 700;
 
     /** A leader that is silent for this long is passed over. */
-    static final long POLL_TIMEOUT_MS = 1_500;
+    public static final long POLL_TIMEOUT_MS = 1_500;
 
     /** A replica that lags by more doesn't lead. One that has just started serves once it lags by less. */
-    static final long STALE_MS = 2_500;
+    public static final long STALE_MS = 2_500;
 
     /** A replica that lags by more looks for any peer to copy from, before the log. */
-    static final long FAR_BEHIND_MS = 5_000;
+    public static final long FAR_BEHIND_MS = 5_000;
 
     /** How long a source lets a bulk fetch wait for its budget, before it tells the caller to ask again. */
     static final long BULK_PATIENCE_MS = 2_000;
 
-    static final long BULK_TIMEOUT_MS = 6_000;
+    public static final long BULK_TIMEOUT_MS = 6_000;
 
     /** An embedded reader's poll waits for the source's budget too. */
     static final long EMBEDDED_POLL_TIMEOUT_MS = POLL_TIMEOUT_MS + BULK_PATIENCE_MS;

@@ -17,6 +17,7 @@ import dev.tarn.server.delta.DeltaStore;
 import dev.tarn.server.delta.Layers.Beneath;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.server.space.ServerDisk;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Base;
 import dev.tarn.store.Lookup.ColdPagePolicy;

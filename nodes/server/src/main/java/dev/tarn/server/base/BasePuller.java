@@ -1,0 +1,309 @@
+package dev.tarn.server.base;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tarn.log.Log;
+import dev.tarn.log.LogRecord;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.FetchBase;
+import dev.tarn.proto.OffsetBlock;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.server.feed.PeerReader;
+import dev.tarn.server.feed.Timing;
+import dev.tarn.server.host.Count;
+import dev.tarn.server.host.Host;
+import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.host.ReplicaState;
+import dev.tarn.server.replica.Replica;
+import dev.tarn.server.source.Source;
+import dev.tarn.server.source.SourceRule;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Budget;
+import dev.tarn.store.Base;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Fills a base with the blocks of its push, from the source that the {@link SourceRule} names. */
+final class BasePuller {
+    private static final long REVIEW_MS = 200;
+    private static final long SURVEY_MS = 2_000;
+    /** Outlasts a failover of the log, so that a slow leader doesn't send all its followers there. */
+    private static final long STALLED_MS = 10_000;
+
+    private final HostedReplica replica;
+    private final Host host;
+    private final HostedBase hosted;
+    private final Base base;
+    private final Activity activity;
+    private final boolean beganLate;
+    private final boolean beganAsRebuild;
+    private Activity reading;
+    private Log.@Nullable Cursor cursor;
+    private @Nullable Source source;
+    private Search search = Search.DUE;
+    private long nextSearchMs;
+    private boolean inStep;
+    private boolean bypassesLeader;
+    private long reviewedPosition = -1;
+    private long progressedMs;
+
+    /** For a donor, which a base that is late for its push takes before any other source. */
+    private enum Search {
+        DUE,
+        FIRST,
+        FOUND_NONE,
+        AGAIN
+    }
+
+    BasePuller(HostedReplica replica, HostedBase hosted, Base base, Activity activity) {
+        this.replica = replica;
+        this.hosted = hosted;
+        this.base = base;
+        this.activity = activity;
+        host = replica.host();
+        beganAsRebuild = use() == Budget.Use.REBUILD;
+        beganLate = hosted.push().hasManifest()
+                || replica.openView().filter(Replica::caughtUp).isEmpty();
+        reading = activity.child();
+        activity.after(0, () -> activity.repeat(REVIEW_MS, this::review));
+    }
+
+    void stop() {
+        leave();
+        activity.stop();
+    }
+
+    private void review() {
+        // A job of an earlier source may have brought the last block.
+        hosted.sealIfComplete();
+        if (activity.stopped() || source instanceof Source.Donor) {
+            return;
+        }
+        if (source == null && replica.bases().yieldsToCurrent(hosted.push())) {
+            return;
+        }
+        if (beganLate || hosted.push().getStage() == Push.Stage.ACTIVATED) {
+            if (search == Search.DUE || (search == Search.FOUND_NONE && host.nowMs() >= nextSearchMs)) {
+                findDonor();
+            }
+            if (search == Search.FIRST && source == null) {
+                return;
+            }
+        }
+        switch (replica.state()) {
+            case ReplicaState.Following(PeerReader leader) -> {
+                changeIfStalled();
+                take(bypassesLeader ? new Source.TheLog() : new Source.Leader(leader.latest()));
+            }
+            case ReplicaState.Leading _ -> take(new Source.TheLog());
+            default -> {}
+        }
+    }
+
+    /**
+     * A leader whose stream goes on may still be unable to store a push. Once the manifest shows that blocks are missing,
+     * a follower that gets none turns to the log, and back if that gives none either.
+     */
+    private void changeIfStalled() {
+        boolean awaited = hosted.push().hasManifest() && States.running(hosted.push()) && !host.embedded();
+        if (!awaited || base.position() != reviewedPosition) {
+            reviewedPosition = base.position();
+            progressedMs = host.nowMs();
+        } else if (!inStep && host.nowMs() - progressedMs >= STALLED_MS) {
+            progressedMs = host.nowMs();
+            bypassesLeader = !bypassesLeader;
+        }
+        bypassesLeader &= awaited;
+    }
+
+    private void findDonor() {
+        search = search == Search.DUE ? Search.FIRST : Search.AGAIN;
+        Consumer<Optional<Source>> found = donor -> {
+            search = donor.isPresent() ? Search.DUE : Search.FOUND_NONE;
+            nextSearchMs = host.nowMs() + SURVEY_MS;
+            donor.ifPresent(this::take);
+            review();
+        };
+        activity.when(
+                new SourceRule(replica).donorOfBase(hosted.push().getId(), base.position()),
+                found,
+                failure -> found.accept(Optional.empty()));
+    }
+
+    private void take(Source wanted) {
+        boolean same = source != null && source.peer().equals(wanted.peer());
+        source = wanted;
+        if (!same) {
+            stopReading();
+            wanted.peer().ifPresentOrElse(this::awaitBlocks, this::openLog);
+        }
+    }
+
+    /** The next review chooses again. */
+    private void leave() {
+        source = null;
+        stopReading();
+    }
+
+    private void stopReading() {
+        reading.stop();
+        inStep = false;
+        reading = activity.child();
+        if (cursor != null) {
+            cursor.close();
+            cursor = null;
+        }
+    }
+
+    private void openLog() {
+        Topic topic = Topic.batch(replica.id().datasetId(), hosted.push().getId());
+        cursor = host.resources().log().open(topic, replica.id().partition(), base.position(), LogRecord.NO_EPOCH);
+        readLog(cursor, base.position());
+    }
+
+    private void readLog(Log.Cursor open, long from) {
+        Activity by = reading;
+        by.when(
+                open.next(),
+                records -> {
+                    BaseFeed feed = asFeed(records);
+                    host.count(Count.BASE_REREAD, beganAsRebuild ? feed.getSerializedSize() : 0);
+                    budgeted(
+                            Count.BASE_FROM_LOG,
+                            () -> append(by, from, feed, () -> base.remember(feed)),
+                            done -> readLog(open, feed.getTo()));
+                },
+                failure -> {
+                    replica.warn("can't read a batch log", failure.getMessage());
+                    leave();
+                });
+    }
+
+    private static BaseFeed asFeed(List<LogRecord> records) {
+        BaseFeed.Builder feed = BaseFeed.newBuilder().setTo(records.getLast().offset() + 1);
+        records.forEach(record -> feed.addBlocks(OffsetBlock.newBuilder()
+                .setOffset(record.offset())
+                .setBlock(UnsafeByteOperations.unsafeWrap(record.value()))));
+        return feed.build();
+    }
+
+    /** Waits outside the budget, so that a slow push holds up no other copy. */
+    private void awaitBlocks(String peer) {
+        Call probe = call(fetch().setProbe(true).setWaitMs(source instanceof Source.Donor ? 0 : Timing.POLL_WAIT_MS));
+        reading.when(
+                host.resources().live().transport().call(peer, probe, Timing.POLL_TIMEOUT_MS),
+                reply -> copy(peer, reply.getBaseFeed().getTo()),
+                failure -> leave());
+    }
+
+    private void copy(String peer, long available) {
+        if (base.position() >= available && source instanceof Source.Donor) {
+            leave();
+            return;
+        }
+        if (base.position() >= available) {
+            awaitBlocks(peer);
+            return;
+        }
+        Activity by = reading;
+        budgeted(
+                Count.BASE_FROM_PEER, () -> fetchBlocks(by, peer), feed -> copy(peer, fetchesOn(feed) ? available : 0));
+    }
+
+    /** While the push writes more, the next chunk is left to fill. */
+    private boolean fetchesOn(BaseFeed last) {
+        return last.getBlocksCount() > 0
+                && (source instanceof Source.Donor || hosted.push().hasManifest());
+    }
+
+    private CompletableFuture<BaseFeed> fetchBlocks(Activity by, String peer) {
+        FetchBase.Builder fetch = fetch().setRebuild(use() == Budget.Use.REBUILD);
+        ReplyArrays arrays = replica.owner().replyArrays();
+        byte[] room = arrays.take();
+        return host.resources()
+                .bulk()
+                .transport()
+                .call(peer, call(fetch), Timing.BULK_TIMEOUT_MS, room)
+                .thenComposeAsync(
+                        reply -> append(by, fetch.getFrom(), reply.getBaseFeed(), () -> arrays.giveBack(room)),
+                        host.resources().loop());
+    }
+
+    /** @param then runs in the job, once the base has the blocks */
+    private CompletableFuture<BaseFeed> append(Activity by, long from, BaseFeed feed, Runnable then) {
+        return replica.jobs()
+                .change(by, host.resources().bulk().work(), () -> {
+                    host.room().takeForBase(feed.getSerializedSize());
+                    boolean appended = base.append(from, feed);
+                    if (appended) {
+                        then.run();
+                    }
+                    return appended;
+                })
+                .thenApply(appended -> {
+                    if (!appended) {
+                        throw new TarnException(ErrorCode.CONFLICT, "The blocks came from an earlier source first");
+                    }
+                    return feed;
+                });
+    }
+
+    private void budgeted(Count from, Supplier<CompletableFuture<BaseFeed>> step, Consumer<BaseFeed> next) {
+        Activity by = reading;
+        inStep = true;
+        by.when(
+                host.inbound()
+                        .run(
+                                isRescue() ? Budget.Use.RESCUE : use(),
+                                replica.id().datasetId(),
+                                Timing.BULK_TIMEOUT_MS,
+                                () -> by.start(step),
+                                BaseFeed::getSerializedSize),
+                feed -> {
+                    inStep = false;
+                    host.count(from, feed.getSerializedSize());
+                    hosted.sealIfComplete();
+                    if (!by.stopped()) {
+                        next.accept(feed);
+                    }
+                },
+                failure -> {
+                    if (failure.code() == ErrorCode.OVERLOADED) {
+                        by.after(REVIEW_MS, () -> budgeted(from, step, next));
+                    } else {
+                        replica.troubles().note("can't load a base", failure.getMessage());
+                        leave();
+                    }
+                });
+    }
+
+    /** The log is read for a version that is being served only when no peer has its base. */
+    private boolean isRescue() {
+        return source instanceof Source.TheLog && use() == Budget.Use.REBUILD && !replica.servesCurrentVersion();
+    }
+
+    private Budget.Use use() {
+        return States.running(hosted.push()) ? Budget.Use.PUSH : Budget.Use.REBUILD;
+    }
+
+    private FetchBase.Builder fetch() {
+        return FetchBase.newBuilder()
+                .setDatasetId(replica.id().datasetId())
+                .setPartition(replica.id().partition())
+                .setPushId(hosted.push().getId())
+                .setEmbedded(host.embedded())
+                .setFrom(base.position());
+    }
+
+    private static Call call(FetchBase.Builder fetch) {
+        return Call.newBuilder().setFetchBase(fetch).build();
+    }
+}

@@ -1,0 +1,198 @@
+package dev.tarn.server.base;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Sets;
+import dev.tarn.proto.AbortCause;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.States;
+import dev.tarn.server.delta.Layers.Beneath;
+import dev.tarn.server.host.HostedDeltas;
+import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.replica.HeldVersion;
+import dev.tarn.store.Base;
+import dev.tarn.store.Checkpoint;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/** A replica's bases: one for each push that its dataset needs. */
+public final class Bases {
+    private static final long LONGEST_STAGGER_MS = 20_000;
+    private static final long BYTES_PER_STAGGER_MS = 64 << 10;
+
+    private final HostedReplica replica;
+    private final Map<Long, HostedBase> byPush = new LinkedHashMap<>();
+    private final Map<Long, HostedBase> retiring = new LinkedHashMap<>();
+
+    public Bases(HostedReplica replica) {
+        this.replica = replica;
+    }
+
+    public void update(Dataset dataset) {
+        Map<Long, HostedBase> unneeded = new LinkedHashMap<>(byPush);
+        for (Push push : States.neededPushes(dataset)) {
+            unneeded.remove(push.getId());
+            byPush.computeIfAbsent(push.getId(), _ -> new HostedBase(replica, push))
+                    .update(push);
+        }
+        byPush.keySet().removeAll(unneeded.keySet());
+        replica.basesChanged();
+        retiring.putAll(unneeded);
+        unneeded.values().forEach(base -> {
+            base.leave();
+            replica.life().after(staggerMs(base), () -> retire(base));
+        });
+    }
+
+    /** Unmapping and freeing a base slows reads, so a partition's replicas, and a server's, do it at different times. */
+    private long staggerMs(HostedBase base) {
+        long seed =
+                replica.host().resources().machine().processId() + replica.id().hashCode();
+        return new SplittableRandom(seed)
+                .nextLong(Math.min(LONGEST_STAGGER_MS, base.diskBytes() / BYTES_PER_STAGGER_MS + 1));
+    }
+
+    private void retire(HostedBase base) {
+        base.retire().whenComplete((_, _) -> {
+            retiring.remove(base.push().getId());
+            replica.owner().sweepSoon();
+        });
+    }
+
+    /** Their files stay on disk. */
+    public void close() {
+        byPush.values().forEach(HostedBase::close);
+        retiring.values().forEach(HostedBase::close);
+    }
+
+    /** The pushes whose bases' files may be open. */
+    public Set<Long> open() {
+        return Sets.union(byPush.keySet(), retiring.keySet());
+    }
+
+    /** The current version's deltas come first, then those of running pushes, then those of earlier versions. */
+    public HostedDeltas.Goal deltasGoal() {
+        Dataset dataset = replica.dataset();
+        int partition = replica.id().partition();
+        Map<Long, Long> cuts = new LinkedHashMap<>();
+        Version current = States.currentVersion(dataset);
+        cuts.put(current.getPushId(), current.getCut(partition));
+        dataset.getPushesList().stream()
+                .filter(States::running)
+                .forEach(push -> cuts.put(push.getId(), push.getCut(partition)));
+        dataset.getVersionsList()
+                .reversed()
+                .forEach(version -> cuts.put(version.getPushId(), version.getCut(partition)));
+        ImmutableMap.Builder<Long, Beneath> wanted = ImmutableMap.builder();
+        cuts.forEach((pushId, cut) -> beneath(pushId, cut).ifPresent(beneath -> wanted.put(sealId(pushId), beneath)));
+        return new HostedDeltas.Goal(
+                wanted.buildOrThrow(), cuts.keySet().stream().map(this::sealId).collect(Collectors.toSet()));
+    }
+
+    /** Deltas rest on the deletes that a push carries, so those of an earlier seal are of no use. */
+    private long sealId(long pushId) {
+        return get(pushId).map(hosted -> States.sealId(hosted.push())).orElse(pushId);
+    }
+
+    /** Empty until the push's bases are whole here. */
+    private Optional<Beneath> beneath(long pushId, long cut) {
+        if (pushId == 0) {
+            return Optional.of(Beneath.of(null, cut));
+        }
+        // After a restart the saved control state may be older than a sealed base.
+        return get(pushId)
+                .filter(hosted -> hosted.push().hasManifest())
+                .flatMap(hosted -> hosted.whole().flatMap(base -> beneath(hosted.push(), base, cut)));
+    }
+
+    private Optional<Beneath> beneath(Push push, Base base, long cut) {
+        if (!push.hasOver()) {
+            return Optional.of(Beneath.of(push, replica.id().partition(), base, cut));
+        }
+        long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
+        Checkpoint checkpoint = new Checkpoint(base, push.getId());
+        return beneath(push.getOver(), cut).map(pushed -> pushed.under(checkpoint, cut, eventsFromMs));
+    }
+
+    /** The kept versions whose bases are whole here, and whose deltas are ready. */
+    public List<HeldVersion> heldVersions(HostedDeltas deltas) {
+        int partition = replica.id().partition();
+        return States.readableVersions(replica.dataset()).stream()
+                .flatMap(version -> deltas
+                        .ready(sealId(version.getPushId()))
+                        .map(layers -> new HeldVersion(version.getNumber(), layers, version.getMinPosition(partition)))
+                        .stream())
+                .toList();
+    }
+
+    /** The pushes that the replica could serve now. */
+    public List<Long> readyPushes() {
+        int partition = replica.id().partition();
+        return whole().stream()
+                .map(HostedBase::push)
+                .filter(push -> !(replica.halted() && States.running(push)))
+                .filter(push -> replica.hostedStream()
+                        .flatMap(stream -> stream.deltas.ready(States.sealId(push)))
+                        .isPresent())
+                .filter(push -> replica.canAnswer(
+                        push.getCut(partition), States.minPosition(push).get(partition)))
+                .flatMap(push -> States.readyIds(push).stream())
+                .toList();
+    }
+
+    /** Whether a base is for an earlier version alone, and should leave the budget to the current one's for now. */
+    boolean yieldsToCurrent(Push push) {
+        List<Version> versions = replica.dataset().getVersionsList();
+        long current = versions.getLast().getPushId();
+        return push.getId() != current
+                && versions.stream().anyMatch(version -> version.getPushId() == push.getId())
+                && get(current).filter(base -> base.whole().isEmpty()).isPresent();
+    }
+
+    public Optional<HostedBase> get(long pushId) {
+        return Optional.ofNullable(byPush.get(pushId));
+    }
+
+    public Collection<HostedBase> all() {
+        return byPush.values();
+    }
+
+    public List<HostedBase> whole() {
+        return all().stream().filter(base -> base.whole().isPresent()).toList();
+    }
+
+    /** By push, the position in each base that is not sealed yet. */
+    public Map<Long, Long> partial() {
+        Map<Long, Long> positions = new LinkedHashMap<>();
+        byPush.forEach((pushId, base) -> base.store()
+                .filter(store -> !store.sealed())
+                .ifPresent(store -> positions.put(pushId, store.position())));
+        return positions;
+    }
+
+    public long diskBytes() {
+        return all().stream().mapToLong(HostedBase::diskBytes).sum();
+    }
+
+    /** By running push, how much of its base has arrived. */
+    public Map<Long, Long> pushBytes() {
+        Map<Long, Long> bytes = new LinkedHashMap<>();
+        byPush.forEach((pushId, base) -> {
+            if (States.running(base.push())) {
+                bytes.put(pushId, base.diskBytes());
+            }
+        });
+        return bytes;
+    }
+
+    public List<AbortCause> failedPushes() {
+        return all().stream().flatMap(base -> base.failure().stream()).toList();
+    }
+}

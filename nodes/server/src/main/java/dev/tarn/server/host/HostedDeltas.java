@@ -1,0 +1,209 @@
+package dev.tarn.server.host;
+
+import com.google.common.collect.ImmutableMap;
+import dev.tarn.proto.Dataset;
+import dev.tarn.server.delta.DeltaStore;
+import dev.tarn.server.delta.Layers;
+import dev.tarn.server.delta.Layers.Beneath;
+import dev.tarn.server.feed.StreamWriter;
+import dev.tarn.server.space.ServerDisk;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Resources;
+import dev.tarn.store.StreamStore;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A replica's deltas: one store for each push that it serves or may soon. A store is opened once the push's bases are
+ * whole, catches up from the replica's own segments in the background, and is then attached to the writer and
+ * <em>ready</em>. The loop says which are wanted, and one job at a time moves a step toward that.
+ */
+public final class HostedDeltas {
+    private static final String DIRECTORY = "deltas-2";
+    /** Release 0.2.0 folded by other rules, so its deltas are made again. */
+    private static final String OLD_DIRECTORY = "deltas";
+
+    /** Where that release folded its checkpoints. */
+    private static final String OLD_SCRATCH = "scratch";
+
+    private static final long RETRY_MS = 1_000;
+
+    private final HostedReplica replica;
+    private final StreamStore stream;
+    private final StreamWriter writer;
+    private final Activity activity;
+    private final Resources resources;
+
+    /** On the loop, as is the flag. */
+    private Goal goal = new Goal(ImmutableMap.of(), Set.of());
+
+    private boolean working;
+
+    /** By push. The jobs replace these two, and any thread reads them. */
+    private volatile ImmutableMap<Long, DeltaStore> open = ImmutableMap.of();
+
+    private volatile ImmutableMap<Long, Layers> ready = ImmutableMap.of();
+    /** The jobs' own, as is the next. */
+    private Optional<Set<Long>> sweptFor = Optional.empty();
+    /** By the last step. It is charged before the next, so that a full disk stops no store that has little to fold. */
+    private long grownBytes;
+
+    /**
+     * @param wanted by each push's seal id, the most urgent first
+     * @param kept the pushes whose files stay, though their bases may not be whole yet
+     */
+    public record Goal(ImmutableMap<Long, Beneath> wanted, Set<Long> kept) {}
+
+    HostedDeltas(HostedReplica replica, StreamStore stream, StreamWriter writer, Activity activity) {
+        this.replica = replica;
+        this.stream = stream;
+        this.writer = writer;
+        this.activity = activity;
+        resources = replica.host().resources();
+    }
+
+    void aimAt(Goal next) {
+        if (!next.equals(goal)) {
+            goal = next;
+            work();
+        }
+    }
+
+    public Optional<Layers> ready(long pushId) {
+        return Optional.ofNullable(ready.get(pushId))
+                .filter(layers -> layers.beneath().equals(goal.wanted().get(pushId)));
+    }
+
+    List<StreamStore> stores() {
+        return open.values().stream().map(DeltaStore::store).toList();
+    }
+
+    /** Blocks. Call it once no job runs any more. */
+    void close() {
+        open.values().forEach(DeltaStore::close);
+    }
+
+    private void work() {
+        if (working) {
+            return;
+        }
+        working = true;
+        Goal aim = goal;
+        Map<Long, Layers> readyBefore = ready;
+        activity.when(
+                nextJob(aim),
+                stepped -> {
+                    working = false;
+                    if (stepped || !aim.equals(goal)) {
+                        work();
+                    }
+                    if (!ready.equals(readyBefore)) {
+                        replica.basesChanged();
+                    }
+                },
+                failure -> activity.after(aim.equals(goal) ? RETRY_MS : 0, () -> {
+                    working = false;
+                    work();
+                    replica.basesChanged();
+                }));
+    }
+
+    /** The stream waits while a store is attached, so that must not be left to a thread of low priority. */
+    private CompletableFuture<Boolean> nextJob(Goal aim) {
+        for (Map.Entry<Long, Beneath> wanted : aim.wanted().entrySet()) {
+            DeltaStore deltas = open.get(wanted.getKey());
+            if (deltas != null
+                    && !ready.containsKey(wanted.getKey())
+                    && deltas.layers().beneath().equals(wanted.getValue())
+                    && deltas.isCloseBehind()) {
+                return replica.jobs().change(activity, resources.live().work(), () -> {
+                    if (writer.attach(deltas)) {
+                        ready = with(ready, wanted.getKey(), deltas.layers());
+                    }
+                    return true;
+                });
+            }
+        }
+        return replica.jobs().change(activity, resources.slowWork(), () -> step(aim, replica.dataset()));
+    }
+
+    /** False if the goal was reached already. */
+    private boolean step(Goal aim, Dataset dataset) {
+        open.forEach((pushId, deltas) -> {
+            if (!deltas.layers().beneath().equals(aim.wanted().get(pushId))) {
+                ready = without(ready, pushId);
+                open = without(open, pushId);
+                writer.detach(deltas);
+                deltas.close();
+            }
+        });
+        sweep(aim.kept());
+        for (Map.Entry<Long, Beneath> wanted : aim.wanted().entrySet()) {
+            if (!ready.containsKey(wanted.getKey())) {
+                build(wanted.getKey(), wanted.getValue(), dataset);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void build(long pushId, Beneath beneath, Dataset dataset) {
+        DeltaStore deltas = open.get(pushId);
+        if (deltas == null) {
+            deltas = DeltaStore.open(directory(DIRECTORY).resolve(name(pushId)), stream, beneath, resources.sizes());
+            open = with(open, pushId, deltas);
+        } else {
+            // A first step is free, so that a store which is up to date opens on a full disk too.
+            replica.host()
+                    .room()
+                    .takeForStream(replica.id().datasetId(), resources.sizes().bulkChunk());
+        }
+        if (grownBytes > 0) {
+            replica.host().room().takeForStream(replica.id().datasetId(), grownBytes);
+        }
+        long bytesBefore = deltas.store().diskBytes();
+        deltas.catchUp(dataset);
+        grownBytes = deltas.isCloseBehind() ? 0 : deltas.store().diskBytes() - bytesBefore;
+    }
+
+    /** Deltas can be made again, so an old control state can't cost more than time here. */
+    private void sweep(Set<Long> kept) {
+        ServerDisk disk = replica.host().disk();
+        if (sweptFor.isEmpty()) {
+            disk.discard(directory(OLD_SCRATCH));
+            disk.discard(directory(OLD_DIRECTORY));
+        }
+        if (!sweptFor.equals(Optional.of(kept))) {
+            List<String> names = kept.stream().map(HostedDeltas::name).toList();
+            String[] found = directory(DIRECTORY).toFile().list((_, name) -> !names.contains(name));
+            for (String name : found == null ? new String[0] : found) {
+                disk.discard(directory(DIRECTORY).resolve(name));
+            }
+            sweptFor = Optional.of(kept);
+        }
+    }
+
+    private Path directory(String name) {
+        return replica.host().disk().streamDir(replica.id()).resolve(name);
+    }
+
+    private static String name(long pushId) {
+        return HexFormat.of().toHexDigits(pushId);
+    }
+
+    private static <T> ImmutableMap<Long, T> with(Map<Long, T> map, long key, T value) {
+        return ImmutableMap.<Long, T>builder().putAll(map).put(key, value).buildOrThrow();
+    }
+
+    private static <T> ImmutableMap<Long, T> without(Map<Long, T> map, long key) {
+        Map<Long, T> rest = new LinkedHashMap<>(map);
+        rest.remove(key);
+        return ImmutableMap.copyOf(rest);
+    }
+}

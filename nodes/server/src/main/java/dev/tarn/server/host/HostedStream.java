@@ -1,0 +1,116 @@
+package dev.tarn.server.host;
+
+import dev.tarn.server.feed.LogReader;
+import dev.tarn.server.feed.StreamWriter;
+import dev.tarn.server.feed.Timing;
+import dev.tarn.server.replica.Replica;
+import dev.tarn.server.work.Activity;
+import dev.tarn.store.StreamStore;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** One opening of a replica's stream store. All of it is replaced together when the store proves damaged. */
+public final class HostedStream {
+    private static final int PENDING_FRESHNESS_MARKS = 64;
+
+    final Replica view;
+    final StreamWriter writer;
+    public final HostedDeltas deltas;
+    /** Of the jobs that use the store. */
+    final Activity activity;
+    /** Of what moves the store on, which a halt ends. */
+    final Activity feeding;
+
+    /** The freshness that holds once the stream reaches each position. */
+    private final NavigableMap<Long, Long> freshOnceAt = new TreeMap<>();
+
+    private boolean trimming;
+
+    HostedStream(HostedReplica replica, Replica view, Activity activity) {
+        this.view = view;
+        this.activity = activity;
+        feeding = activity.child();
+        writer = new StreamWriter(
+                view.stream(),
+                replica::dataset,
+                replica.host().resources().sizes().liveChunk());
+        deltas = new HostedDeltas(replica, view.stream(), writer, activity);
+    }
+
+    /** The stream store, and then those of its deltas. Any thread may ask. */
+    public List<StreamStore> stores() {
+        return Stream.concat(Stream.of(store()), deltas.stores().stream()).toList();
+    }
+
+    long surplusBytes() {
+        return stores().stream().mapToLong(StreamStore::surplusBytes).sum();
+    }
+
+    long diskBytes() {
+        return stores().stream().mapToLong(StreamStore::diskBytes).sum();
+    }
+
+    /** Of the indexes, which are off the heap. */
+    public long memoryBytes() {
+        return stores().stream().mapToLong(StreamStore::memoryBytes).sum() + writer.memoryBytes();
+    }
+
+    /** About how many keys the stream has, deleted ones included. */
+    long keys() {
+        return stores().stream().mapToLong(StreamStore::keys).max().orElse(0);
+    }
+
+    /** Blocks. Call it once its jobs have ended. */
+    void close() {
+        deltas.close();
+        writer.close();
+        store().close();
+    }
+
+    public StreamStore store() {
+        return view.stream();
+    }
+
+    long position() {
+        return store().state().position();
+    }
+
+    void freshOnceAt(long position, long asOfMs) {
+        if (freshOnceAt.size() >= PENDING_FRESHNESS_MARKS) {
+            freshOnceAt.pollLastEntry();
+        }
+        freshOnceAt.merge(position, asOfMs, Math::max);
+    }
+
+    /** Takes the freshness that its position has earned. */
+    void advanced(long nowMs) {
+        NavigableMap<Long, Long> reached = freshOnceAt.headMap(position(), true);
+        reached.values().forEach(view.freshness()::advanceTo);
+        reached.clear();
+        if (nowMs - view.freshAsOfMs() <= Timing.STALE_MS) {
+            view.markCaughtUp();
+        }
+    }
+
+    /** Lets go of what lies below the dataset's trim mark. */
+    void trim(HostedReplica replica) {
+        long mark = replica.dataset().getTrim(view.id().partition());
+        if (trimming || feeding.stopped() || mark <= store().state().trim()) {
+            return;
+        }
+        trimming = true;
+        Runnable again = () -> {
+            trimming = false;
+            trim(replica);
+        };
+        feeding.when(
+                replica.jobs().change(feeding, replica.host().resources().live().work(), () -> {
+                    writer.trim(mark);
+                    return true;
+                }),
+                done -> again.run(),
+                failure -> feeding.after(LogReader.HEARTBEAT_MS, again));
+    }
+}

@@ -1,0 +1,313 @@
+package dev.tarn.server.host;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.server.base.ReplyArrays;
+import dev.tarn.server.base.SpareBases;
+import dev.tarn.server.delta.RowCursor;
+import dev.tarn.server.feed.Timing;
+import dev.tarn.server.replica.Replica;
+import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.server.scan.RowScans;
+import dev.tarn.server.space.Room;
+import dev.tarn.server.space.Sweeper;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Resources;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens and closes this server's replicas, so that they match the control state. It lives on the loop. */
+public final class Replicas {
+    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
+    /** Past this a lag shows an outage, which slower copies would not cure. */
+    private static final long OUTAGE_LAG_MS = 10_000;
+
+    private static final int HEAP_SHARES = 8;
+    private static final int SMALLEST_CHUNK_BYTES = 32 << 10;
+
+    private final Host host;
+    private final Activity activity;
+    private final Sweeper sweeper;
+    private final SpareBases spares;
+    private final ReplyArrays replyArrays;
+    private final long startedMs;
+    private final NavigableMap<ReplicaId, HostedReplica> hosted = new TreeMap<>();
+    private final NavigableMap<ReplicaId, Dataset> assigned = new TreeMap<>();
+    private final Set<ReplicaId> closing = new HashSet<>();
+    private Map<String, Dataset> datasets = Map.of();
+    /** Why the catalog lacks the latest state, if it does. */
+    private String unpublished = "";
+
+    private long confirmedMs = Freshness.NEVER;
+    private boolean publishDue;
+    private boolean controlKnown;
+    private OptionalInt firstFormat = OptionalInt.empty();
+
+    public Replicas(Host host) {
+        this.host = host;
+        activity = new Activity(host.resources().loop());
+        spares = new SpareBases(host, activity, this::sweepSoon);
+        replyArrays = new ReplyArrays(host.resources().sizes().pushChunk());
+        sweeper = new Sweeper(
+                host,
+                activity,
+                spares,
+                id -> hosted.containsKey(id) || closing.contains(id),
+                this::openBases,
+                this::openAssigned);
+        startedMs = host.nowMs();
+        new Upkeep(host.resources(), hosted, activity).start();
+    }
+
+    /** Follows the host's state, which lacks nothing saved before the given time. Cheap when little has changed. */
+    public void follow(Freshness control) {
+        if (activity.stopped()) {
+            return;
+        }
+        Map<String, Dataset> latest = host.state().get().getDatasetsMap();
+        if (!latest.equals(datasets)) {
+            // Until that has succeeded, the catalog must not pass for current.
+            unpublished = "It has not applied the control state";
+            activity.guard(() -> reconcile(latest));
+        }
+        if (unpublished.isEmpty() && control.known()) {
+            confirmCurrent(control.asOfMs());
+        }
+        controlKnown = control.known();
+        // A state that a stale peer has handed on may be older than this disk.
+        if (control.asOfMs() >= startedMs) {
+            sweeper.start();
+            if (firstFormat.isEmpty() && unpublished.isEmpty()) {
+                firstFormat = OptionalInt.of(States.format(host.state().get()));
+            }
+        }
+    }
+
+    /** The cluster's control format when this process first had a current state. Empty until then. */
+    OptionalInt firstFormat() {
+        return firstFormat;
+    }
+
+    private void confirmCurrent(long asOfMs) {
+        host.catalog().confirmCurrent(asOfMs);
+        if (asOfMs > confirmedMs) {
+            confirmedMs = asOfMs;
+            hosted.values().forEach(replica -> replica.controlFreshAsOf(asOfMs));
+        }
+    }
+
+    /** Looks only at the datasets that have changed. */
+    private void reconcile(Map<String, Dataset> latest) {
+        Map<String, Dataset> before = datasets;
+        datasets = latest;
+        before.forEach((name, dataset) -> {
+            if (!dataset.equals(latest.get(name))) {
+                replicasOf(assigned, dataset).clear();
+            }
+        });
+        latest.forEach((name, dataset) -> {
+            if (!dataset.equals(before.get(name))) {
+                assign(dataset);
+            }
+        });
+        for (HostedReplica replica : List.copyOf(hosted.values())) {
+            if (!assigned.containsKey(replica.id())) {
+                drop(replica);
+            } else {
+                restartIfAccepted(replica);
+            }
+        }
+        if (!latest.keySet().containsAll(before.keySet())) {
+            sweeper.sweepSoon();
+        }
+        openAssigned();
+        publish();
+    }
+
+    private void assign(Dataset dataset) {
+        for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+            if (host.holder().holds(dataset, partition)) {
+                assigned.put(new ReplicaId(dataset.getId(), partition), dataset);
+            }
+        }
+        replicasOf(hosted, dataset).forEach((id, replica) -> {
+            if (assigned.containsKey(id)) {
+                replica.update(dataset);
+            }
+        });
+    }
+
+    private static <T> Map<ReplicaId, T> replicasOf(NavigableMap<ReplicaId, T> all, Dataset dataset) {
+        return all.subMap(new ReplicaId(dataset.getId(), 0), new ReplicaId(dataset.getId(), Integer.MAX_VALUE));
+    }
+
+    /** Whether a store could not be opened because it is another's, or a newer release's. */
+    public static boolean mustBeLeftAlone(TarnException failure) {
+        return failure.code() == ErrorCode.CONFLICT || failure.code() == ErrorCode.NEWER_FORMAT;
+    }
+
+    private void openAssigned() {
+        assigned.forEach((id, dataset) -> {
+            if (!hosted.containsKey(id) && !closing.contains(id) && !sweeper.deleting(id)) {
+                hosted.put(id, new HostedReplica(this, host, activity, id, dataset));
+                host.onNews().run();
+            }
+        });
+    }
+
+    /** A halt lasts as long as its replica, so a new one takes its place. That finds the note, and acts on it. */
+    void restartIfAccepted(HostedReplica replica) {
+        if (replica.state() instanceof ReplicaState.Halted(Halt halt) && halt.acceptedIn(replica.dataset())) {
+            LOG.warn("{} gives up what the log has lost, as an operator has asked", replica);
+            drop(replica);
+        }
+    }
+
+    private void drop(HostedReplica replica) {
+        hosted.remove(replica.id());
+        closing.add(replica.id());
+        host.onNews().run();
+        Runnable closed = () -> {
+            closing.remove(replica.id());
+            sweeper.sweepSoon();
+            if (assigned.containsKey(replica.id())) {
+                openAssigned();
+            }
+        };
+        activity.when(replica.close(), done -> closed.run(), failure -> closed.run());
+    }
+
+    /** Some files are no longer in use. */
+    private Set<Long> openBases(ReplicaId id) {
+        return get(id).map(replica -> replica.bases().open()).orElse(Set.of());
+    }
+
+    public SpareBases spares() {
+        return spares;
+    }
+
+    public ReplyArrays replyArrays() {
+        return replyArrays;
+    }
+
+    public void sweepSoon() {
+        sweeper.sweepSoon();
+    }
+
+    /** The size of a chunk of the live feed, such that one for each replica fits in a share of the heap. */
+    public int liveChunkBytes() {
+        Resources resources = host.resources();
+        long share = resources.machine().heapBytes() / HEAP_SHARES / Math.max(1, hosted.size());
+        return (int) Math.min(resources.sizes().liveChunk(), Math.max(SMALLEST_CHUNK_BYTES, share));
+    }
+
+    /** Replicas that open together share one new catalog. */
+    void publishSoon() {
+        if (!publishDue) {
+            publishDue = true;
+            activity.after(0, this::publish);
+        }
+    }
+
+    private void publish() {
+        publishDue = false;
+        List<Replica> views = hosted.values().stream()
+                .flatMap(replica -> replica.openView().stream())
+                .toList();
+        try {
+            host.catalog()
+                    .publish(
+                            datasets.values().stream()
+                                    .map(dataset -> States.asServedIn(
+                                            dataset, host.holder().region()))
+                                    .toList(),
+                            views);
+            unpublished = "";
+        } catch (RuntimeException e) {
+            LOG.error("Can't apply the control state. Reads go on with an earlier one, and a lag that grows", e);
+            unpublished = Troubles.shorten("It can't apply the control state: " + e);
+        }
+    }
+
+    public Optional<HostedReplica> get(ReplicaId id) {
+        return Optional.ofNullable(hosted.get(id));
+    }
+
+    /**
+     * A snapshot of a replica's rows, which the caller must close. Throws UNAVAILABLE unless it would answer a read of the
+     * version at that position: a store that is being fetched again is whole too, as far as it has got.
+     */
+    public CompletableFuture<RowCursor> snapshot(ReplicaId id, long version, long minPosition) {
+        HostedReplica replica = get(id).orElseThrow(
+                        () -> new TarnException(ErrorCode.UNAVAILABLE, "Partition " + id.partition() + " is not open"));
+        if (!replica.view().serves(version) || replica.position() < minPosition) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, replica + " doesn't serve version " + version + " now");
+        }
+        return RowScans.snapshot(replica, version);
+    }
+
+    /** Whether each replica that the state gives it serves the current version. One that has halted never will. */
+    public boolean allServing() {
+        return (controlKnown || host.logLost().get().isPresent())
+                && hosted.size() == assigned.size()
+                && hosted.values().stream()
+                        .allMatch(replica ->
+                                replica.halted() || (replica.servesCurrentVersion() && !replica.mayRefetch()));
+    }
+
+    /** Whether a replica that serves is falling behind its live stream. */
+    public boolean lagging() {
+        return hosted.values().stream()
+                .filter(replica -> replica.openView().filter(Replica::serving).isPresent())
+                .anyMatch(replica -> replica.lagMs() > Timing.STALE_MS && replica.lagMs() < OUTAGE_LAG_MS);
+    }
+
+    /** Judges which datasets have outgrown the server. */
+    public void shareRoom() {
+        Map<Long, Room.Use> uses = new HashMap<>();
+        hosted.forEach((id, replica) -> replica.hostedStream()
+                .ifPresent(stream -> uses.merge(
+                        id.datasetId(),
+                        new Room.Use(
+                                stream.diskBytes(), replica.halted() ? 0 : stream.surplusBytes(), stream.memoryBytes()),
+                        Room.Use::plus)));
+        host.room().judge(uses);
+    }
+
+    public Collection<HostedReplica> all() {
+        return hosted.values();
+    }
+
+    public void describe(ServerReport.Builder report) {
+        for (HostedReplica replica : hosted.values()) {
+            report.addReplicas(ReplicaReports.of(replica))
+                    .addAllFailedPushes(replica.bases().failedPushes());
+        }
+        report.addAllTroubles(sweeper.troubles());
+        if (!unpublished.isEmpty()) {
+            report.addTroubles(unpublished);
+        }
+    }
+
+    /** Completes once every job has ended and every file is closed. */
+    public CompletableFuture<Void> close() {
+        hosted.values().forEach(HostedReplica::close);
+        return activity.stop();
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tarn.server.host;
+
+import com.google.common.collect.Collections2;
+import dev.tarn.server.base.HostedBase;
+import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Resources;
+import dev.tarn.store.Base;
+import dev.tarn.store.FeedChunk;
+import dev.tarn.store.StreamStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Goes round a server's stores, one step at a time: to compact them, and slowly, to find damage before a read does. */
+final class Upkeep {
+    private static final long COMPACTION_ROUND_MS = 1_000;
+    private static final long SCRUB_ROUND_MS = 10_000;
+
+    private final Resources resources;
+    private final Map<ReplicaId, HostedReplica> replicas;
+    private final Activity activity;
+
+    /** {@code step} takes a cursor, which is 0 at first, and gives the next one or {@link Base#SCRUBBED}. */
+    private record Scrub(HostedReplica replica, Activity owner, Step step) {}
+
+    @FunctionalInterface
+    private interface Step {
+        long take(long cursor, int bytes);
+    }
+
+    Upkeep(Resources resources, Map<ReplicaId, HostedReplica> replicas, Activity activity) {
+        this.resources = resources;
+        this.replicas = replicas;
+        this.activity = activity;
+    }
+
+    void start() {
+        activity.after(COMPACTION_ROUND_MS, this::compactAll);
+        activity.after(SCRUB_ROUND_MS, this::scrubAll);
+    }
+
+    private void compactAll() {
+        CompletableFuture<Boolean> round = CompletableFuture.completedFuture(false);
+        for (HostedReplica replica : replicas.values()) {
+            round = round.thenCompose(worked -> compact(replica).thenApply(compacted -> worked || compacted));
+        }
+        activity.when(
+                round,
+                worked -> activity.after(worked ? 0 : COMPACTION_ROUND_MS, this::compactAll),
+                failure -> activity.after(COMPACTION_ROUND_MS, this::compactAll));
+    }
+
+    private CompletableFuture<Boolean> compact(HostedReplica replica) {
+        if (!working(replica)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        List<StreamStore> stores = streamStores(replica);
+        return replica.jobs()
+                .change(replica.activity(), resources.slowWork(), () -> compactEach(stores))
+                .exceptionally(failure -> false);
+    }
+
+    private static boolean compactEach(List<StreamStore> stores) {
+        boolean worked = false;
+        for (StreamStore store : stores) {
+            worked |= store.needsCompaction() && store.compact();
+        }
+        return worked;
+    }
+
+    private static List<StreamStore> streamStores(HostedReplica replica) {
+        return replica.hostedStream().map(HostedStream::stores).orElse(List.of());
+    }
+
+    /** A halted replica's files are left just as they are. */
+    private static boolean working(HostedReplica replica) {
+        return !replica.halted() && replica.openView().isPresent();
+    }
+
+    private void scrubAll() {
+        List<Scrub> stores = new ArrayList<>();
+        long bytes = 0;
+        for (HostedReplica replica : Collections2.filter(replicas.values(), Upkeep::working)) {
+            for (StreamStore stream : streamStores(replica)) {
+                long end = stream.state().position();
+                bytes += stream.diskBytes();
+                stores.add(new Scrub(replica, replica.activity(), (cursor, most) -> {
+                    // A version's deltas are closed when it is retired.
+                    FeedChunk chunk = streamStores(replica).contains(stream) ? stream.readFeed(cursor, most) : null;
+                    return chunk == null || chunk.to() >= end ? Base.SCRUBBED : chunk.to();
+                }));
+            }
+            for (HostedBase hosted : replica.bases().whole()) {
+                Base base = hosted.whole().orElseThrow();
+                bytes += base.diskBytes();
+                stores.add(new Scrub(replica, hosted.activity(), base::scrub));
+            }
+        }
+        // Each process starts elsewhere, so that restarts leave no store out.
+        Collections.rotate(stores, (int) resources.machine().processId());
+        scrub(new ArrayDeque<>(stores), 0, ScrubPace.of(bytes));
+    }
+
+    private void scrub(Deque<Scrub> stores, long cursor, ScrubPace pace) {
+        long nextMs = resources.loop().nowMs() + pace.stepMs();
+        Scrub store = stores.peekFirst();
+        if (store == null) {
+            activity.after(SCRUB_ROUND_MS, this::scrubAll);
+            return;
+        }
+        store.replica()
+                .jobs()
+                .use(store.owner(), resources.slowWork(), () -> store.step().take(cursor, pace.stepBytes()))
+                .exceptionally(failure -> Base.SCRUBBED)
+                .thenAccept(next -> {
+                    if (next == Base.SCRUBBED) {
+                        stores.removeFirst();
+                    }
+                    activity.after(
+                            Math.max(0, nextMs - resources.loop().nowMs()),
+                            () -> scrub(stores, next == Base.SCRUBBED ? 0 : next, pace));
+                });
+    }
+}

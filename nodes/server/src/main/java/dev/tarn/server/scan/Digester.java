@@ -1,0 +1,136 @@
+package dev.tarn.server.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.hash.Hashing;
+import dev.tarn.proto.Digest;
+import dev.tarn.proto.DigestResult;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.server.delta.RowCursor;
+import dev.tarn.server.feed.StreamWriter;
+import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.replica.HeldVersion;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Resources;
+import dev.tarn.store.StreamState;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums up what a version reads as at one exact position. The replica stands there only until it has taken a snapshot,
+ * which is then read in short jobs. The sum doesn't depend on the rows' order.
+ */
+public final class Digester {
+    private static final long WAIT_MS = 30_000;
+    private static final int STEP_BYTES = 4 << 20;
+    private static final int ROW_OVERHEAD_BYTES = 256;
+
+    private final HostedReplica replica;
+    private final Resources resources;
+    private final Activity activity;
+    private final StreamWriter writer;
+    private final Digest request;
+    private final CompletableFuture<DigestResult> result = new CompletableFuture<>();
+    private long keys;
+    private long sum;
+
+    public Digester(HostedReplica replica, Digest request) {
+        this.replica = replica;
+        this.request = request;
+        resources = replica.host().resources();
+        activity = replica.activity();
+        writer = replica.writer();
+    }
+
+    public CompletableFuture<DigestResult> run() {
+        HeldVersion version = replica.view().version(request.getVersion());
+        if (version == null || !replica.view().serving()) {
+            throw notServed();
+        }
+        long position = request.getPosition();
+        writer.hold(position);
+        replica.waiters()
+                .until(() -> replica.position() >= position, WAIT_MS)
+                .thenCompose(
+                        reached -> replica.jobs().use(activity, resources.bulk().work(), () -> snapshot(version)))
+                .thenCompose(outcome -> outcome)
+                .whenComplete((rows, failure) -> {
+                    writer.release(position);
+                    if (failure == null) {
+                        step(rows);
+                    } else {
+                        result.completeExceptionally(TarnException.from(failure));
+                    }
+                });
+        return result;
+    }
+
+    /** A refusal is routine, and so is returned: what a job throws counts as a fault of the files. */
+    private CompletableFuture<RowCursor> snapshot(HeldVersion version) {
+        StreamState state = writer.settledState();
+        if (state.position() != request.getPosition()) {
+            return failedFuture(new TarnException(
+                    state.position() > request.getPosition() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
+                    "The replica is at position " + state.position() + ", not " + request.getPosition()));
+        }
+        if (!state.complete() || state.trim() > version.cut()) {
+            return failedFuture(notServed());
+        }
+        return completedFuture(writer.snapshot(version.layers()));
+    }
+
+    private void step(RowCursor rows) {
+        replica.jobs()
+                .use(activity, resources.slowWork(), () -> addSome(rows))
+                .whenComplete((more, failure) -> stepped(rows, more, failure));
+    }
+
+    private void stepped(RowCursor rows, @Nullable Boolean more, @Nullable Throwable failure) {
+        if (Boolean.TRUE.equals(more)) {
+            step(rows);
+            return;
+        }
+        rows.close();
+        if (failure != null) {
+            result.completeExceptionally(TarnException.from(failure));
+        } else {
+            result.complete(
+                    DigestResult.newBuilder().setKeys(keys).setDigest(sum).build());
+        }
+    }
+
+    /** False once all rows are counted. */
+    private boolean addSome(RowCursor rows) {
+        for (long bytes = 0; bytes < STEP_BYTES; bytes += ROW_OVERHEAD_BYTES) {
+            try {
+                RowCursor.Row row = rows.next();
+                if (row == null) {
+                    return false;
+                }
+                count(row.key(), row.stored());
+                bytes += row.stored().length;
+            } catch (RowCursor.Oversized row) {
+                count(row.key(), Long.toString(row.offset()).getBytes(UTF_8));
+            }
+        }
+        return true;
+    }
+
+    private void count(byte[] key, byte[] value) {
+        keys++;
+        sum += Hashing.farmHashFingerprint64()
+                .newHasher(2 * Long.BYTES)
+                .putLong(KeyHash.of(key))
+                .putLong(KeyHash.of(value))
+                .hash()
+                .asLong();
+    }
+
+    private TarnException notServed() {
+        return new TarnException(ErrorCode.UNAVAILABLE, "The replica doesn't serve version " + request.getVersion());
+    }
+}

@@ -1,0 +1,57 @@
+package dev.tarn.server.source;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tarn.proto.LostRecords;
+import dev.tarn.protocol.control.States;
+import dev.tarn.server.host.Halt;
+import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.source.Survey.Answer;
+import dev.tarn.store.StreamState;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Only a replica that applied some records can tell that the log has lost them. To any other the log looks whole, and it
+ * would read their keys as absent or older, with a small lag. So it halts on its peers' word.
+ */
+public record LossWitnesses(HostedReplica replica, Survey survey) {
+    /** What a replica that has halted over a loss tells its peers. */
+    public static LostRecords testimony(HostedReplica halted, Halt halt) {
+        Optional<StreamState> held = halted.hostedStream()
+                .filter(_ -> !halt.refuses())
+                .map(stream -> stream.store().state());
+        return LostRecords.newBuilder()
+                .setLoss(halt.loss())
+                .setPosition(held.map(StreamState::position).orElse(-1L))
+                .setEpoch(held.map(StreamState::epoch).orElse(StreamState.NO_EPOCH))
+                .build();
+    }
+
+    /** Whether the control state tells of a loss in some partition of the dataset, so that it is worth asking. */
+    boolean reported() {
+        return States.lossReported(replica.host().state().get(), replica.id().datasetId());
+    }
+
+    /** The halt that is due, if a peer knows of a loss that nobody has accepted. */
+    CompletableFuture<Optional<Halt>> ask() {
+        return survey.nearest(replica.peers(), this::isWitness)
+                .thenCompose(witness -> witness.isEmpty()
+                        ? completedFuture(Optional.empty())
+                        : survey.nearest(replica.peers(), this::vouches)
+                                .thenApply(voucher -> Optional.of(Halt.witnessed(witness.get(), voucher.isEmpty()))));
+    }
+
+    private boolean isWitness(Answer peer) {
+        return peer.feed().getLost().getLoss() > replica.dataset().getLossesAccepted();
+    }
+
+    /** The log goes on in a later epoch after a loss. A replica that has nothing of one is only stale, and may answer. */
+    private boolean vouches(Answer peer) {
+        LostRecords lost = peer.feed().getLost();
+        return isWitness(peer)
+                && lost.getPosition() > 0
+                && replica.stream().state().epoch() <= lost.getEpoch()
+                && (replica.view().caughtUp() || replica.position() >= lost.getPosition());
+    }
+}

@@ -1,0 +1,132 @@
+package dev.tarn.server.source;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tarn.server.feed.LogReader;
+import dev.tarn.server.feed.PeerReader;
+import dev.tarn.server.feed.Timing;
+import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.host.ReplicaState.Following;
+import dev.tarn.server.host.ReplicaState.Leading;
+import dev.tarn.server.source.Survey.Answer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * The one rule by which a replica chooses its source:
+ *
+ * <ol>
+ *   <li>the first replica ahead in line that is fresh;
+ *   <li>else, if this one is far behind or lacks part of a copy, the nearest peer that has more, unless that is
+ *       in another region and the stream has outrun a copy from there;
+ *   <li>else the log, for which an embedded reader has no right: it waits.
+ * </ol>
+ *
+ * <p>It takes none if a peer has halted over records that the log has lost: see {@link LossWitnesses}.
+ *
+ * <p>Its bases come the same way, except that one which is late for its push takes the second step first.
+ *
+ * <p>Freshness starts only at the log and can only age on its way, so replicas that feed each other in a circle go
+ * stale, and one of them turns to the log. A wrong choice costs time and nothing else.
+ */
+public record SourceRule(HostedReplica replica, Survey survey) {
+    private static final long LOG_AWAY_MS = 3_000;
+    private static final Optional<Source> LOG = Optional.of(new Source.TheLog());
+
+    public SourceRule(HostedReplica replica) {
+        this(replica, new Survey(replica));
+    }
+
+    /** Empty if the replica should stay as it is. */
+    public CompletableFuture<Optional<Source>> forStream() {
+        return witnesses().reported() ? unlessLost(this::best) : best();
+    }
+
+    private CompletableFuture<Optional<Source>> unlessLost(Supplier<CompletableFuture<Optional<Source>>> otherwise) {
+        return witnesses()
+                .ask()
+                .thenCompose(halt -> halt.isPresent() ? completedFuture(halt.map(Source.None::new)) : otherwise.get());
+    }
+
+    private LossWitnesses witnesses() {
+        return new LossWitnesses(replica, survey);
+    }
+
+    private CompletableFuture<Optional<Source>> best() {
+        List<String> ahead = replica.peers().ahead();
+        int current = leader().map(ahead::indexOf).orElse(-1);
+        List<String> better = current < 0 ? ahead : ahead.subList(0, current);
+        int near = Math.min(better.size(), replica.peers().inRegion().size());
+        return survey.nearest(better.subList(0, near), better.subList(near, better.size()), this::canLead)
+                .thenCompose(found -> found.isPresent() || current >= 0
+                        ? completedFuture(found.map(Source.Leader::new))
+                        : withoutLeader());
+    }
+
+    private CompletableFuture<Optional<Source>> withoutLeader() {
+        if (replica.view().serving() && replica.lagMs() <= Timing.FAR_BEHIND_MS) {
+            return completedFuture(LOG);
+        }
+        return survey.nearest(replica.peers(), this::worthCopying)
+                .thenCompose(donor -> donor.isPresent()
+                        ? completedFuture(donor.map(Source.Donor::new))
+                        : unlessLost(() -> completedFuture(logUnlessInDoubt())));
+    }
+
+    /** The control state doesn't say which partition has lost records, and the peers that know may be out of reach. */
+    private Optional<Source> logUnlessInDoubt() {
+        if (replica.blank() && witnesses().reported()) {
+            replica.warn("waits for a peer to copy", "the log has lost records of its dataset");
+            return Optional.empty();
+        }
+        return LOG;
+    }
+
+    /** A peer that holds the base whole, or one in the region that has more of it than this position. */
+    public CompletableFuture<Optional<Source>> donorOfBase(long pushId, long position) {
+        List<String> neighbours = replica.peers().inRegion();
+        Predicate<Answer> hasMore = peer -> peer.feed().getWholeBasesList().contains(pushId)
+                || (neighbours.contains(peer.address()) && peer.feed().getPartialBasesOrDefault(pushId, 0) > position);
+        // A follower leaves other regions to its leader, so that the base crosses to this one once.
+        return (leader().isPresent() ? survey.first(neighbours, hasMore) : survey.nearest(replica.peers(), hasMore))
+                .thenApply(donor -> donor.map(Source.Donor::new));
+    }
+
+    /** Whether the replica can't read the log, or reads it and has got no record for a while. */
+    public boolean logAway() {
+        return replica.host().embedded()
+                || (replica.state() instanceof Leading(LogReader log) && log.silentMs() >= LOG_AWAY_MS);
+    }
+
+    /** A serving peer that has no more than this replica, which is therefore as good as that peer. */
+    public CompletableFuture<Optional<Answer>> servingEqual() {
+        return survey.nearest(
+                replica.peers(), peer -> peer.feed().getServing() && peer.position() <= replica.position());
+    }
+
+    private Optional<String> leader() {
+        return replica.state() instanceof Following(PeerReader leader)
+                ? Optional.of(leader.address())
+                : Optional.empty();
+    }
+
+    private boolean canLead(Answer peer) {
+        return !peer.feed().getIncomplete() && replica.host().nowMs() - peer.freshAsOfMs() <= Timing.STALE_MS;
+    }
+
+    private boolean worthCopying(Answer peer) {
+        if (peer.position() <= replica.position() || peer.feed().getIncomplete()) {
+            return false;
+        }
+        if (!(replica.state() instanceof Leading) || logAway()) {
+            return true;
+        }
+        // Two that both make their way through the log gain nothing by taking turns to copy from each other.
+        return peer.feed().getServing()
+                && (!replica.view().serving()
+                        || peer.freshAsOfMs() > replica.view().freshAsOfMs() + Timing.STALE_MS);
+    }
+}

@@ -1,0 +1,145 @@
+package dev.tarn.server.space;
+
+import dev.tarn.protocol.control.States;
+import dev.tarn.server.base.HostedBase;
+import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.host.HostedStream;
+import dev.tarn.server.host.Replicas;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Resources;
+import dev.tarn.store.Residence;
+import dev.tarn.store.Residence.State;
+import dev.tarn.store.io.EntryCache;
+import io.micrometer.core.instrument.Gauge;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the {@link MemoryPlan}, round after round: it loads the files that fit, so that reads can trust their
+ * mappings, and gives the memory that is left to the cache for those that don't.
+ */
+public final class MemoryKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(MemoryKeeper.class);
+    private static final long ROUND_MS = 250;
+    private static final long LOAD_STEP_BYTES = 64 << 20;
+
+    /** Mapped files are checked this often, and loaded again if the kernel has taken pages. */
+    private static final long CHECK_MS = 60_000;
+
+    private static final int CACHE_HEAP_DIVISOR = 4;
+
+    /** What the heap, the stream indexes and the cache must leave to the files, and the other way round. */
+    public interface Memory {
+        /** For mapped files and stream indexes. It may count on memory that the heap has not taken yet. */
+        long forFiles();
+
+        /** The same for those and the cache, which the kernel can't take back. It has {@code cacheBytes} now. */
+        long forFilesAndCache(long cacheBytes);
+    }
+
+    private final Resources resources;
+    private final Replicas replicas;
+    private final Activity activity;
+    private final Memory memory;
+    private final EntryCache cache;
+    private volatile long directBytes;
+    private volatile long indexBytes;
+
+    // Only the running round touches these.
+    private final Set<Residence> loading = new LinkedHashSet<>();
+    private Map<Residence, Long> checkedMs = Map.of();
+
+    public MemoryKeeper(Resources resources, Replicas replicas, Activity activity, Memory memory) {
+        this.resources = resources;
+        this.replicas = replicas;
+        this.activity = activity;
+        this.memory = memory;
+        cache = new EntryCache(resources.machine().heapBytes() / CACHE_HEAP_DIVISOR);
+        Gauge.builder("tarn.server.cache.bytes", cache::bytes).register(resources.meters());
+        Gauge.builder("tarn.server.direct.bytes", () -> directBytes).register(resources.meters());
+        Gauge.builder("tarn.server.index.bytes", () -> indexBytes).register(resources.meters());
+    }
+
+    /** Call it on the loop. */
+    public void start() {
+        Map<Long, MemoryPlan.Files> datasets = new HashMap<>();
+        long bytes = 0;
+        for (HostedReplica replica : replicas.all()) {
+            addFiles(replica, datasets.computeIfAbsent(replica.id().datasetId(), _ -> new MemoryPlan.Files()));
+            bytes += replica.hostedStream().map(HostedStream::memoryBytes).orElse(0L);
+        }
+        indexBytes = bytes;
+        long nowMs = resources.loop().nowMs();
+        activity.when(
+                activity.call(resources.bulk().work(), () -> round(datasets.values(), nowMs)),
+                more -> activity.after(more ? 0 : ROUND_MS, this::start),
+                failure -> {
+                    LOG.warn("Can't share out the memory: {}", failure.getMessage());
+                    activity.after(CHECK_MS, this::start);
+                });
+    }
+
+    private static void addFiles(HostedReplica replica, MemoryPlan.Files files) {
+        replica.hostedStream()
+                .ifPresent(stream ->
+                        stream.stores().forEach(store -> files.current().add(store.residence())));
+        long current = States.currentVersion(replica.dataset()).getPushId();
+        long beneath = States.push(replica.dataset(), current)
+                .map(push -> push.getOver())
+                .orElse(0L);
+        for (HostedBase hosted : replica.bases().all()) {
+            long push = hosted.push().getId();
+            hosted.store().ifPresent(base -> {
+                if (base.sealed()) {
+                    files.indexes().add(base.indexResidence());
+                }
+                (push == current || push == beneath
+                                ? files.current()
+                                : States.running(hosted.push()) ? files.coming() : files.earlier())
+                        .add(base.dataResidence());
+            });
+        }
+    }
+
+    /** True if there is more to load. */
+    private boolean round(Collection<MemoryPlan.Files> datasets, long nowMs) {
+        MemoryPlan plan = MemoryPlan.of(datasets, memory.forFiles() - indexBytes);
+        directBytes = plan.uncachedBytes();
+        plan.direct().forEach(files -> files.leaveMemory(cache));
+        long leftBytes = memory.forFilesAndCache(cache.bytes()) - indexBytes - plan.mappedBytes();
+        cache.resize(plan.uncachedBytes() == 0 ? 0 : Math.max(0, leftBytes));
+        check(plan, nowMs);
+        for (long left = LOAD_STEP_BYTES; left > 0 && !loading.isEmpty(); ) {
+            Residence files = loading.iterator().next();
+            if (!files.load(left)) {
+                break;
+            }
+            loading.remove(files);
+            left -= files.bytes();
+        }
+        return !loading.isEmpty();
+    }
+
+    /** Files that reads have been trusting stay mapped while they are loaded again, since their hot pages are there. */
+    private void check(MemoryPlan plan, long nowMs) {
+        Map<Residence, Long> checked = new HashMap<>();
+        for (Residence files : plan.mapped()) {
+            Long lastMs = checkedMs.get(files);
+            boolean due = lastMs == null || nowMs - lastMs >= CHECK_MS;
+            checked.put(files, lastMs == null || due ? nowMs : lastMs);
+            if (due && !loading.contains(files) && (files.state() != State.MAPPED || !files.seemsLoaded())) {
+                if (lastMs == null) {
+                    files.awaitLoading(cache);
+                }
+                loading.add(files);
+            }
+        }
+        checkedMs = checked;
+        loading.retainAll(checked.keySet());
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tarn.server.space;
+
+import dev.tarn.store.Residence;
+import dev.tarn.store.Residence.State;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Which of a server's files are mapped, and which are read directly. Bases' indexes get memory first, then whole
+ * datasets from the smallest on, and then the bases of their running pushes. Earlier versions are left to the kernel.
+ *
+ * @param mappedBytes of those that are to be in memory
+ * @param uncachedBytes of the current versions that don't fit, which the cache is for
+ */
+record MemoryPlan(List<Residence> mapped, List<Residence> direct, long mappedBytes, long uncachedBytes) {
+    /** Files that have left memory come back only with this much to spare, so that they don't go to and fro. */
+    private static final double RETURN_MARGIN = 1.25;
+
+    /** One dataset's files on this server. */
+    record Files(List<Residence> indexes, List<Residence> current, List<Residence> coming, List<Residence> earlier) {
+        Files() {
+            this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        }
+    }
+
+    static MemoryPlan of(Collection<Files> datasets, long roomBytes) {
+        record Sized(Files files, long bytes) {}
+        List<Files> smallestFirst = datasets.stream()
+                .map(files -> new Sized(files, bytes(files.current())))
+                .sorted(Comparator.comparingLong(Sized::bytes))
+                .map(Sized::files)
+                .toList();
+        Packing packing = new Packing(roomBytes);
+        smallestFirst.forEach(files -> packing.place(files.indexes()));
+        List<Files> fitting = new ArrayList<>();
+        long uncachedBytes = 0;
+        for (Files files : smallestFirst) {
+            if (packing.place(files.current())) {
+                fitting.add(files);
+            } else {
+                uncachedBytes += bytes(files.current());
+                packing.direct.addAll(files.coming());
+                packing.direct.addAll(files.earlier());
+            }
+        }
+        fitting.forEach(files -> packing.place(files.coming()));
+        return new MemoryPlan(packing.mapped, packing.direct, packing.usedBytes, uncachedBytes);
+    }
+
+    private static long bytes(List<Residence> files) {
+        return files.stream().mapToLong(Residence::bytes).sum();
+    }
+
+    private static final class Packing {
+        final List<Residence> mapped = new ArrayList<>();
+        final List<Residence> direct = new ArrayList<>();
+        final long roomBytes;
+        long usedBytes;
+
+        Packing(long roomBytes) {
+            this.roomBytes = roomBytes;
+        }
+
+        /** All or none. */
+        boolean place(List<Residence> files) {
+            long bytes = bytes(files);
+            boolean hasLeft = files.stream().anyMatch(file -> file.state() == State.DIRECT);
+            boolean fits = (double) bytes * (hasLeft ? RETURN_MARGIN : 1) <= (double) (roomBytes - usedBytes);
+            (fits ? mapped : direct).addAll(files);
+            usedBytes += fits ? bytes : 0;
+            return fits;
+        }
+    }
+}

@@ -1,0 +1,468 @@
+package dev.tarn.server.space;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LogNote;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Formats;
+import dev.tarn.protocol.LogNotes;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.server.host.Halt;
+import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.store.io.Trash;
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A server's directory, which belongs to one node of one cluster, and to one process at a time. Its methods block. */
+public final class ServerDisk implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerDisk.class);
+    private static final int FORMAT = 1;
+    private static final Pattern OWNER_FORMAT = Pattern.compile("format ([0-9]{1,9})");
+    private static final Pattern REPLICA_DIR = Pattern.compile("([0-9a-f]{16})-([0-9]{1,9})");
+    private static final Pattern BASE_DIR = Pattern.compile("base-([0-9a-f]{16})");
+    private static final Pattern SPARE_DIR = Pattern.compile("spare-([0-9a-f]{16})");
+    private static final String ORIGIN = "origin.";
+    private static final Pattern LOSSES_FILE = Pattern.compile("losses-([0-9]{1,9})");
+    private static final Pattern HALT_FILE = Pattern.compile("(halted|refusing)-[1-9][0-9]{0,8}");
+
+    /** By real path. A second descriptor of a lock's file would drop this process's lock as it is closed. */
+    private static final Map<Path, ServerDisk> OPEN = new HashMap<>();
+
+    private final Path dir;
+    private final FileChannel lock;
+    private final Object noteLock = new Object();
+    private volatile Optional<LogNote> logNote;
+    private volatile long limitBytes;
+
+    /** A replica's directory: the pushes whose bases and spares it has, and whether a halt is noted in it. */
+    record Stored(ReplicaId id, List<Long> pushes, List<Long> spares, boolean halted) {}
+
+    record Space(long totalBytes, long freeBytes) {}
+
+    private ServerDisk(Path dir, FileChannel lock) {
+        this.dir = dir;
+        this.lock = lock;
+        logNote = readNote();
+    }
+
+    /** Earlier releases saved a state, but kept no note that they could have lost. */
+    private Optional<LogNote> readNote() {
+        if (!Files.exists(noteFile())) {
+            return Optional.of(LogNote.getDefaultInstance()).filter(_ -> Files.exists(stateFile()));
+        }
+        return noteFile().toFile().length() == 0 ? Optional.empty() : readChecked(noteFile(), LogNote.parser());
+    }
+
+    public static ServerDisk open(Path dir, String clusterId, String node) {
+        try {
+            Files.createDirectories(dir.resolve("replicas"));
+            ServerDisk disk = openOnce(dir);
+            try {
+                disk.takeLock();
+                disk.claim("format " + FORMAT + ", node " + node + " of cluster " + clusterId);
+                Trash.delete(disk.trash());
+                return disk;
+            } catch (IOException | RuntimeException e) {
+                disk.close();
+                throw e;
+            }
+        } catch (IOException e) {
+            throw failure("use", dir, e);
+        }
+    }
+
+    private static ServerDisk openOnce(Path dir) throws IOException {
+        Path real = dir.toRealPath();
+        synchronized (OPEN) {
+            if (OPEN.containsKey(real) && Files.exists(dir.resolve("lock"))) {
+                throw inUse(dir);
+            }
+            ServerDisk disk = new ServerDisk(dir, FileChannel.open(dir.resolve("lock"), CREATE, WRITE));
+            OPEN.put(real, disk);
+            return disk;
+        }
+    }
+
+    private static TarnException inUse(Path dir) {
+        return new TarnException(ErrorCode.CONFLICT, "Another server or embedded reader is using " + dir);
+    }
+
+    private void takeLock() throws IOException {
+        boolean taken;
+        try {
+            taken = lock.tryLock() != null;
+        } catch (OverlappingFileLockException heldInThisProcess) {
+            taken = false;
+        }
+        if (!taken) {
+            throw inUse(dir);
+        }
+    }
+
+    private void claim(String owner) throws IOException {
+        Path file = dir.resolve("owner");
+        if (!Files.exists(file)) {
+            if (Files.exists(trash())) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        trash() + " is not Tarn's, and would be erased. Give this server a directory of its own");
+            }
+            replace(file, (owner + "\n").getBytes(UTF_8));
+        }
+        String found = new String(Files.readAllBytes(file), UTF_8).strip();
+        Matcher format = OWNER_FORMAT.matcher(found);
+        if (format.lookingAt()) {
+            Formats.refuseNewer(dir.toString(), Integer.parseInt(format.group(1)), FORMAT);
+        }
+        if (!found.equals(owner)) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    dir + " holds the data of '" + found + "', but this is '" + owner
+                            + "'. Give this server another directory, or empty this one");
+        }
+    }
+
+    /** The state that was saved last, or the empty one. */
+    public ClusterState savedState() {
+        return readChecked(stateFile(), ClusterState.parser()).orElse(ControlFold.EMPTY);
+    }
+
+    public void save(ClusterState state) {
+        saveChecked(stateFile(), state);
+    }
+
+    /** Gzip's checksum shows a damaged file. */
+    private static <T> Optional<T> readChecked(Path path, Parser<T> parser) {
+        if (!Files.exists(path)) {
+            return Optional.empty();
+        }
+        try (InputStream file = Files.newInputStream(path);
+                InputStream in = new GZIPInputStream(file)) {
+            return Optional.of(parser.parseFrom(in.readAllBytes()));
+        } catch (IOException e) {
+            LOG.warn("Starting without what was saved in {}: {}", path, e.toString());
+            return Optional.empty();
+        }
+    }
+
+    private static void saveChecked(Path path, MessageLite message) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try {
+            try (OutputStream out = new GZIPOutputStream(bytes)) {
+                message.writeTo(out);
+            }
+            replace(path, bytes.toByteArray());
+        } catch (IOException e) {
+            throw failure("write", path, e);
+        }
+    }
+
+    /** The latest that was kept here. Empty on a new disk, or if the file is damaged. */
+    public Optional<LogNote> logNote() {
+        return logNote;
+    }
+
+    /** Before a state is saved. An empty note keeps a new disk from passing for one of an earlier release. */
+    public void markIfNew() {
+        synchronized (noteLock) {
+            if (logNote.isEmpty() && !Files.exists(noteFile())) {
+                try {
+                    replace(noteFile(), new byte[0]);
+                } catch (IOException e) {
+                    throw failure("write", noteFile(), e);
+                }
+            }
+        }
+    }
+
+    /** On disk when it returns, unless a later one is. */
+    public void keep(LogNote note) {
+        synchronized (noteLock) {
+            if (logNote.isEmpty() || LogNotes.ORDER.compare(note, logNote.get()) > 0) {
+                saveChecked(noteFile(), note);
+                logNote = Optional.of(note);
+            }
+        }
+    }
+
+    /** Treats the directory as a disk of that size, unless it is 0. */
+    public void limitTo(long bytes) {
+        limitBytes = bytes;
+    }
+
+    Space space() {
+        File root = dir.toFile();
+        return limitBytes == 0
+                ? new Space(root.getTotalSpace(), root.getUsableSpace())
+                : new Space(limitBytes, Math.clamp(limitBytes - bytesUnder(root), 0, root.getUsableSpace()));
+    }
+
+    /** Files may vanish meanwhile, which this API takes for a length of 0. */
+    private static long bytesUnder(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Stream.of(children).mapToLong(ServerDisk::bytesUnder).sum();
+    }
+
+    public Path replicaDir(ReplicaId id) {
+        return dir.resolve("replicas").resolve(nameOf(id));
+    }
+
+    private static String nameOf(ReplicaId id) {
+        return HexFormat.of().toHexDigits(id.datasetId()) + "-" + id.partition();
+    }
+
+    public Path streamDir(ReplicaId id) {
+        return replicaDir(id).resolve("stream");
+    }
+
+    public Path baseDir(ReplicaId id, long pushId) {
+        return replicaDir(id).resolve("base-" + HexFormat.of().toHexDigits(pushId));
+    }
+
+    /** Holds a retired base's files, until the replica's next push overwrites them. */
+    public Path spareDir(ReplicaId id, long pushId) {
+        return replicaDir(id).resolve("spare-" + HexFormat.of().toHexDigits(pushId));
+    }
+
+    /** The base must be closed. */
+    public void keepAsSpare(ReplicaId id, long pushId) {
+        try {
+            Files.move(baseDir(id, pushId), spareDir(id, pushId), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw failure("move", baseDir(id, pushId), e);
+        }
+    }
+
+    /** Makes a stream store's directory ready to be opened. Throws CONFLICT if it holds another store. */
+    public Path claimStream(ReplicaId id) {
+        return claimStore(streamDir(id), nameOf(id));
+    }
+
+    /** The same for a base. */
+    public Path claimBase(ReplicaId id, long pushId) {
+        return claimStore(baseDir(id, pushId), nameOf(id) + "." + HexFormat.of().toHexDigits(pushId));
+    }
+
+    /** A store names what it came from by the name of an empty file, which can't be torn. One that has none gets it. */
+    private static Path claimStore(Path store, String origin) {
+        try {
+            Path own = Files.createDirectories(store).resolve(ORIGIN + origin);
+            for (Path file : children(store)) {
+                String name = file.getFileName().toString();
+                if (name.startsWith(ORIGIN) && !file.equals(own)) {
+                    throw new TarnException(
+                            ErrorCode.CONFLICT,
+                            store + " holds the files of " + name.substring(ORIGIN.length()) + ", not of " + origin
+                                    + ". Stop the server, and put them back or delete them");
+                }
+            }
+            if (!Files.exists(own)) {
+                Files.createFile(own);
+            }
+            return store;
+        } catch (IOException e) {
+            throw failure("use", store, e);
+        }
+    }
+
+    /** The file's name numbers the loss, and its text gives the cause. */
+    public void noteHalt(ReplicaId id, Halt halt) {
+        Path file = replicaDir(id).resolve((halt.refuses() ? "refusing-" : "halted-") + halt.loss());
+        try {
+            if (!Files.exists(file)) {
+                replace(file, (halt.cause() + "\n").getBytes(UTF_8));
+            }
+        } catch (IOException e) {
+            throw failure("write", file, e);
+        }
+    }
+
+    /** The halt that is noted for a replica. One whose loss has been accepted is deleted, after its stream store. */
+    public Optional<Halt> haltInForce(ReplicaId id, Dataset dataset) {
+        try {
+            for (Path file : haltsIn(Files.createDirectories(replicaDir(id)))) {
+                String name = file.getFileName().toString();
+                Halt halt = new Halt(
+                        new String(Files.readAllBytes(file), UTF_8).strip(),
+                        Integer.parseInt(name.substring(name.indexOf('-') + 1)),
+                        name.startsWith("refusing"));
+                if (!halt.acceptedIn(dataset)) {
+                    return Optional.of(halt);
+                }
+                discard(streamDir(id));
+                Files.delete(file);
+            }
+            return Optional.empty();
+        } catch (IOException e) {
+            throw failure("use", replicaDir(id), e);
+        }
+    }
+
+    /** Notes in a stream store that it matches the log as that is after so many accepted losses. */
+    public void noteLossesAccepted(ReplicaId id, int losses) {
+        Path file = streamDir(id).resolve("losses-" + losses);
+        try {
+            Files.write(file, new byte[0]);
+        } catch (IOException e) {
+            throw failure("write", file, e);
+        }
+    }
+
+    /** A store without a note, as one of release 0.2.0, gets one here if its dataset has had no loss. */
+    public OptionalInt lossesAccepted(ReplicaId id, Dataset dataset) {
+        OptionalInt noted = notedLosses(id);
+        if (noted.isEmpty() && dataset.getLossesAccepted() == 0) {
+            noteLossesAccepted(id, 0);
+            return OptionalInt.of(0);
+        }
+        return noted;
+    }
+
+    private OptionalInt notedLosses(ReplicaId id) {
+        try {
+            return children(streamDir(id)).stream()
+                    .map(file -> LOSSES_FILE.matcher(file.getFileName().toString()))
+                    .filter(Matcher::matches)
+                    .mapToInt(name -> Integer.parseInt(name.group(1)))
+                    .max();
+        } catch (IOException e) {
+            throw failure("list", streamDir(id), e);
+        }
+    }
+
+    private static List<Path> haltsIn(Path replica) throws IOException {
+        return children(replica).stream()
+                .filter(file -> HALT_FILE.matcher(file.getFileName().toString()).matches())
+                .toList();
+    }
+
+    public void discard(Path store) {
+        discard(List.of(store));
+    }
+
+    /** Moves each directory aside before deleting it, so that a crash can't leave half a store in its place. */
+    synchronized void discard(List<Path> stores) {
+        try {
+            Trash.delete(trash());
+            for (Path store : stores) {
+                if (Files.exists(store)) {
+                    Files.move(store, trash(), StandardCopyOption.ATOMIC_MOVE);
+                    Trash.delete(trash());
+                }
+            }
+        } catch (IOException e) {
+            throw failure("delete in", dir, e);
+        }
+    }
+
+    /** For an embedded reader, whose files are never the only copy. None of them may be open. */
+    public void discardReplicas() {
+        discard(replicas().stream().map(stored -> replicaDir(stored.id())).toList());
+    }
+
+    synchronized List<Stored> replicas() {
+        List<Stored> found = new ArrayList<>();
+        try {
+            for (Path replica : children(dir.resolve("replicas"))) {
+                Matcher name = REPLICA_DIR.matcher(replica.getFileName().toString());
+                if (name.matches() && Files.isDirectory(replica)) {
+                    ReplicaId id = new ReplicaId(
+                            HexFormat.fromHexDigitsToLong(name.group(1)), Integer.parseInt(name.group(2)));
+                    found.add(new Stored(
+                            id,
+                            pushesIn(replica, BASE_DIR),
+                            pushesIn(replica, SPARE_DIR),
+                            !haltsIn(replica).isEmpty()));
+                }
+            }
+        } catch (IOException e) {
+            throw failure("list", dir, e);
+        }
+        return found;
+    }
+
+    private static List<Long> pushesIn(Path replica, Pattern kind) throws IOException {
+        return children(replica).stream()
+                .map(store -> kind.matcher(store.getFileName().toString()))
+                .filter(Matcher::matches)
+                .map(name -> HexFormat.fromHexDigitsToLong(name.group(1)))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        try {
+            lock.close();
+        } catch (IOException e) {
+            throw failure("unlock", dir, e);
+        } finally {
+            synchronized (OPEN) {
+                OPEN.values().remove(this);
+            }
+        }
+    }
+
+    private Path stateFile() {
+        return dir.resolve("control-state.gz");
+    }
+
+    private Path noteFile() {
+        return dir.resolve("log-note.gz");
+    }
+
+    private Path trash() {
+        return dir.resolve("trash");
+    }
+
+    private static void replace(Path file, byte[] content) throws IOException {
+        Path next = file.resolveSibling(file.getFileName() + ".next");
+        Files.write(next, content, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel parent = FileChannel.open(file.resolveSibling("."))) {
+            parent.force(true);
+        }
+    }
+
+    private static List<Path> children(Path parent) throws IOException {
+        try (Stream<Path> paths = Files.list(parent)) {
+            return paths.sorted().toList();
+        }
+    }
+
+    private static TarnException failure(String verb, Path path, IOException cause) {
+        return new TarnException(ErrorCode.UNAVAILABLE, "Can't " + verb + " " + path + ": " + cause, cause);
+    }
+}
