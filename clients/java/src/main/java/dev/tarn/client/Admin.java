@@ -1,5 +1,10 @@
 package dev.tarn.client;
 
+import dev.tarn.client.admin.Definitions;
+import dev.tarn.client.admin.Verifier;
+import dev.tarn.client.control.Commands;
+import dev.tarn.client.control.ControlView;
+import dev.tarn.client.route.VersionChoice;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;

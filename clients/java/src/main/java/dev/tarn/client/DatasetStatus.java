@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.client.control.Placements;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Server;

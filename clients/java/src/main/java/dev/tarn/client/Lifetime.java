@@ -13,11 +13,11 @@ public final class Lifetime {
     private final Set<CompletableFuture<?>> waiting = new LinkedHashSet<>();
     private volatile boolean closed;
 
-    boolean closed() {
+    public boolean closed() {
         return closed;
     }
 
-    static TarnException closedError() {
+    public static TarnException closedError() {
         return new TarnException(ErrorCode.UNAVAILABLE, "The client is closed");
     }
 

@@ -1,5 +1,8 @@
 package dev.tarn.client;
 
+import dev.tarn.client.read.Answers;
+import dev.tarn.client.read.Batch;
+import dev.tarn.client.read.Delivery;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.get.GetReply;

@@ -3,6 +3,7 @@ package dev.tarn.client;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.client.control.Placements;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;

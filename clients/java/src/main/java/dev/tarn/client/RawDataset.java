@@ -2,6 +2,7 @@ package dev.tarn.client;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.client.write.Writer;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;

@@ -1,5 +1,8 @@
 package dev.tarn.client;
 
+import dev.tarn.client.cache.CacheTable;
+import dev.tarn.client.cache.Doorkeeper;
+import dev.tarn.client.read.Reader;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.time.Duration;
@@ -23,16 +26,24 @@ public final class ReadCache {
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     /** Times are on its clock, and what it may read is up to its user. */
-    final Reader owner;
+    @Internal
+    public final Reader owner;
 
-    final long maxLagMs;
-    final CacheTable entries;
-    final Doorkeeper doorkeeper = new Doorkeeper();
+    @Internal
+    public final long maxLagMs;
+
+    @Internal
+    public final CacheTable entries;
+
+    @Internal
+    public final Doorkeeper doorkeeper = new Doorkeeper();
+
     private final LongAdder hits = new LongAdder();
     private final LongAdder misses = new LongAdder();
 
     /** The cache that servers confirm, or null if it is switched off. */
-    static @Nullable ReadCache confirmed(Reader owner) {
+    @Internal
+    public static @Nullable ReadCache confirmed(Reader owner) {
         long maxBytes = Long.getLong(BYTES_PROPERTY, DEFAULT_BYTES);
         return maxBytes <= 0 ? null : new ReadCache(owner, maxBytes, 0);
     }
@@ -63,11 +74,13 @@ public final class ReadCache {
         return misses.sum();
     }
 
-    boolean answersAlone() {
+    @Internal
+    public boolean answersAlone() {
         return maxLagMs > 0;
     }
 
-    void count(int hitKeys, int missedKeys) {
+    @Internal
+    public void count(int hitKeys, int missedKeys) {
         hits.add(hitKeys);
         misses.add(missedKeys);
     }

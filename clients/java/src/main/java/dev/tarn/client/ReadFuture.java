@@ -20,7 +20,8 @@ public final class ReadFuture<T> extends CompletableFuture<T> {
         this.onOwnThread = onOwnThread;
     }
 
-    static TarnException waitRefused() {
+    @Internal
+    public static TarnException waitRefused() {
         return new TarnException(
                 ErrorCode.INVALID,
                 "Can't wait for a read in what is chained to another read, which runs on the client's network thread."

@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.client.read.ReadMeters;
 import dev.tarn.protocol.ErrorCode;
 import java.util.List;
 import java.util.Map;

@@ -4,6 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.client.write.Writer;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;

@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.client.session.SessionToken;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Horizon;
 import dev.tarn.protocol.ErrorCode;
@@ -67,7 +68,8 @@ public final class Session {
     }
 
     /** Lets the next token leave out the positions that are behind the dataset's horizon. */
-    synchronized void offer(Dataset dataset, Horizon usable) {
+    @Internal
+    public synchronized void offer(Dataset dataset, Horizon usable) {
         horizon = usable;
         horizonsDatasetId = dataset.getId();
     }
@@ -82,12 +84,14 @@ public final class Session {
         return partition < positions.length ? positions[partition] : 0;
     }
 
-    boolean awaitsHandover() {
+    @Internal
+    public boolean awaitsHandover() {
         return awaitsHandover;
     }
 
     /** Whether the dataset's state is recent enough to say what the token has left out. */
-    boolean isCoveredBy(Dataset dataset) {
+    @Internal
+    public boolean isCoveredBy(Dataset dataset) {
         return horizonFloor <= dataset.getHorizon().getOffset();
     }
 
@@ -95,7 +99,8 @@ public final class Session {
      * Fills in the position that each of the partitions must have reached, and returns the version floor. Throws
      * SESSION_AHEAD if this state of the dataset doesn't tell them.
      */
-    synchronized long floors(Dataset dataset, int[] partitions, long[] minPositions) {
+    @Internal
+    public synchronized long floors(Dataset dataset, int[] partitions, long[] minPositions) {
         check(dataset);
         Horizon leftOut = leftOut(dataset);
         for (int i = 0; i < partitions.length; i++) {
@@ -122,7 +127,8 @@ public final class Session {
         return dataset.getHorizon();
     }
 
-    synchronized void observe(Dataset dataset, long version, int[] partitions, long[] seenPositions) {
+    @Internal
+    public synchronized void observe(Dataset dataset, long version, int[] partitions, long[] seenPositions) {
         bind(dataset);
         versionFloor = Math.max(versionFloor, version);
         for (int i = 0; i < partitions.length; i++) {
@@ -131,13 +137,15 @@ public final class Session {
     }
 
     /** For a session that is bound, and a write that must not be looked for below that version. */
-    synchronized void observe(long version, int partition, long position) {
+    @Internal
+    public synchronized void observe(long version, int partition, long position) {
         versionFloor = Math.max(versionFloor, version);
         positions[partition] = Math.max(positions[partition], position);
     }
 
     /** Ties a new session to the dataset. */
-    synchronized void bind(Dataset dataset) {
+    @Internal
+    public synchronized void bind(Dataset dataset) {
         check(dataset);
         datasetId = dataset.getId();
         if (positions.length < dataset.getSpec().getPartitions()) {
@@ -145,7 +153,8 @@ public final class Session {
         }
     }
 
-    synchronized boolean fits(Dataset dataset) {
+    @Internal
+    public synchronized boolean fits(Dataset dataset) {
         return (datasetId == 0 || datasetId == dataset.getId())
                 && positions.length <= dataset.getSpec().getPartitions();
     }

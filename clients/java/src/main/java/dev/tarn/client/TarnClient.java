@@ -1,5 +1,15 @@
 package dev.tarn.client;
 
+import dev.tarn.client.control.Commands;
+import dev.tarn.client.control.ControlView;
+import dev.tarn.client.read.Codings;
+import dev.tarn.client.read.Reader;
+import dev.tarn.client.read.Rehearsal;
+import dev.tarn.client.route.Peers;
+import dev.tarn.client.route.Router;
+import dev.tarn.client.write.Handover;
+import dev.tarn.client.write.NoLog;
+import dev.tarn.client.write.Writer;
 import dev.tarn.log.Log;
 import dev.tarn.net.NettyLanes;
 import dev.tarn.net.NettyTransport;
@@ -26,7 +36,8 @@ import java.util.random.RandomGenerator;
  * on its own threads, so what is chained to them must not block.
  */
 public final class TarnClient implements AutoCloseable {
-    static final long CONNECT_TIMEOUT_MS = 10_000;
+    @Internal
+    public static final long CONNECT_TIMEOUT_MS = 10_000;
     /** How long {@link #connect} waits for the slowest of the region's servers. */
     private static final long WARM_UP_MS = 200;
 

@@ -2,6 +2,7 @@ package dev.tarn.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tarn.client.read.Answers;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.Coding;
@@ -34,7 +35,9 @@ public final class ValueViews implements AutoCloseable {
     private boolean shown;
 
     /** Throws TOO_LARGE if the values are past the limit, counting each repeat, and uncompressed. */
-    ValueViews(Answers answers, int @Nullable [] order, Coding coding, long lagMs, long streamLagMs, Dataset dataset) {
+    @Internal
+    public ValueViews(
+            Answers answers, int @Nullable [] order, Coding coding, long lagMs, long streamLagMs, Dataset dataset) {
         this.answers = answers;
         this.order = order;
         this.coding = coding;
@@ -62,7 +65,8 @@ public final class ValueViews implements AutoCloseable {
         checkSize(bytes);
     }
 
-    static void checkSize(long valueBytes) {
+    @Internal
+    public static void checkSize(long valueBytes) {
         Limits.check("The size in bytes of a batch-get's values", valueBytes, Limits.REQUEST_BYTES);
     }
 

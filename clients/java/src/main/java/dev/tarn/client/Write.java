@@ -104,7 +104,8 @@ public final class Write {
                 .setWindow(AppendWindow.newBuilder().setFromMs(fromMs).setUntilMs(untilMs)));
     }
 
-    StreamRecord record() {
+    @Internal
+    public StreamRecord record() {
         return record;
     }
 }

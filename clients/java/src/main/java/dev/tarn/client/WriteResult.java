@@ -25,12 +25,14 @@ public record WriteResult(
         UNKNOWN
     }
 
-    static WriteResult refused(TarnException cause) {
+    @Internal
+    public static WriteResult refused(TarnException cause) {
         return new WriteResult(Outcome.REFUSED, List.of(), cause);
     }
 
     /** From each write's failure, which is null if it was saved. */
-    static WriteResult of(List<@Nullable TarnException> failures) {
+    @Internal
+    public static WriteResult of(List<@Nullable TarnException> failures) {
         List<Outcome> outcomes = failures.stream().map(WriteResult::outcomeOf).toList();
         TarnException first =
                 failures.stream().filter(Objects::nonNull).findFirst().orElse(null);

@@ -1,5 +1,7 @@
 package dev.tarn.client;
 
+import dev.tarn.client.write.Way;
+import dev.tarn.client.write.Writer;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -22,7 +24,8 @@ public final class WriteSequence implements AutoCloseable {
 
     private long submitted;
 
-    WriteSequence(String name, Writer writer, Way way) {
+    @Internal
+    public WriteSequence(String name, Writer writer, Way way) {
         this.name = name;
         this.writer = writer;
         this.way = way;
@@ -48,11 +51,13 @@ public final class WriteSequence implements AutoCloseable {
         return writes;
     }
 
-    static TarnException halted() {
+    @Internal
+    public static TarnException halted() {
         return new TarnException(ErrorCode.UNAVAILABLE, "The writes were not sent, since earlier ones failed");
     }
 
-    static TarnException closed() {
+    @Internal
+    public static TarnException closed() {
         return new TarnException(ErrorCode.UNAVAILABLE, "The writes were not sent, since their sequence is closed");
     }
 

@@ -49,26 +49,26 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Three regions of four fake servers and a controller each, as seen from east. It has the dataset "d", at version 1. */
-final class FakeCluster implements Transport {
-    static final int PARTITIONS = 8;
+public final class FakeCluster implements Transport {
+    public static final int PARTITIONS = 8;
     static final long REMOTE_MS = 60;
     private static final List<String> REGIONS = List.of("east", "central", "west");
     private static final int SERVERS = 4;
 
-    final VirtualLoop loop = new VirtualLoop();
-    final MemoryConnection log = new MemoryLog(loop).connect();
-    final List<Command> commands = new ArrayList<>();
+    public final VirtualLoop loop = new VirtualLoop();
+    public final MemoryConnection log = new MemoryLog(loop).connect();
+    public final List<Command> commands = new ArrayList<>();
     /** How far each stream moves between a report of its position and a call for its digest. */
     long writeRate;
     /** While it is set, the nodes answer from a control state that grows old. */
-    boolean cutOff;
+    public boolean cutOff;
 
     private final Map<String, FakeNode> byAddress = new LinkedHashMap<>();
     private final List<NodeConfig> configs = new ArrayList<>();
     private int clients;
     private final StateFeed feed = new StateFeed(loop, ControlFold.EMPTY);
 
-    FakeCluster() {
+    public FakeCluster() {
         for (String region : REGIONS) {
             String controller = add(region + "-controller", Role.CONTROLLER, region);
             RegionProgress.Builder progress = RegionProgress.newBuilder().setAppliedOffset(Long.MAX_VALUE);
@@ -94,7 +94,7 @@ final class FakeCluster implements Transport {
         loop.repeat(100, () -> feed.freshness().advanceTo(cutOff ? 0 : loop.nowMs()));
     }
 
-    <T> T await(CompletableFuture<T> future) {
+    public <T> T await(CompletableFuture<T> future) {
         loop.runUntilDone(300_000, future);
         return TarnClient.await(future);
     }
@@ -106,7 +106,7 @@ final class FakeCluster implements Transport {
         return config.address();
     }
 
-    void putDataset(long id, DatasetSpec.Builder spec, String... schemas) {
+    public void putDataset(long id, DatasetSpec.Builder spec, String... schemas) {
         int partitions = spec.getPartitions() > 0 ? spec.getPartitions() : PARTITIONS;
         Dataset.Builder dataset = Dataset.newBuilder()
                 .setId(id)
@@ -131,18 +131,18 @@ final class FakeCluster implements Transport {
         change(state -> state.putDatasets(spec.getName(), dataset.build()));
     }
 
-    void change(Consumer<ClusterState.Builder> change) {
+    public void change(Consumer<ClusterState.Builder> change) {
         ClusterState.Builder state = feed.state().toBuilder();
         change.accept(state);
         feed.reset(state.setNextOffset(state.getNextOffset() + 1).build());
     }
 
-    void changeDataset(String name, UnaryOperator<Dataset.Builder> change) {
+    public void changeDataset(String name, UnaryOperator<Dataset.Builder> change) {
         change(state -> state.putDatasets(
                 name, change.apply(state.getDatasetsOrThrow(name).toBuilder()).build()));
     }
 
-    void activate(long version) {
+    public void activate(long version) {
         changeDataset(
                 "d",
                 dataset -> dataset.addVersions(Version.newBuilder()
@@ -151,18 +151,18 @@ final class FakeCluster implements Transport {
                         .addAllMinPosition(Collections.nCopies(dataset.getSpec().getPartitions(), 0L))));
     }
 
-    TarnClient connect() {
+    public TarnClient connect() {
         return connect(log);
     }
 
-    TarnClient connect(Log log) {
+    public TarnClient connect(Log log) {
         return await(
                 TarnClient.start(new ClusterConfig("test", configs), "east", loop, this, log, new Random(++clients))
                         .connected());
     }
 
     /** The nodes whose names contain the text. */
-    List<FakeNode> nodes(String text) {
+    public List<FakeNode> nodes(String text) {
         return byAddress.values().stream()
                 .filter(node -> node.name.contains(text))
                 .toList();
@@ -172,18 +172,18 @@ final class FakeCluster implements Transport {
         return nodes(name).get(0);
     }
 
-    int gets(String text) {
+    public int gets(String text) {
         return nodes(text).stream().mapToInt(node -> node.gets).sum();
     }
 
-    void assertFails(CompletableFuture<?> future, ErrorCode code) {
+    public void assertFails(CompletableFuture<?> future, ErrorCode code) {
         assertThatThrownBy(() -> await(future))
                 .isInstanceOfSatisfying(
                         TarnException.class,
                         e -> assertThat(e.code()).as(e.getMessage()).isEqualTo(code));
     }
 
-    static List<byte[]> keys(int count) {
+    public static List<byte[]> keys(int count) {
         return IntStream.range(0, count)
                 .mapToObj(i -> ("k" + i).getBytes(UTF_8))
                 .toList();

@@ -21,20 +21,19 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A server or controller whose behaviour a test sets. By default a key's value is "KEY@VERSION". */
-final class FakeNode {
+public final class FakeNode {
     final String name;
     final String region;
 
-    long delayMs;
-    boolean silent;
+    public long delayMs;
+    public boolean silent;
     /** Gets queue for this. */
     long workMsPerGet;
 
     double allowedGetsPerSecond = Double.POSITIVE_INFINITY;
     Predicate<GetRequest> limits = request -> false;
 
-    @Nullable
-    ErrorCode failure;
+    public @Nullable ErrorCode failure;
 
     /** In place of the cluster's. */
     @Nullable
@@ -44,25 +43,25 @@ final class FakeNode {
     boolean damaged;
 
     boolean serving = true;
-    long knownVersion = 1;
+    public long knownVersion = 1;
     /** It holds this one too, though it is not current. */
     long canaryVersion = -1;
 
-    long oldestVersion = 0;
+    public long oldestVersion = 0;
     long newestHeldVersion = Long.MAX_VALUE;
     /** Every key was last written just below it. */
-    long position;
+    public long position;
     /** How far its stream has come, if that is further. */
-    long reached;
+    public long reached;
 
-    long lagMs = 100;
+    public long lagMs = 100;
     /** What it reports when it lacks what a request asks for. */
     long lagWhenBehindMs = GetReply.UNKNOWN_LAG_MS;
 
     long digest = 7;
     int gets;
-    int confirmedKeys;
-    BiFunction<String, Long, byte @Nullable []> values = (key, version) -> (key + "@" + version).getBytes(UTF_8);
+    public int confirmedKeys;
+    public BiFunction<String, Long, byte @Nullable []> values = (key, version) -> (key + "@" + version).getBytes(UTF_8);
 
     int codingCalls;
     LongFunction<BaseCoding> codings = version -> BaseCoding.getDefaultInstance();

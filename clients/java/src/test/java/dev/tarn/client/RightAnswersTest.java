@@ -4,6 +4,7 @@ import static dev.tarn.client.FakeCluster.keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.client.session.SessionToken;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import java.time.Duration;

@@ -1,0 +1,181 @@
+package dev.tarn.client.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tarn.client.VerifyReport;
+import dev.tarn.client.VerifyReport.Finding;
+import dev.tarn.client.control.Placements;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Digest;
+import dev.tarn.proto.DigestResult;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.ReplicaReport;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.Server;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a dataset's live replicas. For each partition it picks a position a little ahead of them all, and each
+ * replica gives its digest as it passes there. If writes have carried one past it already, it aims further ahead.
+ */
+public final class Verifier {
+    private static final int CONCURRENT_PARTITIONS = 32;
+    private static final int ATTEMPTS = 10;
+    /** Heartbeats carry an idle partition this far in about a second. */
+    private static final long FIRST_MARGIN = 2;
+
+    private static final long DESCRIBE_TIMEOUT_MS = 3000;
+    private static final long DIGEST_TIMEOUT_MS = 600_000;
+    private static final Call DESCRIBE =
+            Call.newBuilder().setDescribeServer(Nothing.getDefaultInstance()).build();
+
+    /** The reply is empty if there is a failure. */
+    private record Answer(
+            Server server, Reply reply, @Nullable TarnException failure) {
+        boolean failedWith(ErrorCode code) {
+            return failure != null && failure.code() == code;
+        }
+    }
+
+    private final Transport transport;
+    private final ClusterState state;
+    private final Dataset dataset;
+    private final long version;
+
+    public Verifier(Transport transport, ClusterState state, Dataset dataset) {
+        this.transport = transport;
+        this.state = state;
+        this.dataset = dataset;
+        version = States.currentVersion(dataset).getNumber();
+    }
+
+    public CompletableFuture<VerifyReport> run() {
+        List<CompletableFuture<List<Answer>>> partitions = new ArrayList<>();
+        for (int i = 0; i < dataset.getSpec().getPartitions(); i++) {
+            int partition = i;
+            CompletableFuture<?> turn =
+                    i < CONCURRENT_PARTITIONS ? completedFuture(null) : partitions.get(i - CONCURRENT_PARTITIONS);
+            partitions.add(turn.thenCompose(unused -> digests(partition, FIRST_MARGIN, 1)));
+        }
+        return all(partitions).thenApply(this::report);
+    }
+
+    private CompletableFuture<List<Answer>> digests(int partition, long margin, int attempt) {
+        List<Server> up = Placements.replicas(state, dataset, partition).stream()
+                .filter(Server::getUp)
+                .toList();
+        return ask(up, DESCRIBE, DESCRIBE_TIMEOUT_MS)
+                .thenCompose(reports -> digestsAhead(partition, reports, margin))
+                .thenCompose(answers -> {
+                    Predicate<ErrorCode> any = code -> answers.stream().anyMatch(answer -> answer.failedWith(code));
+                    if (attempt < ATTEMPTS && any.test(ErrorCode.CONFLICT)) {
+                        return digests(partition, 4 * margin, attempt + 1);
+                    }
+                    // The writes may have stopped short of a distant position, or a server may have died.
+                    boolean again = attempt < ATTEMPTS
+                            && any.test(ErrorCode.UNAVAILABLE)
+                            && (attempt == 1 || margin > FIRST_MARGIN);
+                    return again ? digests(partition, FIRST_MARGIN, attempt + 1) : completedFuture(answers);
+                });
+    }
+
+    private CompletableFuture<List<Answer>> digestsAhead(int partition, List<Answer> reports, long margin) {
+        List<Server> live = reports.stream()
+                .filter(report -> !report.failedWith(ErrorCode.UNAVAILABLE))
+                .map(Answer::server)
+                .toList();
+        long highest = reports.stream()
+                .flatMap(report -> report.reply().getServerReport().getReplicasList().stream())
+                .filter(replica -> replica.getDatasetId() == dataset.getId() && replica.getPartition() == partition)
+                .mapToLong(ReplicaReport::getPosition)
+                .max()
+                .orElse(0);
+        Digest.Builder digest = Digest.newBuilder()
+                .setDatasetId(dataset.getId())
+                .setPartition(partition)
+                .setVersion(version)
+                .setPosition(highest + margin);
+        // The controllers have them as up, so they may be serving what nobody has compared.
+        List<Answer> silent = reports.stream()
+                .filter(report -> report.failedWith(ErrorCode.UNAVAILABLE))
+                .toList();
+        return ask(live, Call.newBuilder().setDigest(digest).build(), DIGEST_TIMEOUT_MS)
+                .thenApply(answers ->
+                        Stream.concat(answers.stream(), silent.stream()).toList());
+    }
+
+    private CompletableFuture<List<Answer>> ask(List<Server> servers, Call call, long timeoutMs) {
+        return all(servers.stream()
+                .map(server -> transport
+                        .call(server.getAddress(), call, timeoutMs)
+                        .thenApply(reply -> new Answer(server, reply, null))
+                        .exceptionally(
+                                failure -> new Answer(server, Reply.getDefaultInstance(), TarnException.from(failure))))
+                .toList());
+    }
+
+    private VerifyReport report(List<List<Answer>> partitions) {
+        List<Finding> differing = new ArrayList<>();
+        List<Finding> unchecked = new ArrayList<>();
+        long keys = 0;
+        int compared = 0;
+        for (int partition = 0; partition < partitions.size(); partition++) {
+            List<Answer> answers = partitions.get(partition);
+            if (answers.isEmpty()) {
+                unchecked.add(new Finding(partition, "", "No replica is live"));
+            }
+            DigestResult majority = majority(answers);
+            keys += majority == null ? 0 : majority.getKeys();
+            for (Answer answer : answers) {
+                String server = answer.server().getName();
+                TarnException failure = answer.failure();
+                if (failure != null) {
+                    (answer.failedWith(ErrorCode.CORRUPT) ? differing : unchecked)
+                            .add(new Finding(partition, server, failure.getMessage()));
+                    continue;
+                }
+                compared++;
+                DigestResult digest = answer.reply().getDigestResult();
+                if (!digest.equals(majority)) {
+                    String others = majority == null ? "no majority agrees" : "most have " + describe(majority);
+                    differing.add(new Finding(partition, server, "It has " + describe(digest) + "; " + others));
+                }
+            }
+        }
+        return new VerifyReport(version, keys, compared, differing, unchecked);
+    }
+
+    private static @Nullable DigestResult majority(List<Answer> answers) {
+        Multiset<DigestResult> votes = LinkedHashMultiset.create();
+        answers.stream()
+                .filter(answer -> answer.failure() == null)
+                .forEach(answer -> votes.add(answer.reply().getDigestResult()));
+        return votes.elementSet().stream()
+                .filter(digest -> 2 * votes.count(digest) > votes.size())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static String describe(DigestResult digest) {
+        return digest.getKeys() + " keys with digest " + Long.toHexString(digest.getDigest());
+    }
+
+    private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(
+                        unused -> futures.stream().map(CompletableFuture::join).toList());
+    }
+}

@@ -1,0 +1,273 @@
+package dev.tarn.client.control;
+
+import dev.tarn.client.Lifetime;
+import dev.tarn.client.TarnClient;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.SyncState;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Transport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The client's copy of the control state. It comes from servers, so that reads need neither controllers nor the log. */
+public final class ControlView {
+    private static final long SYNC_TIMEOUT_MS = 500;
+    private static final long CATCH_UP_TIMEOUT_MS = 3000;
+    private static final long RECENT_MS = 5000;
+    private static final long PROOF_POLL_MS = 50;
+    private static final int SYNC_SOURCES = 3;
+
+    public final StateFollower follower;
+
+    private final ClusterConfig cluster;
+    private final String region;
+    private final Loop loop;
+    private final Transport transport;
+    private final Lifetime lifetime;
+    private final int salt;
+
+    private CompletableFuture<?> runningSync = CompletableFuture.completedFuture(null);
+    private @Nullable CompletableFuture<ClusterState> nextSync;
+
+    /** The salt spreads clients over the servers. */
+    public ControlView(
+            ClusterConfig cluster, String region, Loop loop, Transport transport, Lifetime lifetime, int salt) {
+        this.cluster = cluster;
+        this.region = region;
+        this.loop = loop;
+        this.transport = transport;
+        this.lifetime = lifetime;
+        this.salt = salt;
+        follower = new StateFollower(loop, transport, this::sources, ControlFold.EMPTY).preferringDatasets();
+    }
+
+    public ClusterState state() {
+        return follower.state();
+    }
+
+    /** What refuses every write and command, if the log that the state came from is gone. */
+    public Optional<TarnException> logLost() {
+        return follower.logLost()
+                .map(reason -> new TarnException(ErrorCode.UNAVAILABLE, "The cluster takes no writes. " + reason));
+    }
+
+    public boolean ready() {
+        return state().getNextOffset() > 0;
+    }
+
+    public CompletableFuture<ClusterState> await(Predicate<ClusterState> condition, long timeoutMs) {
+        return lifetime.bound(follower.await(condition, timeoutMs));
+    }
+
+    /** Completes once there is any state. */
+    public CompletableFuture<ClusterState> awaitReady(long timeoutMs) {
+        return await(state -> state.getNextOffset() > 0, timeoutMs).exceptionally(failure -> {
+            throw lifetime.closed() ? Lifetime.closedError() : unreachable();
+        });
+    }
+
+    private TarnException unreachable() {
+        TarnException cause = follower.lastFailure().orElse(null);
+        return new TarnException(
+                cause == null ? ErrorCode.UNAVAILABLE : cause.code(),
+                "No server or controller of the cluster gave its state. Is the cluster up?"
+                        + (cause == null ? "" : " The last failure was: " + cause.getMessage()),
+                cause);
+    }
+
+    /** Completes with a state that has every change that a server knew when this was called, if one can be reached. */
+    public CompletableFuture<ClusterState> sync(long timeoutMs) {
+        if (!ready()) {
+            return awaitReady(timeoutMs);
+        }
+        CompletableFuture<ClusterState> synced = lifetime.bound(joinNextSync().copy());
+        Loop.Timer timer = loop.schedule(timeoutMs, () -> synced.complete(state()));
+        return synced.whenComplete((state, failure) -> timer.cancel());
+    }
+
+    /** See {@link Admin#currentState}. The proof is a later heartbeat in the control log, so it takes about a second. */
+    public CompletableFuture<ClusterState> current(long timeoutMs) {
+        return provenFrom(loop.nowMs(), timeoutMs);
+    }
+
+    /**
+     * The same, for a refusal that a newer state could overturn. Such a state may lag as a read does, so one that is cut
+     * off from the log denies nothing.
+     */
+    public CompletableFuture<ClusterState> recent(long timeoutMs) {
+        return provenFrom(loop.nowMs() - RECENT_MS, Math.min(timeoutMs, RECENT_MS));
+    }
+
+    /** A state that has the dataset, or else a {@link #recent} one. */
+    public CompletableFuture<ClusterState> syncFor(String dataset, long timeoutMs) {
+        long deadlineMs = loop.nowMs() + timeoutMs;
+        return sync(timeoutMs)
+                .thenCompose(state -> state.containsDatasets(dataset)
+                        ? CompletableFuture.completedFuture(state)
+                        : recent(deadlineMs - loop.nowMs()));
+    }
+
+    /** See {@link Admin#syncWithAllRegions}. */
+    public CompletableFuture<Integer> syncWithAllRegions() {
+        List<CompletableFuture<Long>> offsets = cluster.regions().stream()
+                .map(name -> newestOffset(servers(name)))
+                .toList();
+        return CompletableFuture.allOf(offsets.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(all -> {
+                    List<Long> heard = offsets.stream()
+                            .map(CompletableFuture::join)
+                            .filter(offset -> offset >= 0)
+                            .toList();
+                    long newest = heard.stream().reduce(0L, Math::max);
+                    return await(state -> state.getNextOffset() >= newest, TarnClient.CONNECT_TIMEOUT_MS * 3)
+                            .thenApply(state -> heard.size());
+                });
+    }
+
+    /** -1 if none of the first few answers. */
+    private CompletableFuture<Long> newestOffset(List<String> servers) {
+        return servers.stream()
+                .limit(SYNC_SOURCES)
+                .map(address -> notableOffset(address, CATCH_UP_TIMEOUT_MS).exceptionally(failure -> -1L))
+                .reduce(CompletableFuture.completedFuture(-1L), (one, other) -> one.thenCombine(other, Math::max));
+    }
+
+    private CompletableFuture<ClusterState> provenFrom(long fromMs, long timeoutMs) {
+        if (follower.freshness().asOfMs() > fromMs) {
+            return CompletableFuture.completedFuture(state());
+        }
+        long deadlineMs = loop.nowMs() + timeoutMs;
+        CompletableFuture<ClusterState> proven = lifetime.bound(new CompletableFuture<>());
+        loop.execute(() -> prove(fromMs, deadlineMs, proven));
+        return proven;
+    }
+
+    private void prove(long askedMs, long deadlineMs, CompletableFuture<ClusterState> current) {
+        if (follower.freshness().asOfMs() > askedMs) {
+            current.complete(state());
+        } else if (loop.nowMs() >= deadlineMs) {
+            current.completeExceptionally(new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "No node in reach has a current control state: the controllers or the log are down, or this"
+                            + " region is cut off"));
+        } else if (!current.isDone()) {
+            follower.refresh();
+            loop.schedule(PROOF_POLL_MS, () -> prove(askedMs, deadlineMs, current));
+        }
+    }
+
+    /** Callers share the next round, since the running one may have been answered before they came. */
+    private CompletableFuture<ClusterState> joinNextSync() {
+        CompletableFuture<ClusterState> round = new CompletableFuture<>();
+        CompletableFuture<?> previous;
+        synchronized (this) {
+            if (nextSync != null) {
+                return nextSync;
+            }
+            nextSync = round;
+            previous = runningSync;
+            runningSync = round;
+        }
+        var unused = previous.thenCompose(done -> {
+                    synchronized (this) {
+                        nextSync = null;
+                    }
+                    return latestOffset();
+                })
+                .thenCompose(offset -> await(state -> state.getNextOffset() >= offset, CATCH_UP_TIMEOUT_MS))
+                .whenComplete((state, failure) -> round.complete(state()));
+        return round;
+    }
+
+    /**
+     * Asks a few servers at once and takes the first answer, so that a silent one costs nothing. Heartbeats are left
+     * out: they don't wake the follower's poll, so waiting for one would be slow.
+     */
+    private CompletableFuture<Long> latestOffset() {
+        CompletableFuture<Long> first = new CompletableFuture<>();
+        var unused = CompletableFuture.allOf(sources().stream()
+                        .limit(SYNC_SOURCES)
+                        .map(address -> notableOffset(address, SYNC_TIMEOUT_MS).thenAccept(first::complete))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((done, failure) -> first.complete(0L));
+        return first;
+    }
+
+    private CompletableFuture<Long> notableOffset(String address, long timeoutMs) {
+        Call call = Call.newBuilder()
+                .setSyncState(SyncState.newBuilder()
+                        .setNextOffset(state().getNextOffset())
+                        .setPosition(Lineage.position(state())))
+                .build();
+        return transport
+                .call(address, call, timeoutMs)
+                .thenApply(reply -> reply.getStateUpdate().getNotableOffset());
+    }
+
+    /**
+     * A few servers of each region, ours first, then the controllers, and then the other servers. So a silent region
+     * costs the same time whatever its size.
+     */
+    private List<String> sources() {
+        List<String> regions = regionsFromOurs();
+        List<List<String>> servers = regions.stream().map(this::servers).toList();
+        Set<String> sources = new LinkedHashSet<>();
+        servers.forEach(inRegion -> inRegion.stream().limit(SYNC_SOURCES).forEach(sources::add));
+        regions.forEach(name -> cluster.nodes(Role.CONTROLLER, name).forEach(node -> sources.add(node.address())));
+        servers.forEach(sources::addAll);
+        return List.copyOf(sources);
+    }
+
+    private List<String> servers(String inRegion) {
+        List<String> addresses = new ArrayList<>(States.servers(state(), inRegion).stream()
+                .filter(Server::getUp)
+                .map(Server::getAddress)
+                .toList());
+        if (addresses.isEmpty()) {
+            cluster.nodes(Role.SERVER, inRegion).forEach(node -> addresses.add(node.address()));
+        }
+        Collections.rotate(addresses, salt);
+        return addresses;
+    }
+
+    /** Controllers, the likeliest to answer first: those of live regions, and ours before the others. */
+    List<String> controllers() {
+        ClusterState state = state();
+        List<String> alive = new ArrayList<>();
+        List<String> rest = new ArrayList<>();
+        for (String name : regionsFromOurs()) {
+            if (States.alive(state, name)) {
+                alive.add(state.getRegionsOrThrow(name).getControllerAddress());
+            }
+            cluster.nodes(Role.CONTROLLER, name).stream()
+                    .map(NodeConfig::address)
+                    .forEach(rest::add);
+        }
+        alive.addAll(rest);
+        return alive.stream().distinct().toList();
+    }
+
+    private List<String> regionsFromOurs() {
+        List<String> regions = new ArrayList<>(cluster.regions());
+        Collections.rotate(regions, -regions.indexOf(region));
+        return regions;
+    }
+}

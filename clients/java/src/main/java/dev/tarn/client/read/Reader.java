@@ -1,0 +1,252 @@
+package dev.tarn.client.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tarn.client.Lifetime;
+import dev.tarn.client.ReadCache;
+import dev.tarn.client.ReadFuture;
+import dev.tarn.client.ReadMetrics;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.ReadResult;
+import dev.tarn.client.ReadSource;
+import dev.tarn.client.Session;
+import dev.tarn.client.TarnClient;
+import dev.tarn.client.ValueViews;
+import dev.tarn.client.cache.CacheUse;
+import dev.tarn.client.control.ControlView;
+import dev.tarn.client.route.Route;
+import dev.tarn.client.route.Router;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.get.View;
+import dev.tarn.protocol.runtime.Lane;
+import dev.tarn.protocol.runtime.Loop;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts batch-gets. The caller's thread encodes the keys, hashes them and looks them up in the cache. Then one lane owns
+ * the {@link Read} until it ends.
+ */
+public final class Reader implements ReadSource {
+    private static final long HORIZON_WAIT_MS = 5_000;
+
+    final Router router;
+    final Delivery delivery;
+
+    private final Loop loop;
+    private final ControlView control;
+    private final Lifetime lifetime;
+    private final ReadLane[] lanes;
+    private final @Nullable ReadCache ownCache;
+    private final AtomicInteger salts;
+    private final Map<String, ReadMeters> meters = new ConcurrentHashMap<>();
+
+    public Reader(
+            Loop loop,
+            List<Lane> lanes,
+            ControlView control,
+            Router router,
+            Codings codings,
+            Lifetime lifetime,
+            int salt) {
+        this.loop = loop;
+        this.lanes = lanes.stream().map(ReadLane::new).toArray(ReadLane[]::new);
+        this.control = control;
+        this.router = router;
+        this.lifetime = lifetime;
+        delivery = new Delivery(loop, control, codings, lifetime, this::restart);
+        ownCache = ReadCache.confirmed(this);
+        salts = new AtomicInteger(salt);
+    }
+
+    @Override
+    public CompletableFuture<ReadResult<byte[]>> read(
+            String name, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
+        return submit(name, keys, view, options, ValueViews::toArrays, false);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> read(
+            String name,
+            Function<Dataset, List<byte[]>> keys,
+            @Nullable View view,
+            ReadOptions options,
+            Function<ValueViews, R> shape) {
+        return submit(name, keys, view, options, shape, false);
+    }
+
+    @Override
+    public ReadResult<byte[]> readBlocking(
+            String name, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
+        return TarnClient.await(submit(name, keys, view, options, ValueViews::toArrays, true));
+    }
+
+    @Override
+    public ValueViews viewsBlocking(String name, Function<Dataset, List<byte[]>> keys, ReadOptions options) {
+        return TarnClient.await(submit(name, keys, null, options, Function.identity(), true));
+    }
+
+    private <R> CompletableFuture<R> submit(
+            String name,
+            Function<Dataset, List<byte[]>> keys,
+            @Nullable View view,
+            ReadOptions options,
+            Function<ValueViews, R> shape,
+            boolean blocking) {
+        long nowMs = loop.nowMs();
+        ReadRequest<R> request = new ReadRequest<>(
+                name,
+                keys,
+                view,
+                options,
+                nowMs + options.timeout().toMillis(),
+                shape,
+                new ReadFuture<>(this::isOwnThread),
+                metersOf(name),
+                loop.nowNanos());
+        if (options.cache() != null && options.cache().owner != this) {
+            request.fail(new TarnException(ErrorCode.INVALID, "The cache is another client's"));
+        } else if (blocking && isOwnThread()) {
+            request.fail(ReadFuture.waitRefused());
+        } else {
+            start(request, nowMs, false, blocking);
+        }
+        return request.result();
+    }
+
+    /** Names that are no dataset's share one entry, so that callers can't make the map grow. */
+    private ReadMeters metersOf(String name) {
+        ReadMeters known = meters.get(name);
+        return known != null
+                ? known
+                : meters.computeIfAbsent(
+                        control.state().containsDatasets(name) ? name : "", unused -> new ReadMeters());
+    }
+
+    public Map<String, ReadMetrics> metrics() {
+        Map<String, ReadMetrics> byDataset = new TreeMap<>();
+        meters.forEach((name, counts) -> byDataset.put(name, counts.snapshot()));
+        return byDataset;
+    }
+
+    @Override
+    public boolean isOwnThread() {
+        for (ReadLane lane : lanes) {
+            if (lane.lane.isCurrent()) {
+                return true;
+            }
+        }
+        return loop.isCurrent();
+    }
+
+    void restart(ReadRequest<?> request) {
+        start(request, loop.nowMs(), false, false);
+    }
+
+    /** A request that doesn't fit our state may fit a newer one, so it is refused only once we have synced. */
+    private void start(ReadRequest<?> request, long nowMs, boolean synced, boolean blocking) {
+        BatchGet get;
+        try {
+            get = prepare(request, nowMs);
+        } catch (RuntimeException e) {
+            ErrorCode code = TarnException.from(e).code();
+            if (!synced && (code == ErrorCode.NOT_FOUND || code == ErrorCode.INVALID)) {
+                request.after(syncToRefuse(request, nowMs), () -> start(request, loop.nowMs(), true, false));
+            } else if (!synced && code == ErrorCode.SESSION_AHEAD) {
+                request.after(awaitHorizon(request, nowMs), () -> start(request, loop.nowMs(), true, false));
+            } else {
+                request.fail(e);
+            }
+            return;
+        }
+        if (get.read().complete()) {
+            delivery.deliver(request, get.route(), get.batch, get.finish(router, nowMs));
+            return;
+        }
+        ReadLane lane = chooseLane(blocking);
+        lane.start(new Read(this, lane, request, get), blocking);
+        if (lifetime.closed()) {
+            request.fail(Lifetime.closedError());
+        }
+    }
+
+    /** A session may be of a newer dataset of the name. */
+    private CompletableFuture<?> syncToRefuse(ReadRequest<?> request, long nowMs) {
+        Session session = request.options().session();
+        return control.syncFor(request.dataset(), request.deadlineMs() - nowMs).thenCompose(state -> {
+            Dataset known = state.getDatasetsMap().get(request.dataset());
+            return session == null || known == null || session.fits(known)
+                    ? CompletableFuture.completedFuture(state)
+                    : control.recent(request.deadlineMs() - loop.nowMs());
+        });
+    }
+
+    private CompletableFuture<?> awaitHorizon(ReadRequest<?> request, long nowMs) {
+        Session session = requireNonNull(request.options().session());
+        return control.await(
+                        state -> States.dataset(state, request.dataset())
+                                .map(session::isCoveredBy)
+                                .orElse(true),
+                        Math.min(HORIZON_WAIT_MS, request.deadlineMs() - nowMs))
+                .exceptionally(failure -> null);
+    }
+
+    private BatchGet prepare(ReadRequest<?> request, long nowMs) {
+        if (lifetime.closed()) {
+            throw Lifetime.closedError();
+        }
+        Route route = router.find(request.dataset());
+        if (route == null) {
+            throw new TarnException(ErrorCode.NOT_FOUND, "There is no dataset named " + request.dataset());
+        }
+        long held = request.options().heldPush();
+        Dataset dataset = held == 0 ? route.dataset : PushSchemas.preview(route.dataset, held);
+        Batch batch = new Batch(
+                dataset, request.keys().apply(dataset), request.options().session());
+        ReadCache cache = cacheFor(request);
+        CacheUse use = cache == null ? null : new CacheUse(cache, batch, request.view(), route.versions);
+        return new BatchGet(request, batch, use, route, nowMs, salts.getAndIncrement());
+    }
+
+    private @Nullable ReadCache cacheFor(ReadRequest<?> request) {
+        if (request.view() instanceof View.Score || request.options().heldPush() != 0) {
+            return null;
+        }
+        ReadCache named = request.options().cache();
+        return named != null || request.view() != null ? named : ownCache;
+    }
+
+    /** A lane keeps its own reads. Another thread keeps to one lane while that keeps up, so that its reads share messages. One that blocks looks for an idle lane. */
+    private ReadLane chooseLane(boolean blocking) {
+        for (ReadLane lane : lanes) {
+            if (lane.lane.isCurrent()) {
+                return lane;
+            }
+        }
+        int usual = (int) (Thread.currentThread().getId() % lanes.length);
+        for (int i = 0; lanes.length > 1 && i < lanes.length; i++) {
+            ReadLane lane = lanes[(usual + i) % lanes.length];
+            if (blocking ? lane.isIdle() : !lane.lane.isBehind()) {
+                return lane;
+            }
+        }
+        return lanes[usual];
+    }
+
+    /** Call it once the lifetime has ended. */
+    public void close() {
+        for (ReadLane lane : lanes) {
+            lane.failAll();
+        }
+    }
+}

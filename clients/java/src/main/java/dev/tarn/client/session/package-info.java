@@ -1,0 +1,2 @@
+/** Encodes and shortens session tokens. Not part of the API. */
+package dev.tarn.client.session;

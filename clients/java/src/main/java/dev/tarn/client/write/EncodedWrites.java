@@ -1,0 +1,150 @@
+package dev.tarn.client.write;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.client.Write;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.ExpiryLimit;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Origin;
+import dev.tarn.records.StreamRecords;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** A batch of writes as log records. Making one checks them all. */
+final class EncodedWrites {
+    /** So that tiny writes, which cost nearly as much as small ones, can't queue in millions. */
+    private static final int OVERHEAD_BYTES = 128;
+
+    final Dataset dataset;
+    final List<Write> writes;
+    final byte[][] records;
+    final int[] partitions;
+
+    /** The writes stay in memory as they came, so they count at that size. */
+    private final int[] plainBytes;
+
+    private final boolean hasIds;
+    private final DatasetCodec codec;
+
+    EncodedWrites(Dataset dataset, List<Write> writes, UnaryOperator<StreamRecord> packer) {
+        Limits.check("The number of writes in a request", writes.size(), Limits.KEYS_PER_REQUEST);
+        this.dataset = dataset;
+        this.writes = List.copyOf(writes);
+        codec = DatasetCodec.of(dataset);
+        records = new byte[writes.size()][];
+        partitions = new int[writes.size()];
+        plainBytes = new int[writes.size()];
+        KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
+        long bytes = 0;
+        int index = 0;
+        boolean anyId = false;
+        for (Write write : writes) {
+            anyId |= !write.record().getIdBytes().isEmpty();
+            byte[] key = write.record().getKey().toByteArray();
+            Limits.checkKey(key);
+            partitions[index] = placement.partition(key);
+            StreamRecord record = checked(write.record());
+            plainBytes[index] = record.getSerializedSize();
+            records[index++] = packer.apply(record).toByteArray();
+            bytes += key.length + StreamRecords.valueBytes(write.record());
+            Limits.check("The size in bytes of a request's writes", bytes, Limits.REQUEST_BYTES);
+        }
+        hasIds = anyId;
+    }
+
+    /** What a write counts for in a queue. */
+    long bytes(int index) {
+        return (long) plainBytes[index] + OVERHEAD_BYTES;
+    }
+
+    long bytes() {
+        return IntStream.range(0, records.length).mapToLong(this::bytes).sum();
+    }
+
+    /** Whether any has an id. */
+    boolean hasIds() {
+        return hasIds;
+    }
+
+    /** The control format before which some server might skip one. */
+    int format() {
+        return writes.stream()
+                .mapToInt(write -> write.record().getFormat())
+                .max()
+                .orElse(1);
+    }
+
+    Optional<Long> earliestEventMs() {
+        return writes.stream()
+                .map(Write::record)
+                .filter(StreamRecord::hasEventMs)
+                .map(StreamRecord::getEventMs)
+                .min(Long::compare);
+    }
+
+    /** Bytes that would be corrupt in a store are merely invalid as input. */
+    private StreamRecord checked(StreamRecord record) {
+        try {
+            StreamRecord sound = validated(record);
+            return States.limitsExpiry(dataset)
+                    ? sound.toBuilder()
+                            .setExpiry(ExpiryLimit.getDefaultInstance())
+                            .build()
+                    : sound;
+        } catch (TarnException e) {
+            throw e.code() == ErrorCode.CORRUPT ? new TarnException(ErrorCode.INVALID, e.getMessage(), e) : e;
+        }
+    }
+
+    private StreamRecord validated(StreamRecord record) {
+        Limits.check("A value's size in bytes", StreamRecords.valueBytes(record), Limits.VALUE_BYTES);
+        if (codec.isBytes() && !record.hasPut() && !record.hasDelete()) {
+            throw invalid("holds opaque bytes, which have no fields to set");
+        }
+        StreamRecords.validate(record, codec, Origin.NEW);
+        checkOrder(record);
+        StreamRecord sent = StreamRecords.withNewestTies(record, codec);
+        OptionalInt schemaId = StreamRecords.schemaId(sent, codec);
+        return schemaId.isPresent() ? withFingerprint(sent, schemaId.getAsInt()) : sent;
+    }
+
+    ByteString key(int index) {
+        return writes.get(index).record().getKey();
+    }
+
+    /** Replicas apply a write that has no order, which would let an old event overwrite a new one. */
+    private void checkOrder(StreamRecord record) {
+        String column = dataset.getSpec().getOrderBy();
+        if (column.isEmpty()) {
+            if (record.hasOrder() || record.hasDeletesUpTo()) {
+                throw invalid("has no order column, so a delete takes no time");
+            }
+        } else if (record.hasAdd() || record.hasAppend()) {
+            if (StreamRecords.fields(record).containsFields(column)) {
+                throw invalid("is ordered by " + column + ", which nothing can be added to");
+            }
+        } else if (!record.hasDeletesUpTo()
+                && StreamRecords.order(record, column, codec).isEmpty()) {
+            throw invalid("is ordered by " + column + ", so each put, set and delete needs a value there");
+        }
+    }
+
+    private TarnException invalid(String what) {
+        return new TarnException(
+                ErrorCode.INVALID, "Dataset " + dataset.getSpec().getName() + " " + what);
+    }
+
+    private StreamRecord withFingerprint(StreamRecord record, int schemaId) {
+        long fingerprint = codec.schemas().fingerprint(schemaId);
+        return record.toBuilder().setSchemaFingerprint(fingerprint).build();
+    }
+}

@@ -1,0 +1,141 @@
+package dev.tarn.client.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the order of one dataset's writes to each key. Nothing orders the writes of two connections, so a key's on one
+ * end before its next is sent on another. Such turns would add up, so a batch that meets a sequence's writes at a key
+ * follows them on their connection if it may. Only the batches that share a key, or a sequence, wait for each other.
+ * The caller locks.
+ */
+@SuppressWarnings("UndefinedEquals") // Futures are meant to be compared by identity.
+final class KeyTurns {
+    /** Writes of a key that follow each other on one connection. */
+    private static final class Turn {
+        final Way via;
+        int unended;
+        /** Whose the last of them is, and its ticket's {@code released}. */
+        Way lastWay;
+
+        CompletableFuture<Void> released;
+        /** What the next of them waits for: the turn before, or one of its own that is not sent yet. */
+        @Nullable
+        CompletableFuture<Void> gate;
+        /** Set once another turn follows. */
+        @Nullable
+        CompletableFuture<Void> ended;
+
+        Turn(Ticket first) {
+            via = first.via;
+            lastWay = first.own;
+            released = first.released;
+        }
+    }
+
+    /** A batch's place in the turns of its keys. */
+    static final class Ticket {
+        final Way own;
+        /** The way whose connection carries it. */
+        final Way via;
+        /** The caller completes it once the batch is on that connection, or never will be. A sequence may hold it back. */
+        final CompletableFuture<Void> released = new CompletableFuture<>();
+
+        private final Turn[] turns;
+        /** Null if the batch can go at once. */
+        @Nullable
+        Wait waits;
+
+        private Ticket(Way own, Way via, int writes) {
+            this.own = own;
+            this.via = via;
+            turns = new Turn[writes];
+        }
+    }
+
+    /** {@code due} may complete under the caller's lock. It must complete {@code sent} once it has sent or refused the batch. */
+    record Wait(CompletableFuture<Void> due, CompletableFuture<Void> sent) {}
+
+    private final Map<ByteString, Turn> lastTurns = new HashMap<>();
+    private final Map<Way, CompletableFuture<Void>> lastWaiters = new HashMap<>();
+
+    /** In the order of the calls. */
+    Ticket enter(Way way, EncodedWrites writes) {
+        Ticket ticket = new Ticket(way, carrier(way, writes), writes.records.length);
+        Set<CompletableFuture<Void>> gates = new HashSet<>();
+        for (int i = 0; i < ticket.turns.length; i++) {
+            Turn turn = lastTurns.compute(writes.key(i), (key, last) -> next(last, ticket));
+            turn.unended++;
+            ticket.turns[i] = turn;
+            if (turn.gate != null && !turn.gate.isDone()) {
+                gates.add(turn.gate);
+            }
+            if (!turn.lastWay.equals(way) && !turn.released.isDone()) {
+                gates.add(turn.released);
+            }
+            turn.lastWay = way;
+            turn.released = ticket.released;
+        }
+        lastWaiters.values().removeIf(CompletableFuture::isDone);
+        if (lastWaiters.containsKey(way)) {
+            gates.add(lastWaiters.get(way));
+        }
+        if (!gates.isEmpty()) {
+            CompletableFuture<Void> sent = new CompletableFuture<>();
+            ticket.waits = new Wait(CompletableFuture.allOf(gates.toArray(CompletableFuture<?>[]::new)), sent);
+            for (Turn turn : ticket.turns) {
+                turn.gate = sent;
+            }
+            if (way.order != null) {
+                lastWaiters.put(way, sent);
+            }
+        }
+        return ticket;
+    }
+
+    private Way carrier(Way own, EncodedWrites writes) {
+        Way best = own.host != null && own.host.isBetterHostThan(own) ? own.host : own;
+        for (int i = 0; i < writes.records.length; i++) {
+            Turn last = lastTurns.get(writes.key(i));
+            if (last != null && last.via.isBetterHostThan(best)) {
+                best = last.via;
+            }
+        }
+        Way via = best.equals(own) || best.admitGuests(writes.records.length) ? best : own;
+        if (own.order != null) {
+            // A sequence's batches wait for each other, so each change of connection would hold up all that follow.
+            own.host = via;
+        }
+        return via;
+    }
+
+    /** Once for each write, be it saved, failed or never sent. */
+    void leave(Ticket ticket, EncodedWrites writes, int index) {
+        Turn turn = ticket.turns[index];
+        if (--turn.unended == 0 && !lastTurns.remove(writes.key(index), turn)) {
+            requireNonNull(turn.ended).complete(null);
+        }
+        if (!ticket.via.equals(ticket.own)) {
+            ticket.via.onGuestLeft();
+        }
+    }
+
+    private static Turn next(@Nullable Turn last, Ticket ticket) {
+        if (last != null && last.via.equals(ticket.via)) {
+            return last;
+        }
+        Turn turn = new Turn(ticket);
+        if (last != null) {
+            last.ended = new CompletableFuture<>();
+            turn.gate = last.ended;
+        }
+        return turn;
+    }
+}

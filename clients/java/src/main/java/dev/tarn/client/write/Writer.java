@@ -1,0 +1,336 @@
+package dev.tarn.client.write;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tarn.client.Lifetime;
+import dev.tarn.client.Session;
+import dev.tarn.client.Write;
+import dev.tarn.client.WriteResult;
+import dev.tarn.client.WriteSequence;
+import dev.tarn.client.control.Commands;
+import dev.tarn.client.control.ControlView;
+import dev.tarn.log.Log;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.AppendWindows;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.WriteRefusals;
+import dev.tarn.protocol.migrate.OldPushes;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Schemas;
+import dev.tarn.records.StreamRecords;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Appends writes to a dataset's stream log, each once. The {@link WriteQueue} decides when. */
+public final class Writer {
+    /** The schemas are those that the encoder needs the dataset to have. */
+    private record Request(
+            String name,
+            List<Schema> schemas,
+            Function<Dataset, List<Write>> encoder,
+            @Nullable Session session,
+            Supplier<Optional<TarnException>> lastRefusal,
+            Way way) {}
+
+    private static final int PACKERS = 64;
+
+    private final Loop loop;
+    private final Log log;
+    private final Way plain;
+    private final Lifetime lifetime;
+    private final ControlView control;
+    private final Commands commands;
+    private final Handover handover;
+    private final LossNews losses;
+    private final WriteQueue queue;
+    private final AtomicLong sequences = new AtomicLong();
+    private final boolean compresses = Boolean.parseBoolean(System.getProperty(PutPacker.ENABLED, "true"));
+    /** Datasets that share one may try a few values more or fewer. */
+    private final List<PutPacker> packers =
+            Stream.generate(PutPacker::new).limit(PACKERS).toList();
+
+    public Writer(Loop loop, Log log, ControlView control, Commands commands, Handover handover, Lifetime lifetime) {
+        this.handover = handover;
+        this.loop = loop;
+        this.log = log;
+        this.lifetime = lifetime;
+        plain = Way.plain(log);
+        this.control = control;
+        this.commands = commands;
+        losses = new LossNews(loop, log, control, lifetime);
+        queue = new WriteQueue(
+                loop,
+                lifetime,
+                control.follower.freshness()::asOfMs,
+                Runtime.getRuntime().maxMemory());
+    }
+
+    public CompletableFuture<WriteResult> write(
+            String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
+        return submit(new Request(name, schemas, encoder, session, Optional::empty, plain));
+    }
+
+    public CompletableFuture<WriteResult> write(
+            String name,
+            Function<Dataset, List<Write>> encoder,
+            @Nullable Session session,
+            Supplier<Optional<TarnException>> lastRefusal) {
+        return submit(new Request(name, List.of(), encoder, session, lastRefusal, plain));
+    }
+
+    /** @param inTurn is asked once nothing else keeps the batch from the log, and may refuse it */
+    public CompletableFuture<WriteResult> write(
+            String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Way way) {
+        Supplier<Optional<TarnException>> halted =
+                () -> inTurn.getAsBoolean() ? Optional.empty() : Optional.of(WriteSequence.halted());
+        return submit(new Request(name, List.of(), encoder, null, halted, way));
+    }
+
+    public WriteSequence sequence(String name) {
+        WindowOrder order = new WindowOrder(loop, lifetime);
+        return new WriteSequence(name, this, Way.sequence(log.haltingOnFailure(), order, sequences.incrementAndGet()));
+    }
+
+    private CompletableFuture<WriteResult> submit(Request request) {
+        if (NoLog.is(log)) {
+            return completedFuture(WriteResult.refused(NoLog.refusal()));
+        }
+        return queue.submit(request.name(), new Call(request, tryEncode(request, known(request.name()))));
+    }
+
+    public CompletableFuture<Void> room(String name) {
+        return queue.room(name);
+    }
+
+    public void close() {
+        queue.close();
+    }
+
+    private @Nullable Dataset known(String name) {
+        return control.state().getDatasetsMap().get(name);
+    }
+
+    private CompletableFuture<EncodedWrites> prepare(
+            Request request, @Nullable EncodedWrites early, CompletableFuture<?> synced, long deadlineMs) {
+        Dataset known = known(request.name());
+        if (early != null && known != null && known.getId() == early.dataset.getId() && isOpenFor(early, known)) {
+            return completedFuture(early);
+        }
+        EncodedWrites writes = tryEncode(request, known);
+        CompletableFuture<EncodedWrites> encoded = writes != null
+                ? completedFuture(writes)
+                : synced.thenCompose(done -> register(
+                                States.requireDataset(control.state(), request.name(), 0), request, deadlineMs))
+                        .thenApply(dataset -> encode(request, dataset));
+        return encoded.thenCompose(batch -> openStream(batch, deadlineMs));
+    }
+
+    private EncodedWrites encode(Request request, Dataset dataset) {
+        UnaryOperator<StreamRecord> packer = compresses && States.upgraded(control.state())
+                ? packers.get(Math.floorMod(dataset.getId(), PACKERS))::pack
+                : UnaryOperator.identity();
+        EncodedWrites writes = new EncodedWrites(dataset, request.encoder().apply(dataset), packer);
+        if (request.session() != null) {
+            request.session().bind(dataset);
+        }
+        return writes;
+    }
+
+    private @Nullable EncodedWrites tryEncode(Request request, @Nullable Dataset dataset) {
+        try {
+            return dataset == null ? null : encode(request, dataset);
+        } catch (RuntimeException mayFitANewerState) {
+            return null;
+        }
+    }
+
+    private CompletableFuture<Dataset> register(Dataset dataset, Request request, long deadlineMs) {
+        CompletableFuture<Dataset> registered = completedFuture(dataset);
+        for (Schema schema : request.schemas()) {
+            registered = registered.thenCompose(current -> register(current, schema, deadlineMs));
+        }
+        return registered;
+    }
+
+    /** Starts again from the newest schema whenever another writer was first. */
+    private CompletableFuture<Dataset> register(Dataset dataset, Schema schema, long deadlineMs) {
+        Schemas known = DatasetCodec.of(dataset).schemas();
+        if (known.find(schema).isPresent()) {
+            return completedFuture(dataset);
+        }
+        Command.Builder add = Command.newBuilder()
+                .setAddSchema(known.evolve(schema))
+                .setExtendsSchemas(known.newestId())
+                .setExtendsShown(PushSchemas.newestShown(dataset));
+        return commands.submit(dataset, add, deadlineMs - loop.nowMs())
+                .exceptionallyCompose(failure -> TarnException.from(failure).code() != ErrorCode.CONFLICT
+                        ? CompletableFuture.failedFuture(failure)
+                        : control.sync(deadlineMs - loop.nowMs()).thenCompose(state -> {
+                            Dataset now = States.requireDataset(
+                                    state, dataset.getSpec().getName(), dataset.getId());
+                            return now.getSchemasCount() > known.newestId()
+                                            || PushSchemas.newestShown(now) != add.getExtendsShown()
+                                    ? register(now, schema, deadlineMs)
+                                    : CompletableFuture.failedFuture(failure);
+                        }));
+    }
+
+    private CompletableFuture<EncodedWrites> openStream(EncodedWrites writes, long deadlineMs) {
+        if (isOpenFor(writes, writes.dataset) || writes.records.length == 0) {
+            return completedFuture(writes);
+        }
+        States.requireFormat(
+                control.state(),
+                writes.format(),
+                writes.format() == 2 ? "An add, an append or a write with an id" : "This kind of write");
+        Command.Builder open = writes.hasIds()
+                ? Command.newBuilder().setTakeIds(Nothing.getDefaultInstance())
+                : Command.newBuilder().setOpenStream(Nothing.getDefaultInstance());
+        Command.Builder timed = Command.newBuilder().setTakeEventTimes(Nothing.getDefaultInstance());
+        return commands.submit(writes.dataset, open, deadlineMs - loop.nowMs())
+                .thenCompose(opened -> bringsFirstEventTime(writes, opened)
+                        ? commands.submit(opened, timed, deadlineMs - loop.nowMs())
+                        : completedFuture(opened))
+                .thenApply(dataset -> writes);
+    }
+
+    private boolean bringsFirstEventTime(EncodedWrites writes, Dataset dataset) {
+        return !States.mayTakeEventTimes(control.state(), dataset)
+                && writes.earliestEventMs().isPresent();
+    }
+
+    private boolean isOpenFor(EncodedWrites writes, Dataset dataset) {
+        return dataset.getStreamed()
+                && (dataset.getTakesIds() || !writes.hasIds())
+                && !bringsFirstEventTime(writes, dataset)
+                && (States.inFormat(control.state(), StreamRecords.FORMAT)
+                        || States.inFormat(control.state(), writes.format()));
+    }
+
+    private static CompletableFuture<Long> append(Way way, Way via, Topic topic, EncodedWrites writes, int index) {
+        StreamRecord record = writes.writes.get(index).record();
+        int partition = writes.partitions[index];
+        if (way.order == null && !record.hasWindow()) {
+            return via.watch(via.log.append(topic, partition, writes.records[index]));
+        }
+        Supplier<CompletableFuture<Log.Saved>> append = () -> way.isClosed()
+                ? CompletableFuture.failedFuture(WriteSequence.closed())
+                : via.watch(via.log.appendTimed(topic, partition, writes.records[index]));
+        return (way.order == null ? append.get() : way.order.append(partition, record, append)).thenApply(saved -> {
+            if (!AppendWindows.admit(record, saved.appendTimeMs())) {
+                throw new TarnException(
+                        ErrorCode.UNAVAILABLE,
+                        "The write doesn't count: the log took it at "
+                                + Instant.ofEpochMilli(saved.appendTimeMs())
+                                + ", outside its window. It was held up, or this machine's clock is off");
+            }
+            return saved.offset();
+        });
+    }
+
+    private CompletableFuture<Void> join(Session session, Dataset dataset, int partition, long position) {
+        CompletableFuture<Void> handedOver =
+                session.awaitsHandover() ? handover.await(dataset, partition, position) : completedFuture(null);
+        return handedOver.thenAcceptBoth(
+                losses.versionFloor(dataset, partition),
+                (done, version) -> session.observe(version, partition, position));
+    }
+
+    private CompletableFuture<WriteResult> send(EncodedWrites writes, Request request, Way via, IntConsumer ended) {
+        Session session = request.session();
+        Topic topic = Topic.stream(writes.dataset);
+        TarnException refusal = WriteRefusals.of(
+                        control.state(), writes.dataset.getSpec().getName())
+                .or(() -> writes.earliestEventMs()
+                        .flatMap(ms -> OldPushes.refusalOfEvent(control.state(), request.name(), ms)))
+                .or(control::logLost)
+                .or(request.lastRefusal())
+                .orElse(null);
+        List<CompletableFuture<@Nullable TarnException>> failures = new ArrayList<>(writes.records.length);
+        for (int i = 0; i < writes.records.length; i++) {
+            int partition = writes.partitions[i];
+            int index = i;
+            CompletableFuture<Long> appended = refusal == null
+                    ? append(request.way(), via, topic, writes, i)
+                    : CompletableFuture.failedFuture(refusal);
+            CompletableFuture<Long> saved = appended.whenComplete((offset, failure) -> ended.accept(index));
+            CompletableFuture<Long> counted = saved.thenApply(offset -> pastCuts(writes.dataset, partition, offset));
+            CompletableFuture<?> done = session == null
+                    ? counted
+                    : counted.thenCompose(offset -> join(session, writes.dataset, partition, offset + 1));
+            failures.add(done.handle((unused, failure) -> failure == null ? null : TarnException.from(failure)));
+        }
+        return CompletableFuture.allOf(failures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(all -> WriteResult.of(
+                        failures.stream().map(CompletableFuture::join).toList()));
+    }
+
+    /** A log that has lost records gives their offsets out again, until its replicas have halted. */
+    private static long pastCuts(Dataset beforeSending, int partition, long offset) {
+        if (offset < States.reached(beforeSending, partition)) {
+            throw new TarnException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The log has lost records, and took the write below a version's cut, where it isn't read");
+        }
+        return offset;
+    }
+
+    private final class Call implements WriteQueue.Batch {
+        private final Request request;
+        private final @Nullable EncodedWrites encoded;
+        private final long deadlineMs = loop.nowMs() + Commands.TIMEOUT_MS;
+        /** Begun at once, so that a run of bad batches shares one wait and doesn't hold up the lane for one each. */
+        private final CompletableFuture<?> synced;
+
+        Call(Request request, @Nullable EncodedWrites encoded) {
+            this.request = request;
+            this.encoded = encoded;
+            synced = encoded == null ? control.syncFor(request.name(), Commands.TIMEOUT_MS) : completedFuture(null);
+        }
+
+        @Override
+        public @Nullable EncodedWrites encoded() {
+            return encoded;
+        }
+
+        @Override
+        public Way way() {
+            return request.way();
+        }
+
+        @Override
+        public boolean isReady() {
+            return encoded != null && isOpenFor(encoded, encoded.dataset);
+        }
+
+        @Override
+        public CompletableFuture<EncodedWrites> prepare() {
+            return Writer.this.prepare(request, encoded, synced, deadlineMs);
+        }
+
+        @Override
+        public CompletableFuture<WriteResult> send(EncodedWrites writes, Way via, IntConsumer ended) {
+            return Writer.this.send(writes, request, via, ended);
+        }
+    }
+}

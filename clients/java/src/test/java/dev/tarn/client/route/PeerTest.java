@@ -1,0 +1,24 @@
+package dev.tarn.client.route;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PeerTest {
+    @Test
+    void aServerWhoseFirstAnswerAfterAnOutageIsLateIsSoonProbedAgain() {
+        Peer peer = new Peer(0, "server:1", new Latency(true));
+        peer.suspect(Health.DOWN, 0);
+        for (long nowMs = 1_000; nowMs < 10_000; nowMs += 1_000) {
+            assertThat(peer.startProbe(nowMs)).isTrue();
+            peer.probed(false, nowMs, nowMs);
+        }
+        assertThat(peer.startProbe(10_000)).isTrue();
+        peer.probed(true, 10_000, 10_500);
+        assertThat(peer.health()).isEqualTo(Health.SLOW);
+
+        assertThat(peer.startProbe(10_550)).isTrue();
+        peer.probed(true, 10_550, 10_550);
+        assertThat(peer.health()).isEqualTo(Health.WELL);
+    }
+}

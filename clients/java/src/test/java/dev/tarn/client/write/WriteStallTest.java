@@ -1,0 +1,66 @@
+package dev.tarn.client.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.client.FakeCluster;
+import dev.tarn.client.RawDataset;
+import dev.tarn.client.Write;
+import dev.tarn.client.WriteResult;
+import dev.tarn.log.Topic;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WriteStallTest {
+    private static final Write PUT = Write.put(new byte[] {1}, new byte[] {1});
+    private static final Write FIRST_ID = Write.delete(new byte[] {2}).withId("first");
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final RawDataset dataset;
+
+    WriteStallTest() {
+        cluster.change(state -> state.setLogId(1));
+        dataset = cluster.connect().raw("d");
+        cluster.await(dataset.writeAsync(List.of(PUT))).requireSaved();
+        cluster.nodes("controller").forEach(node -> node.silent = true);
+    }
+
+    @Test
+    void aFirstIdThatNoControllerTakesHoldsUpNoOtherWriteForLong() {
+        var withIds = List.of(dataset.writeAsync(List.of(FIRST_ID)), dataset.writeAsync(List.of(FIRST_ID)));
+        var plain = dataset.writeAsync(List.of(PUT));
+
+        cluster.loop.runFor(WriteQueue.PATIENCE_MS + 1000);
+
+        assertThat(plain).as("the plain write").isCompletedWithValueMatching(WriteResult::saved);
+        cluster.nodes("controller").forEach(node -> node.silent = false);
+        cluster.loop.runFor(60_000);
+        assertThat(withIds).allMatch(write -> write.join().outcome() == WriteResult.Outcome.REFUSED);
+        assertThat(cluster.await(cluster.log.endOffsets(Topic.stream(1), FakeCluster.PARTITIONS)))
+                .as("records by partition")
+                .containsOnly(0L, 2L)
+                .containsOnlyOnce(2L);
+    }
+
+    @Test
+    void onceTheControllersHaveBeenAwayForThatLongItHoldsUpNoneAtAll() {
+        cluster.cutOff = true;
+        cluster.loop.runFor(WriteQueue.PATIENCE_MS + 1000);
+        var withId = dataset.writeAsync(List.of(FIRST_ID));
+        var plain = dataset.writeAsync(List.of(PUT));
+
+        cluster.loop.runFor(100);
+
+        assertThat(plain).isCompletedWithValueMatching(WriteResult::saved);
+        assertThat(withId.join().outcome()).isEqualTo(WriteResult.Outcome.REFUSED);
+    }
+
+    @Test
+    void oneThatHoldsUpNobodyWaitsForAController() {
+        var withId = dataset.writeAsync(List.of(FIRST_ID));
+        cluster.loop.runFor(WriteQueue.PATIENCE_MS + 1000);
+
+        cluster.nodes("controller").forEach(node -> node.silent = false);
+
+        cluster.await(withId).requireSaved();
+    }
+}
