@@ -6,6 +6,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Server;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.Collection;
@@ -50,7 +51,7 @@ public final class StreamedKeys {
                 .flatMap(region -> IntStream.range(0, dataset.getSpec().getPartitions())
                         .mapToObj(partition -> States.placement(dataset, region, partition)))
                 .flatMap(placement -> placement.getReplicasList().stream().limit(1))
-                .map(name -> state.getServersOrDefault(name, Server.getDefaultInstance()))
+                .map(name -> Servers.named(state, name))
                 .filter(Server::getUp)
                 .map(Server::getAddress);
     }

@@ -8,6 +8,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.Region;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.control.Servers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,9 +70,10 @@ class AdminTest {
 
     @Test
     void statusNamesTheFirstLiveReplicaAsLeader() {
-        cluster.change(state -> state.putServers(
+        cluster.change(state -> Servers.put(
+                state,
                 "west-0",
-                state.getServersOrThrow("west-0").toBuilder().setUp(false).build()));
+                Servers.named(state, "west-0").toBuilder().setUp(false).build()));
         assertThat(cluster.await(admin.status("d"))
                         .partitions()
                         .get(0)
@@ -84,9 +86,10 @@ class AdminTest {
     void verifyGetsAheadOfWritesSkipsTheDeadAndNamesWhoDiffers() {
         cluster.writeRate = 300;
         cluster.node("central-1").silent = true;
-        cluster.change(state -> state.putServers(
+        cluster.change(state -> Servers.put(
+                state,
                 "central-1",
-                state.getServersOrThrow("central-1").toBuilder().setUp(false).build()));
+                Servers.named(state, "central-1").toBuilder().setUp(false).build()));
         VerifyReport clean = cluster.await(admin.verify("d"));
         assertThat(clean).isEqualTo(new VerifyReport(1, 80, 9 * 8 - 6, List.of(), List.of()));
 

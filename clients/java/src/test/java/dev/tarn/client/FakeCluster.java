@@ -31,6 +31,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
@@ -87,7 +88,7 @@ public final class FakeCluster implements Transport {
                         .setAddress(add(name, Role.SERVER, region))
                         .setUp(true)
                         .build();
-                change(state -> state.putServers(name, server));
+                change(state -> Servers.put(state, name, server));
             }
         }
         putDataset(1, DatasetSpec.newBuilder().setName("d"));

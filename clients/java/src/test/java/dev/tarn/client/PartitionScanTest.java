@@ -79,7 +79,7 @@ class PartitionScanTest {
 
     private void stand(String server, RowPage.Builder standing) {
         standings.put(
-                state.getServersOrThrow(server).getAddress(),
+                dev.tarn.protocol.control.Servers.named(state, server).getAddress(),
                 standing.setLast(true).build());
     }
 

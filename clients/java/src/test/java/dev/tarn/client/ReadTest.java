@@ -9,6 +9,7 @@ import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.control.Servers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -179,10 +180,12 @@ class ReadTest {
     }
 
     private void setWarming(String servers, boolean warming) {
-        cluster.change(state -> List.copyOf(state.getServersMap().values()).stream()
+        cluster.change(state -> List.copyOf(Servers.of(state).values()).stream()
                 .filter(server -> server.getName().contains(servers))
-                .forEach(server -> state.putServers(
-                        server.getName(), server.toBuilder().setWarming(warming).build())));
+                .forEach(server -> Servers.put(
+                        state,
+                        server.getName(),
+                        server.toBuilder().setWarming(warming).build())));
         loop.runFor(1000);
     }
 

@@ -26,6 +26,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.security.Keyring;
@@ -168,9 +169,8 @@ public final class BrokerNode implements RunningNode {
                 ControlFold.EMPTY);
         follower.addListener(state -> {
             roster.follow(state.getMembers());
-            recordedServers = state.getServersMap().values().stream()
-                    .map(Server::getAddress)
-                    .toList();
+            recordedServers =
+                    Servers.of(state).values().stream().map(Server::getAddress).toList();
         });
         follower.start();
         return follower::state;

@@ -9,6 +9,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -211,7 +212,7 @@ final class LossFence {
                 .flatMap(dataset -> dataset.getPlacementsMap().keySet().stream()
                         .map(region -> States.placement(dataset, region, partition.partition())))
                 .flatMap(line -> Stream.concat(line.getReplicasList().stream(), line.getJoiningList().stream()))
-                .filter(known::containsServers)
+                .filter(Servers.of(known)::containsKey)
                 .filter(server -> Optional.ofNullable(heard.get(server))
                         .filter(Testimony::hasOpened)
                         .isEmpty())

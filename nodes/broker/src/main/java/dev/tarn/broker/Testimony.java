@@ -15,6 +15,7 @@ import dev.tarn.protocol.LogNotes;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.OldPrograms;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,7 +39,7 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
     /** Those of the cluster file count only until the control state is known. */
     static List<Server> servers(ClusterConfig cluster, ClusterState state) {
         if (state.getNextOffset() > 0) {
-            return List.copyOf(state.getServersMap().values());
+            return List.copyOf(Servers.of(state).values());
         }
         return cluster.nodes(Role.SERVER).stream()
                 .map(node -> Server.newBuilder()

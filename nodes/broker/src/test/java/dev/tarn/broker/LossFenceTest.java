@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import dev.tarn.broker.LossFence.End;
 import dev.tarn.broker.copy.Tail;
 import dev.tarn.log.KafkaLayout;
@@ -14,6 +15,7 @@ import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.control.Servers;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +49,7 @@ class LossFenceTest {
                                     .addJoining("b"))
                             .build());
     private final ClusterState.Builder state =
-            ClusterState.newBuilder().setNextOffset(100).putServers("a", A).putServers("b", B);
+            Servers.putAll(ClusterState.newBuilder().setNextOffset(100), ImmutableMap.of("a", A, "b", B));
     private final Map<Server, ServerReport> reports = new HashMap<>();
     private final LossFence fence =
             new LossFence(layout, () -> state.putDatasets("d", dataset.build()).build(), 1_000);
@@ -109,7 +111,7 @@ class LossFenceTest {
 
     @Test
     void onlyANewerLossHoldsAReleasedStreamAgain() {
-        state.removeServers("b");
+        Servers.removeIf(state, B::equals);
         assertThat(review()).isEmpty();
         fence.raise(1_000);
         assertThat(fence.holds(copy)).isFalse();

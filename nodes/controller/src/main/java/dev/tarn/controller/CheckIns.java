@@ -6,6 +6,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.config.Memberships;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import java.util.Optional;
 
@@ -44,7 +45,7 @@ final class CheckIns {
         if (!state.containsRegions(server.getRegion())) {
             return Optional.of("Region " + server.getRegion() + " has no controllers, so a server can't join it");
         }
-        Server known = state.getServersOrDefault(server.getName(), Server.getDefaultInstance());
+        Server known = Servers.named(state, server.getName());
         if (known.getUp()
                 && States.alive(state, known.getRegion())
                 && !known.getAddress().equals(server.getAddress())) {

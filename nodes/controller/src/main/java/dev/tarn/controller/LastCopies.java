@@ -8,6 +8,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.List;
@@ -42,7 +43,7 @@ record LastCopies(Loop loop, Log log) {
                                 .map(region -> States.placement(dataset, region, partition))
                                 .flatMap(line ->
                                         Stream.concat(line.getReplicasList().stream(), line.getJoiningList().stream()))
-                                .anyMatch(server -> before.containsServers(server) && !after.containsServers(server)))
+                                .anyMatch(server -> Servers.has(before, server) && !Servers.has(after, server)))
                 .boxed()
                 .toList();
     }

@@ -7,6 +7,7 @@ import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import java.util.HashMap;
@@ -78,13 +79,12 @@ final class Membership {
 
     /** Takes in the servers that the control state lists, and forgets those that were removed from it. */
     void follow(ClusterState state) {
-        for (Server server : state.getServersMap().values()) {
+        for (Server server : Servers.of(state).values()) {
             if (server.getRegion().equals(region)) {
                 members.computeIfAbsent(server.getName(), _ -> unheard(server)).recorded = server;
             }
         }
-        members.entrySet()
-                .removeIf(entry -> entry.getValue().recorded != null && !state.containsServers(entry.getKey()));
+        members.entrySet().removeIf(entry -> entry.getValue().recorded != null && !Servers.has(state, entry.getKey()));
     }
 
     private static Member unheard(Server server) {

@@ -15,6 +15,7 @@ import dev.tarn.proto.RegionReport;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.UpdateServers;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayList;
@@ -123,7 +124,7 @@ final class RegionManager {
         ClusterState state = log.state();
         // Most records are other regions' progress. Comparing is cheap, since unchanged parts are the same objects.
         List<Object> facts = List.of(
-                List.copyOf(state.getServersMap().values()),
+                List.copyOf(Servers.of(state).values()),
                 List.copyOf(state.getDatasetsMap().values()));
         if (!facts.equals(reviewedFacts)) {
             reviewedFacts = facts;

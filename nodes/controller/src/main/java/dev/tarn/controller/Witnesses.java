@@ -16,6 +16,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.Snapshots;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Transport;
@@ -69,7 +70,7 @@ public record Witnesses(
             return this;
         }
         Map<String, Server> all = new TreeMap<>(Maps.uniqueIndex(servers, Server::getName));
-        all.putAll(state.getServersMap());
+        all.putAll(Servers.of(state));
         return new Witnesses(lastSeen, List.copyOf(all.values()), transport);
     }
 

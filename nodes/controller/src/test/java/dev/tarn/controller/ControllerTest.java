@@ -30,6 +30,7 @@ import dev.tarn.proto.Server;
 import dev.tarn.proto.SetDrained;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import java.util.Collections;
@@ -201,7 +202,7 @@ class ControllerTest {
         cluster.paused.clear();
         for (int i = 0; i < 300; i++) {
             loop.runFor(10);
-            assertThat(cluster.state().getServersMap().values()).allMatch(Server::getUp);
+            assertThat(Servers.of(cluster.state()).values()).allMatch(Server::getUp);
         }
         assertThat(States.healthy(cluster.state(), "east")).isTrue();
     }
@@ -220,10 +221,10 @@ class ControllerTest {
         loop.runUntil(8000, () -> replicasOn("east-s0") == 0);
         cluster.run(command().setRemoveServer("east-s0"));
         loop.runFor(1000);
-        assertThat(cluster.state().containsServers("east-s0")).isFalse();
+        assertThat(Servers.has(cluster.state(), "east-s0")).isFalse();
         cluster.paused.clear();
         loop.runFor(5000);
-        assertThat(cluster.state().containsServers("east-s0")).isFalse();
+        assertThat(Servers.has(cluster.state(), "east-s0")).isFalse();
         cluster.run(command().setDrainServer(SetDrained.newBuilder().setName("east-s0")));
         loop.runUntil(5000, () -> replicasOn("east-s0") == 9);
     }
@@ -257,8 +258,8 @@ class ControllerTest {
         loop.runFor(300);
         cluster.servers.get("east-s2").report();
         cluster.paused.add("east-s2");
-        loop.runUntil(2300, () -> !cluster.state().getServersOrThrow("east-s1").getUp());
-        assertThat(cluster.state().getServersOrThrow("east-s2").getUp()).isFalse();
+        loop.runUntil(2300, () -> !Servers.named(cluster.state(), "east-s1").getUp());
+        assertThat(Servers.named(cluster.state(), "east-s2").getUp()).isFalse();
     }
 
     @Test
@@ -270,7 +271,7 @@ class ControllerTest {
         for (String server : crowd.subList(0, 3)) {
             cluster.paused.remove(server);
             loop.runFor(400);
-            assertThat(cluster.state().getServersOrThrow(server).getUp()).isTrue();
+            assertThat(Servers.named(cluster.state(), server).getUp()).isTrue();
             assertThat(cluster.lines("east")).isEqualTo(before);
         }
         loop.runUntil(

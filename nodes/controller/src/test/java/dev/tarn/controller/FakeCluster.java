@@ -30,6 +30,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
@@ -172,7 +173,7 @@ final class FakeCluster implements Transport {
     /** One that no controller's cluster file lists. */
     void addServer(String name, String region) {
         servers.put(name, new FakeServer(node(name, Role.SERVER, region)));
-        loop.runUntil(5000, () -> state().containsServers(name));
+        loop.runUntil(5000, () -> Servers.has(state(), name));
     }
 
     private static NodeConfig node(String name, Role role, String region) {

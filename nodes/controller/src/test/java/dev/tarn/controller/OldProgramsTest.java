@@ -23,6 +23,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.Snapshots;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
@@ -138,14 +139,14 @@ class OldProgramsTest {
         cluster.oldServers.put("west-s3", 0);
         cluster.loop.runFor(60_000);
         assertThat(States.format(cluster.state())).isEqualTo(ControlFold.FORMAT);
-        assertThat(cluster.state().getServersOrThrow("west-s3").getUp()).isFalse();
+        assertThat(Servers.named(cluster.state(), "west-s3").getUp()).isFalse();
     }
 
     @Test
     void aServerOfTheLastReleaseKeepsTheClusterInItsFormat() throws IOException {
         startIn(3);
         assertThat(States.format(cluster.state())).isEqualTo(3);
-        assertThat(cluster.state().getServersOrThrow("west-s3").getUp()).isTrue();
+        assertThat(Servers.named(cluster.state(), "west-s3").getUp()).isTrue();
         assertThat(refusalOfAServerThatNamesNoFormat()).doesNotContain("Upgrade");
         LogPosition old = knowing(3);
 
@@ -163,14 +164,14 @@ class OldProgramsTest {
 
         cluster.oldServers.put("west-s3", 3);
         cluster.loop.runUntil(
-                30_000, () -> !cluster.state().getServersOrThrow("west-s3").getUp());
+                30_000, () -> !Servers.named(cluster.state(), "west-s3").getUp());
     }
 
     private String refusalOfAServerThatNamesNoFormat() {
         CheckIn checkIn = CheckIn.newBuilder()
                 .setNode("west-s3")
                 .setMembers(cluster.state().getMembers())
-                .setServer(cluster.state().getServersOrThrow("west-s3"))
+                .setServer(Servers.named(cluster.state(), "west-s3"))
                 .build();
         return CheckIns.answer(cluster.state(), checkIn).getCheckInResult().getRefusal();
     }

@@ -18,6 +18,7 @@ import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
 import java.util.List;
@@ -115,7 +116,7 @@ class ShortagesTest {
     void theFirstProcessKeepsANameUntilItFallsSilent() {
         Call second = Call.newBuilder()
                 .setReport(ServerReport.newBuilder()
-                        .setServer(cluster.state().getServersOrThrow("east-s0"))
+                        .setServer(Servers.named(cluster.state(), "east-s0"))
                         .setPosition(Lineage.position(cluster.state()))
                         .setProcessId(2))
                 .build();

@@ -23,6 +23,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.status.Overview;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,8 +57,8 @@ final class LargeCluster {
             boolean up = !region.equals("west") || i < servers;
             Server.Builder server =
                     Server.newBuilder().setName(name).setRegion(region).setUp(up);
-            state.putServers(
-                    name, server.setZone(up ? "rack-" + i / 40 : MARKUP).build());
+            Servers.put(
+                    state, name, server.setZone(up ? "rack-" + i / 40 : MARKUP).build());
             if (up) {
                 report.addServers(ServerVitals.newBuilder()
                         .setName(name)

@@ -10,6 +10,7 @@ import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Transport;
@@ -30,7 +31,8 @@ class ServerWatchTest implements Transport {
             state.putRegions(region, Region.getDefaultInstance());
             for (int i = 0; i < 10; i++) {
                 String name = region + i;
-                state.putServers(
+                Servers.put(
+                        state,
                         name,
                         Server.newBuilder()
                                 .setName(name)

@@ -10,6 +10,7 @@ import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.work.Resources;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ record Errands(NodeConfig node, Resources resources, Supplier<ClusterState> stat
         String server = States.dataset(latest, datasetId)
                 .flatMap(now -> replica(now, partition, turn))
                 .orElseThrow(() -> new TarnException(ErrorCode.UNAVAILABLE, "A partition has no replica"));
-        return task.run(latest.getServersOrThrow(server).getAddress(), partition, turn)
+        return task.run(Servers.named(latest, server).getAddress(), partition, turn)
                 .exceptionallyCompose(failure -> turn + 1 < TRIES_PER_PARTITION && isRunning(datasetId, pushId)
                         ? attempt(datasetId, pushId, partition, turn + 1, task)
                         : CompletableFuture.failedFuture(failure));

@@ -16,6 +16,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.StateSources;
 import dev.tarn.protocol.get.GetReply;
@@ -216,8 +217,8 @@ public final class ServerCore implements CallHandler {
     private void followControl() {
         replicas.follow(control.freshness());
         ready = !warming
-                && control.state().containsServers(node.name())
-                && !control.state().getServersOrThrow(node.name()).getWarming()
+                && Servers.has(control.state(), node.name())
+                && !Servers.named(control.state(), node.name()).getWarming()
                 && reporter.refusal().isEmpty()
                 && replicas.allServing();
     }

@@ -29,6 +29,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.control.States;
 import java.nio.file.Path;
@@ -76,8 +77,8 @@ final class Rig implements AutoCloseable {
                     1,
                     dir.resolve(name).toString());
             nodes.add(node);
-            state.putServers(
-                    name, Server.newBuilder().setAddress(node.address()).build());
+            Servers.put(
+                    state, name, Server.newBuilder().setAddress(node.address()).build());
             state.putRegions(
                     region, Region.newBuilder().setControllerAddress(CONTROLLER).build());
         }

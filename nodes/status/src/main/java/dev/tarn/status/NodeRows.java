@@ -12,6 +12,7 @@ import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerVitals;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import java.util.Locale;
 import java.util.Map;
@@ -67,7 +68,7 @@ final class NodeRows {
 
     ArrayNode toJson() {
         for (NodeConfig node : overview.cluster().nodes()) {
-            if (node.region().equals(region) && !overview.state().containsServers(node.name())) {
+            if (node.region().equals(region) && !Servers.has(overview.state(), node.name())) {
                 ObjectNode row = add(node.name(), node.role(), state(node));
                 NodeReport report = overview.reports().get(node.name());
                 if (report != null && report.hasVitals()) {

@@ -8,13 +8,13 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.InetAddresses;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.ClusterState;
-import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -200,8 +200,7 @@ public final class LocalCluster {
     private boolean allHaveJoined(ClusterState state) {
         return config.regions().stream().allMatch(region -> States.alive(state, region))
                 && config.nodes(Role.SERVER).stream()
-                        .allMatch(node -> state.getServersOrDefault(node.name(), Server.getDefaultInstance())
-                                .getUp());
+                        .allMatch(node -> Servers.named(state, node.name()).getUp());
     }
 
     private Path dir() {

@@ -3,6 +3,7 @@ package dev.tarn.client.control;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Server;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import java.util.List;
 
@@ -13,8 +14,8 @@ public final class Placements {
     /** The servers that hold a partition in a region, in line. */
     public static List<Server> replicas(ClusterState state, Dataset dataset, String region, int partition) {
         return States.placement(dataset, region, partition).getReplicasList().stream()
-                .filter(state::containsServers)
-                .map(state::getServersOrThrow)
+                .filter(Servers.of(state)::containsKey)
+                .map(name -> Servers.named(state, name))
                 .toList();
     }
 

@@ -4,6 +4,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Lane;
@@ -48,7 +49,7 @@ public final class Peers {
     synchronized void update(ClusterState state) {
         byAddress
                 .keySet()
-                .retainAll(state.getServersMap().values().stream()
+                .retainAll(Servers.of(state).values().stream()
                         .map(Server::getAddress)
                         .collect(Collectors.toSet()));
         Set<String> wasInService = inService;

@@ -8,6 +8,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
@@ -80,7 +81,7 @@ public final class Router {
         long nextFreshAsOfMs = follower.freshness().asOfMs();
         ClusterState next = follower.state();
         ClusterState previous = state;
-        boolean serversChanged = !next.getServersMap().equals(previous.getServersMap());
+        boolean serversChanged = !Servers.of(next).equals(Servers.of(previous));
         if (serversChanged) {
             peers.update(next);
         }
@@ -122,7 +123,7 @@ public final class Router {
                 dataset.getPlacementsMap().keySet().stream().sorted().toList();
         Map<String, Replica> byServer = new HashMap<>();
         Function<String, @Nullable Replica> find =
-                name -> state.containsServers(name) ? replica(state.getServersOrThrow(name), serving) : null;
+                name -> Servers.has(state, name) ? replica(Servers.named(state, name), serving) : null;
         Replica[][] replicas =
                 reusable == null ? new Replica[dataset.getSpec().getPartitions()][] : reusable.replicas.clone();
         List<Replica> line = new ArrayList<>();

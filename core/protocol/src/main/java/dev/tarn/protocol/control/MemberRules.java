@@ -66,9 +66,7 @@ final class MemberRules {
 
     private static void retire(ClusterState.Builder state, String region) {
         state.removeRegions(region);
-        List.copyOf(state.getServersMap().values()).stream()
-                .filter(server -> server.getRegion().equals(region))
-                .forEach(server -> state.removeServers(server.getName()));
+        Servers.removeIf(state, server -> server.getRegion().equals(region));
         for (Dataset dataset : List.copyOf(state.getDatasetsMap().values())) {
             state.putDatasets(
                     dataset.getSpec().getName(),

@@ -148,7 +148,7 @@ final class PushRules {
 
     private static void checkRoom(ClusterState.Builder state, Dataset.Builder dataset, long bytes) {
         for (String region : States.healthyRegions(state)) {
-            long servers = state.getServersMap().values().stream()
+            long servers = Servers.of(state).values().stream()
                     .filter(server -> server.getUp() && server.getRegion().equals(region))
                     .count();
             long copies = Math.max(1, Math.min(servers, States.replicas(dataset.getSpec())));

@@ -7,6 +7,8 @@ import dev.tarn.proto.RegionProgress;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.SetDrained;
 import dev.tarn.proto.UpdateServers;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.TreeSet;
 
 /** The fold's rules for controllers, regions and servers. */
@@ -62,18 +64,19 @@ final class RegionRules {
     }
 
     static void updateServers(ClusterState.Builder state, String region, UpdateServers update) {
+        Map<String, Server> changed = new LinkedHashMap<>();
         for (Server server : update.getServersList()) {
             if (States.upgraded(state)
                     && States.refusal(state, region, server.getName()).isPresent()) {
                 continue;
             }
             // Only a user's command drains or restores a server.
-            boolean drained = state.getServersOrDefault(server.getName(), Server.getDefaultInstance())
-                    .getDrained();
-            state.putServers(
+            boolean drained = Servers.named(state, server.getName()).getDrained();
+            changed.put(
                     server.getName(),
                     server.toBuilder().setRegion(region).setDrained(drained).build());
         }
+        Servers.putAll(state, changed);
     }
 
     static void drainRegion(ClusterState.Builder state, SetDrained drain) {
@@ -92,23 +95,24 @@ final class RegionRules {
             MemberRules.readmit(state, drain.getName());
             return;
         }
-        if (!state.containsServers(drain.getName())) {
+        if (!Servers.has(state, drain.getName())) {
             throw Rejections.notFound("There is no server named " + drain.getName());
         }
-        Server server = state.getServersOrThrow(drain.getName());
-        state.putServers(
+        Server server = Servers.named(state, drain.getName());
+        Servers.put(
+                state,
                 drain.getName(),
                 server.toBuilder().setDrained(drain.getDrained()).build());
     }
 
     static void removeServer(ClusterState.Builder state, String name) {
-        if (state.getServersOrDefault(name, Server.getDefaultInstance()).getUp()) {
+        if (Servers.named(state, name).getUp()) {
             throw Rejections.conflict("Server " + name + " is running. Drain it and stop it, then remove it");
         }
-        if (States.upgraded(state) && state.containsServers(name)) {
+        if (States.upgraded(state) && Servers.has(state, name)) {
             MemberRules.bar(state, name);
         }
-        state.removeServers(name);
+        Servers.removeIf(state, server -> server.getName().equals(name));
     }
 
     private static Region region(ClusterState.Builder state, String name) {

@@ -90,7 +90,7 @@ public final class States {
             return Optional.of("Server " + server + " was removed from the cluster. To let it join again: tarn server"
                     + " restore " + server);
         }
-        return Optional.ofNullable(state.getServersMap().get(server))
+        return Optional.ofNullable(Servers.of(state).get(server))
                 .filter(known -> !known.getRegion().equals(region))
                 .map(known -> "The name " + server + " belongs to a server of region " + known.getRegion());
     }
@@ -160,7 +160,7 @@ public final class States {
 
     /** A region's servers, sorted by name. */
     public static List<Server> servers(ClusterState state, String region) {
-        return state.getServersMap().values().stream()
+        return Servers.of(state).values().stream()
                 .filter(server -> server.getRegion().equals(region))
                 .sorted(Comparator.comparing(Server::getName))
                 .toList();

@@ -18,6 +18,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -116,7 +117,7 @@ public final class ControlBench implements AutoCloseable {
         Set<String> seenUp = new HashSet<>();
         Set<String> flapped = new HashSet<>();
         await("all servers to be up", () -> {
-            for (Server server : plane.state().getServersMap().values()) {
+            for (Server server : Servers.of(plane.state()).values()) {
                 if (server.getUp()) {
                     seenUp.add(server.getName());
                 } else if (seenUp.contains(server.getName())) {
@@ -228,7 +229,7 @@ public final class ControlBench implements AutoCloseable {
         await(
                 "all to be down",
                 () -> dead.stream()
-                        .noneMatch(name -> plane.state().getServersOrThrow(name).getUp()));
+                        .noneMatch(name -> Servers.named(plane.state(), name).getUp()));
         Usage before = usage();
         Stopwatch watch = Stopwatch.createStarted();
         datasets.append(dead.stream().map(name -> Command.newBuilder().setRemoveServer(name)));
@@ -312,9 +313,7 @@ public final class ControlBench implements AutoCloseable {
     }
 
     private long serversUp() {
-        return plane.state().getServersMap().values().stream()
-                .filter(Server::getUp)
-                .count();
+        return Servers.of(plane.state()).values().stream().filter(Server::getUp).count();
     }
 
     private Version currentVersion() {

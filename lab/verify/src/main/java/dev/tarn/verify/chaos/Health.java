@@ -7,8 +7,8 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.ReplicaReport;
-import dev.tarn.proto.Server;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.verify.chaos.bed.Testbed;
 import java.util.Optional;
@@ -30,8 +30,7 @@ final class Health {
             }
         }
         for (LocalNode server : bed.nodes(Role.SERVER)) {
-            if (!state.getServersOrDefault(server.name(), Server.getDefaultInstance())
-                    .getUp()) {
+            if (!Servers.named(state, server.name()).getUp()) {
                 return Optional.of(server.name() + " counts as down");
             }
         }

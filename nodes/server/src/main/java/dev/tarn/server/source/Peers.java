@@ -2,6 +2,7 @@ package dev.tarn.server.source;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Server;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.host.Holder;
 import dev.tarn.server.host.Host;
@@ -50,7 +51,7 @@ public record Peers(Host host, Dataset dataset, int partition) {
     }
 
     private List<String> addresses(Stream<String> names) {
-        return names.map(host.state().get().getServersMap()::get)
+        return names.map(Servers.of(host.state().get())::get)
                 .filter(Objects::nonNull)
                 .map(Server::getAddress)
                 .toList();

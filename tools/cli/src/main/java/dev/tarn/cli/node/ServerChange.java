@@ -7,6 +7,7 @@ import dev.tarn.cli.Output;
 import dev.tarn.client.Admin;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Servers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -41,7 +42,7 @@ abstract class ServerChange extends AdminCommand {
         @Override
         protected void run(Admin admin) {
             // The fold accepts an unknown name, so that a resent command is harmless.
-            if (!admin.state().containsServers(server)) {
+            if (!Servers.has(admin.state(), server)) {
                 throw new TarnException(ErrorCode.NOT_FOUND, "The cluster has no server named " + server);
             }
             await(admin.removeServer(server));
