@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.hash.Hashing;
 import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.EntryLayout;
+import dev.tarn.store.io.NativeMemory;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
@@ -25,8 +26,8 @@ final class BaseIndexer {
     private static final int BATCH = 64;
     private static final int SLICE_BYTES = 1 << 20;
 
-    /** For the tables that are being built, beside the heap. */
-    private static final MemoryBudget TABLES = MemoryBudget.shareOfHeap(2);
+    /** For the tables that are being built, beside the heap. They come at once, so they must fit in a server's reserve. */
+    private static final MemoryBudget TABLES = MemoryBudget.shareOfHeap(8);
 
     /** Ordinary keys pass half a slot each. Keys that were made to collide pass n^2/2, which this allows for 11,000. */
     private static final long SPARE_PROBES = 1L << 26;
@@ -64,7 +65,7 @@ final class BaseIndexer {
             // The file may be a retired base's.
             index.truncate(start + bytes);
             MemorySegment table =
-                    inMemory ? arena.allocate(bytes, BaseSlots.SLOT_BYTES) : mapZeros(index, start, bytes, arena);
+                    inMemory ? NativeMemory.allocateZeroed(bytes, arena) : mapZeros(index, start, bytes, arena);
             new BaseIndexer(file.path(), expected, table).fill(blocks, known);
             if (inMemory) {
                 for (long at = 0; at < bytes; at += SLICE_BYTES) {

@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import com.google.common.primitives.Ints;
 import dev.tarn.protocol.TarnException;
 import java.io.File;
 import java.nio.file.Path;
@@ -67,7 +68,8 @@ final class Compactor {
         Optional<Segment> finished = withoutHints();
         finished.ifPresent(segment -> {
             sync(List.of(segment));
-            SegmentHints.write(segment, table.hasher, table.index().keys());
+            SegmentHints.write(
+                    segment, table.hasher, Ints.saturatedCast(table.index().keys()));
         });
         return deleted || finished.isPresent();
     }

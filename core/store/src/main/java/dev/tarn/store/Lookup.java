@@ -4,7 +4,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.store.LookupBatch.Result;
-import dev.tarn.store.io.Libc;
+import dev.tarn.store.io.NativeMemory;
 import java.lang.foreign.Arena;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +108,7 @@ public final class Lookup {
 
     private Result read(ColdEntry entry) {
         try (Arena arena = Arena.ofConfined()) {
-            if (!entry.fetchFromMemory(Libc.allocate(entry.bufferBytes(), arena), 0)) {
+            if (!entry.fetchFromMemory(NativeMemory.allocate(entry.bufferBytes(), arena), 0)) {
                 if (coldPages == ColdPagePolicy.SKIP) {
                     throw new Cold();
                 }

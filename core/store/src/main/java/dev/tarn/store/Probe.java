@@ -35,6 +35,7 @@ final class Probe {
     private @Nullable Source source;
     private @Nullable Mapping mapping;
     private long indexHash;
+    private @Nullable IndexTable indexTable;
     private long shownBelow;
     private long heldPosition;
     /** Of the base that the walk is in. */
@@ -63,6 +64,7 @@ final class Probe {
         source = null;
         base = null;
         mapping = null;
+        indexTable = null;
     }
 
     byte[] keyBytes() {
@@ -108,19 +110,20 @@ final class Probe {
     long touchStreamTags() {
         Source from = source();
         indexHash = from.indexHash(keyBytes(), keyStart, keyLength);
-        return from.index.touchTags(indexHash);
+        return from.index.tableOf(indexHash).touchTags(indexHash);
     }
 
     /** 1 if the stream or the deltas may have the key, else 0. */
     int streamHint() {
         Source from = source();
-        slot = from.index.candidate(indexHash, (int) hash);
-        return slot != StreamIndex.NONE || from.deltas != null ? 1 : 0;
+        indexTable = from.index.tableOf(indexHash);
+        slot = indexTable.candidate(indexHash, (int) hash);
+        return slot != IndexTable.NONE || !from.plain ? 1 : 0;
     }
 
     /** Pulls the key's likely slot in the stream's index into the cache. */
     long touchStreamSlot() {
-        return source().index.touchSlot((int) Math.max(0, slot));
+        return Objects.requireNonNull(indexTable).touchSlot((int) Math.max(0, slot));
     }
 
     void prefetchBaseSlot(Prefetcher prefetcher) {
@@ -145,14 +148,15 @@ final class Probe {
     /** Walks from the start, on the stream's current index. */
     void start() {
         indexHash = source().indexHash(keyBytes(), keyStart, keyLength);
-        if (!searchStream(source().stream.table().index())) {
+        if (!startInStream()) {
             startInBase();
         }
     }
 
     /** The first half of a walk. If false, {@link #startInBase} must follow. */
     boolean startInStream() {
-        return searchStream(source().index);
+        base = null;
+        return source().plain ? searchStream() : searchLayers();
     }
 
     /** The second half, for a key that the stream has been found not to have. */
@@ -205,31 +209,38 @@ final class Probe {
         return Objects.requireNonNull(source);
     }
 
-    /**
-     * Whether the stream settles where the walk stops. A put or a delete leaves its key's delta as it is, so the later
-     * of the two counts.
-     */
-    private boolean searchStream(StreamIndex index) {
-        base = null;
-        StreamStore deltas = source().deltas;
+    /** Whether the stream settles where the walk stops. */
+    private boolean searchStream() {
+        IndexTable index = source().index.tableOf(indexHash);
         int found = index.find(indexHash, (int) hash);
-        long offset = found == StreamIndex.NONE ? -1 : index.offset(found);
-        if (deltas != null) {
-            StreamTable table = deltas.table();
-            StreamIndex ofDeltas = table.index();
-            int delta = ofDeltas.find(table.hasher.ofKey(keyBytes(), keyStart, keyLength), (int) hash);
-            if (delta != StreamIndex.NONE && ofDeltas.offset(delta) > offset) {
-                stopInStream(table, ofDeltas.location(delta), ofDeltas.size(delta));
-                return true;
-            }
-        }
+        long offset = found == IndexTable.NONE ? -1 : index.offset(found);
         StreamTable table = source().stream.table();
-        // Deltas can't be taken back, and compaction may have dropped what was overwritten.
-        Earlier earlier = offset >= shownBelow && deltas == null ? table.overwrites.before(offset, shownBelow) : null;
+        // Compaction may have dropped what was overwritten.
+        Earlier earlier = offset >= shownBelow ? table.overwrites.before(offset, shownBelow) : null;
         if (earlier != null && (earlier.offset() < cut() || table.segment(earlier.location()) != null)) {
             return stopAt(table, earlier.offset(), earlier.location(), earlier.size());
         }
         return offset >= cut() && stopAt(table, offset, index.location(found), index.size(found));
+    }
+
+    /**
+     * The same with deltas or in a snapshot, where no write can be taken back. A put or a delete leaves its key's delta
+     * as it is, so the later of the two counts.
+     */
+    private boolean searchLayers() {
+        StreamTable table = source().stream.table();
+        KeyIndex.Slot written = table.view().get(indexHash, (int) hash);
+        StreamStore deltas = source().deltas;
+        if (deltas != null) {
+            StreamTable ofDeltas = deltas.table();
+            KeyIndex.Slot delta =
+                    ofDeltas.view().get(ofDeltas.hasher.ofKey(keyBytes(), keyStart, keyLength), (int) hash);
+            if (delta != null && (written == null || delta.offset() > written.offset())) {
+                stopInStream(ofDeltas, delta.location(), delta.size());
+                return true;
+            }
+        }
+        return written != null && stopAt(table, written.offset(), written.location(), written.size());
     }
 
     private boolean stopAt(StreamTable table, long offset, long location, int sizeHint) {

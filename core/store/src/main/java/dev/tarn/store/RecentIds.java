@@ -1,13 +1,12 @@
 package dev.tarn.store;
 
-import static dev.tarn.store.StreamIndex.NONE;
+import static dev.tarn.store.IndexTable.NONE;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.store.StreamEntry.Kind;
 import java.util.Set;
-import java.util.function.IntPredicate;
 
 /**
  * Tells a repeated write by its key and id. It indexes, off the heap, the {@link Kind#ID} entries that a store has from
@@ -15,12 +14,12 @@ import java.util.function.IntPredicate;
  */
 public final class RecentIds implements AutoCloseable {
     private static final int STEP_BYTES = 1 << 20;
-    private static final long MAX_MS = (1L << StreamIndex.LOCATION_BITS) - 1;
+    private static final long MAX_MS = (1L << IndexTable.LOCATION_BITS) - 1;
 
     private final StreamStore store;
     private final IndexHasher hasher = new IndexHasher();
     /** A slot's location is its write's append time. */
-    private volatile StreamIndex index = new StreamIndex(0);
+    private final StreamIndex index = new StreamIndex(0);
 
     private long position;
     private long purgedAtMs;
@@ -38,14 +37,15 @@ public final class RecentIds implements AutoCloseable {
     public boolean contains(ByteString key, ByteString id, LogClock clock) {
         catchUp();
         byte[] keyBytes = key.toByteArray();
-        int slot = index.find(hash(keyBytes, id), (int) KeyHash.of(keyBytes));
-        return slot != NONE && isInWindow(index.offset(slot), index.location(slot), clock);
+        KeyIndex.Slot slot = index.get(hash(keyBytes, id), (int) KeyHash.of(keyBytes));
+        return slot != null && isInWindow(slot.offset(), slot.location(), clock);
     }
 
     /** Frees the memory of ids whose window has passed, once in each window. */
     public void expire() {
         if (index.keys() > 0 && Math.abs(store.state().clock().latestMs() - purgedAtMs) > Limits.ID_WINDOW_MS) {
-            purge();
+            index.tables().forEach(this::purge);
+            purgedAtMs = store.state().clock().latestMs();
         }
     }
 
@@ -82,28 +82,21 @@ public final class RecentIds implements AutoCloseable {
         long hash = hash(entry.key(), StoredWrites.afterNumber(entry));
         int check = (int) KeyHash.of(entry.key());
         long timeMs = Math.clamp(StoredWrites.number(entry), 0, MAX_MS);
-        if (!index.hasRoomFor(1)) {
-            purge();
+        if (!index.tableOf(hash).hasRoomFor(1)) {
+            purge(index.tableOf(hash));
         }
-        int slot = index.find(hash, check);
+        IndexTable table = index.tableOf(hash);
+        int slot = table.find(hash, check);
         if (slot == NONE) {
             index.insert(hash, check, 0, entry.offset(), timeMs);
         } else {
-            index.update(slot, 0, entry.offset(), timeMs);
+            index.update(table, slot, 0, entry.offset(), timeMs);
         }
     }
 
-    private void purge() {
+    private void purge(IndexTable table) {
         LogClock clock = store.state().clock();
-        StreamIndex old = index;
-        IntPredicate recent = slot -> isInWindow(old.offset(slot), old.location(slot), clock);
-        int kept = 0;
-        for (int slot = old.usedAfter(NONE); slot != NONE; slot = old.usedAfter(slot)) {
-            kept += recent.test(slot) ? 1 : 0;
-        }
-        index = old.copy(kept + 1, recent);
-        old.close();
-        purgedAtMs = clock.latestMs();
+        index.retain(table, slot -> isInWindow(table.offset(slot), table.location(slot), clock));
     }
 
     private long hash(byte[] key, ByteString id) {

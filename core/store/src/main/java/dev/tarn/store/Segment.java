@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A file of feed chunks. An entry's location is its segment's id, above its position in the file. */
 final class Segment {
     static final int POSITION_BITS = 27;
-    static final int MAX_ID = (1 << (StreamIndex.LOCATION_BITS - POSITION_BITS)) - 1;
+    static final int MAX_ID = (1 << (IndexTable.LOCATION_BITS - POSITION_BITS)) - 1;
 
     /** The index is changed in parts of so many entries, between which the writer gets its turn. */
     static final int HINTS_PER_PART = 4096;

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 public final class Source {
     final StreamStore stream;
     final StreamIndex index;
+    /** Whether that index alone says what the stream has: there are no deltas, and it is no snapshot. */
+    final boolean plain;
     /** Null if there are none, as in any dataset that takes only puts and deletes. */
     final @Nullable StreamStore deltas;
 
@@ -53,6 +55,7 @@ public final class Source {
         qualified = qualifier.isPresent();
         pushed = base;
         index = stream.table().index();
+        plain = this.deltas == null && !stream.table().isSnapshot();
         hasher = stream.table().hasher;
         SealedBase rows = base == null ? null : base.readable();
         first = checkpoint == null ? rows : checkpoint.rows().readable();

@@ -1,268 +1,204 @@
 package dev.tarn.store;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static dev.tarn.store.IndexTable.NONE;
 
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
-import dev.tarn.store.io.Libc;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One generation of the hash table, off the heap, that finds each key's last entry. One thread at a time changes it, and
- * any read it without a lock. A slot is never freed; the table is replaced instead. A reader that still holds the old
- * one either sees the store as it was, or gets an IllegalStateException.
+ * Finds each key's last entry, off the heap. The low bits of a hash choose one of its {@link IndexTable}s, and a table
+ * that outgrows 16 MiB is split by the next bit (extendible hashing). So no step of growth takes long or needs much memory.
  *
- * <p>As in a Swiss table, each slot has a tag byte, and a search compares a group of eight at once. So most keys that
- * aren't here are settled without a slot. A slot is three words: {@code hash:64}, {@code offset:48 sizeLow:16} and
- * {@code location:47 sizeHigh:10 check:7}. Keys are told apart by the 79 bits of hash, tag and check, so an overwrite
- * never reads the disk. A reader that takes the offset and then the location gets an entry at least that new. The size
- * is a hint while the slot changes.
+ * <p>One thread at a time changes it, and any read it without a lock.
  */
-final class StreamIndex implements AutoCloseable {
-    static final int NONE = -1;
-    static final int LOCATION_BITS = 47;
+final class StreamIndex implements KeyIndex, AutoCloseable {
+    /** Half as many still fill several huge pages. */
+    private static final int TABLE_KEYS = 1 << 19;
 
-    private static final VarHandle WORD = JAVA_LONG.varHandle();
-    private static final int GROUP = Long.BYTES;
-    private static final int SLOT_BYTES = 3 * Long.BYTES;
-    private static final int OFFSET_AT = Long.BYTES;
-    private static final int PLACE_AT = 2 * Long.BYTES;
-    private static final int SIZE_LOW_BITS = 16;
-    private static final int CHECK_BITS = 7;
-    private static final int LOCATION_SHIFT = Long.SIZE - LOCATION_BITS;
-    private static final long ONES = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x8080808080808080L;
+    private final int tableKeys;
+    private final List<IndexSnapshot> snapshots = new CopyOnWriteArrayList<>();
+    /** Each once. */
+    private final List<IndexTable> tables = new ArrayList<>();
+    /** By the low bits of a hash. A table that fewer bits tell from the others stands in several places. */
+    private volatile IndexTable[] directory;
 
-    private static final double MAX_LOAD = 0.89;
-    /** Of a large table when it is made, so that a key takes under 32 bytes. A smaller one doubles. */
-    private static final double MIN_LOAD = 0.785;
-
-    private static final int LARGE_KEYS = 1 << 15;
-    /** Up to this size the collector frees it, since closing an arena involves every thread. */
-    private static final int COLLECTED_BYTES = 16 << 10;
-
-    private final int groups;
-    private final @Nullable Arena arena;
-    /** The tags, then the slots. */
-    private final MemorySegment memory;
-
+    private volatile long tableBytes;
     /** Other threads may see an older count. */
-    private int keys;
+    private long keys;
 
-    StreamIndex(int capacity) {
-        this(groupsFor(capacity), 0);
+    StreamIndex(long expectedKeys) {
+        this(expectedKeys, TABLE_KEYS);
     }
 
-    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the index.
-    private StreamIndex(int groups, int keys) {
-        this.groups = groups;
-        this.keys = keys;
-        long bytes = (long) groups * GROUP * (1 + SLOT_BYTES);
-        arena = bytes > COLLECTED_BYTES ? Arenas.create() : null;
+    StreamIndex(long expectedKeys, int tableKeys) {
+        this.tableKeys = tableKeys;
+        int depth = Long.SIZE - Long.numberOfLeadingZeros(expectedKeys / (tableKeys + 1));
         try {
-            memory = arena == null ? Arena.ofAuto().allocate(bytes, Long.BYTES) : Libc.allocateZeroed(bytes, arena);
-        } catch (OutOfMemoryError e) {
+            for (int suffix = 0; suffix < 1 << depth; suffix++) {
+                tables.add(new IndexTable(depth, suffix, (int) (expectedKeys >> depth)));
+            }
+        } catch (RuntimeException e) {
             close();
-            throw new TarnException(ErrorCode.UNAVAILABLE, "There is no memory for an index of " + bytes + " bytes", e);
+            throw e;
+        }
+        directory = tables.toArray(IndexTable[]::new);
+        tableBytes = tables.stream().mapToLong(IndexTable::bytes).sum();
+    }
+
+    /** The table in which a key is, or would be. Slots are numbered within it. */
+    IndexTable tableOf(long hash) {
+        IndexTable[] all = directory;
+        return all[(int) hash & (all.length - 1)];
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public @Nullable Slot get(long hash, int check) {
+        while (true) {
+            IndexTable table = tableOf(hash);
+            try {
+                int slot = table.find(hash, check);
+                return slot == NONE ? null : new Slot(table.offset(slot), table.location(slot), table.size(slot));
+            } catch (IllegalStateException replacedOrClosed) {
+                Arenas.clearInterrupt();
+                if (table == tableOf(hash)) {
+                    throw replacedOrClosed;
+                }
+            }
         }
     }
 
-    private static int groupsFor(int capacity) {
-        double slots = capacity < LARGE_KEYS ? Math.min(2.0 * capacity, LARGE_KEYS / MIN_LOAD) : capacity / MIN_LOAD;
-        return Math.toIntExact((long) slots + GROUP) / GROUP;
-    }
-
-    int keys() {
+    @Override
+    public long keys() {
         return keys;
     }
 
-    long bytes() {
-        return memory.byteSize();
+    /** With that of its snapshots. */
+    @Override
+    public long bytes() {
+        return tableBytes + snapshots.stream().mapToLong(IndexSnapshot::bytes).sum();
     }
 
-    boolean hasRoomFor(int more) {
-        return (long) keys + more <= MAX_LOAD * slots();
-    }
-
-    boolean isOversized() {
-        return groups > groupsFor(keys);
-    }
-
-    /** Pulls the key's first tags into the cache. */
-    long touchTags(long hash) {
-        return tags(home(hash));
-    }
-
-    /** The same for its tags and for the slots of their group, where it will most likely go. */
-    long touchGroup(long hash) {
-        int first = home(hash) * GROUP;
-        long slots = slots() + (long) first * SLOT_BYTES;
-        return (long) memory.get(JAVA_BYTE, first)
-                + memory.get(JAVA_BYTE, slots)
-                + memory.get(JAVA_BYTE, slots + 3 * SLOT_BYTES)
-                + memory.get(JAVA_BYTE, slots + 5 * SLOT_BYTES)
-                + memory.get(JAVA_BYTE, slots + GROUP * SLOT_BYTES - 1);
-    }
-
-    /** The first slot that may hold the key, from the tags alone, or NONE. */
-    int candidate(long hash, int check) {
-        for (int group = home(hash); ; group = next(group)) {
-            long tags = tags(group);
-            long matches = zeroBytes(tags ^ tag(check) * ONES);
-            if (matches != 0 || zeroBytes(tags) != 0) {
-                return matches == 0 ? NONE : slot(group, matches);
+    /** Makes room for so many keys, so that indexing them needs no more memory. */
+    void reserve(int more) {
+        for (int i = 0; i < tables.size(); ) {
+            IndexTable table = tables.get(i);
+            if (table.hasRoomFor(share(more, table.depth))) {
+                i++;
+            } else {
+                grow(table, more);
             }
+        }
+        if (!snapshots.isEmpty()) {
+            snapshots.forEach(snapshot -> snapshot.reserve(more));
         }
     }
 
-    long touchSlot(int slot) {
-        return word(slot, 0) + word(slot, PLACE_AT);
-    }
-
-    /** The key's slot, or NONE. */
-    int find(long hash, int check) {
-        for (int group = home(hash); ; group = next(group)) {
-            long tags = tags(group);
-            for (long matches = zeroBytes(tags ^ tag(check) * ONES); matches != 0; matches &= matches - 1) {
-                int slot = slot(group, matches);
-                if (word(slot, 0) == hash && bits(word(slot, PLACE_AT), CHECK_BITS) == checkBits(check)) {
-                    return slot;
-                }
-            }
-            if (zeroBytes(tags) != 0) {
-                return NONE;
-            }
-        }
-    }
-
-    long offset(int slot) {
-        return word(slot, OFFSET_AT) >>> SIZE_LOW_BITS;
-    }
-
-    long location(int slot) {
-        return word(slot, PLACE_AT) >>> LOCATION_SHIFT;
-    }
-
-    int size(int slot) {
-        long high = bits(word(slot, PLACE_AT), LOCATION_SHIFT) >>> CHECK_BITS;
-        return (int) (high << SIZE_LOW_BITS | bits(word(slot, OFFSET_AT), SIZE_LOW_BITS));
-    }
-
+    /** For a key that isn't here. */
     void insert(long hash, int check, int size, long offset, long location) {
-        insert(hash, tag(check), offsetWord(offset, size), placeWord(location, size, checkBits(check)));
+        if (!tableOf(hash).hasRoomFor(1)) {
+            grow(tableOf(hash), 1);
+        }
+        tableOf(hash).insert(hash, check, size, offset, location);
+        keys++;
     }
 
-    void update(int slot, int size, long offset, long location) {
-        setWord(slot, PLACE_AT, placeWord(location, size, bits(word(slot, PLACE_AT), CHECK_BITS)));
-        setWord(slot, OFFSET_AT, offsetWord(offset, size));
+    void update(IndexTable table, int slot, int size, long offset, long location) {
+        save(table, slot);
+        table.update(slot, size, offset, location);
     }
 
-    /** The first slot in use after this one, or NONE. Start with NONE. */
-    int usedAfter(int slot) {
-        for (int next = slot + 1; next < slots(); next++) {
-            if (memory.get(JAVA_BYTE, next) != 0) {
-                return next;
+    List<IndexTable> tables() {
+        return List.copyOf(tables);
+    }
+
+    /** Drops the slots of a table that are not kept, and gives back the memory that it no longer needs. */
+    void retain(IndexTable table, IntPredicate kept) {
+        int count = table.count(kept);
+        if (count == table.keys() && !table.isOversized()) {
+            return;
+        }
+        for (int slot = table.usedAfter(NONE); slot != NONE && !snapshots.isEmpty(); slot = table.usedAfter(slot)) {
+            if (!kept.test(slot)) {
+                save(table, slot);
             }
         }
-        return NONE;
-    }
-
-    /** A new table with the slots that are kept. */
-    StreamIndex copy(int capacity, IntPredicate kept) {
-        StreamIndex copy = new StreamIndex(capacity);
-        for (int slot = usedAfter(NONE); slot != NONE; slot = usedAfter(slot)) {
-            if (kept.test(slot)) {
-                long tag = Byte.toUnsignedLong(memory.get(JAVA_BYTE, slot));
-                copy.insert(word(slot, 0), tag, word(slot, OFFSET_AT), word(slot, PLACE_AT));
-            }
+        replace(table, List.of(table.copy(table.depth, table.suffix, count, kept)));
+        keys -= table.keys() - count;
+        if (count > tableKeys) {
+            grow(tableOf(table.suffix), 0);
         }
-        return copy;
     }
 
-    StreamIndex copy() {
-        StreamIndex copy = new StreamIndex(groups, keys);
-        copy.memory.copyFrom(memory);
-        return copy;
+    IndexSnapshot snapshot(long position) {
+        IndexSnapshot snapshot = new IndexSnapshot(this, position);
+        snapshots.add(snapshot);
+        return snapshot;
+    }
+
+    void release(IndexSnapshot snapshot) {
+        if (snapshots.remove(snapshot)) {
+            snapshot.close();
+        }
     }
 
     @Override
     public void close() {
-        if (arena != null) {
-            arena.close();
+        snapshots.forEach(this::release);
+        tables.forEach(IndexTable::close);
+    }
+
+    private void save(IndexTable table, int slot) {
+        for (int i = 0; i < snapshots.size(); i++) {
+            snapshots.get(i).save(table, slot);
         }
     }
 
-    private void insert(long hash, long tag, long offsetWord, long placeWord) {
-        int group = home(hash);
-        while (zeroBytes(tags(group)) == 0) {
-            group = next(group);
+    /** The most of so many keys that one table gets, but for odds of one in a billion. The hash's seed is secret. */
+    private static int share(int keys, int depth) {
+        int mean = keys >> depth;
+        return (int) Math.min(keys, mean + 6 * Math.sqrt(mean) + 16);
+    }
+
+    private void grow(IndexTable table, int more) {
+        int capacity = Math.addExact(table.keys(), share(more, table.depth));
+        if (capacity <= tableKeys) {
+            replace(table, List.of(table.copy(table.depth, table.suffix, capacity, _ -> true)));
+            return;
         }
-        long tags = tags(group);
-        int slot = slot(group, zeroBytes(tags));
-        setWord(slot, PLACE_AT, placeWord);
-        setWord(slot, OFFSET_AT, offsetWord);
-        setWord(slot, 0, hash);
-        WORD.setRelease(memory, (long) group * GROUP, tags | (tag << (slot % GROUP * Byte.SIZE)));
-        keys++;
+        IndexTable first = half(table, 0, more);
+        try {
+            replace(table, List.of(first, half(table, 1, more)));
+        } catch (RuntimeException e) {
+            first.close();
+            throw e;
+        }
     }
 
-    private static long offsetWord(long offset, int size) {
-        return offset << SIZE_LOW_BITS | bits(size, SIZE_LOW_BITS);
+    private static IndexTable half(IndexTable table, int bit, int more) {
+        IntPredicate kept = slot -> (table.hash(slot) >>> table.depth & 1) == bit;
+        int depth = table.depth + 1;
+        return table.copy(depth, table.suffix | (bit << table.depth), table.count(kept) + share(more, depth), kept);
     }
 
-    private static long placeWord(long location, int size, long checkBits) {
-        return location << LOCATION_SHIFT | (long) (size >>> SIZE_LOW_BITS) << CHECK_BITS | checkBits;
-    }
-
-    /** Never 0, which marks a free slot. */
-    private static long tag(int check) {
-        return Math.max(1, bits(check, Byte.SIZE));
-    }
-
-    private static long checkBits(int check) {
-        return bits(check >>> Byte.SIZE, CHECK_BITS);
-    }
-
-    private static long bits(long word, int count) {
-        return word & ((1L << count) - 1);
-    }
-
-    /** The high bit of each byte that is 0. Bits above the lowest may be set wrongly. */
-    private static long zeroBytes(long word) {
-        return (word - ONES) & ~word & HIGH_BITS;
-    }
-
-    private static int slot(int group, long matches) {
-        return group * GROUP + (Long.numberOfTrailingZeros(matches) >>> 3);
-    }
-
-    private int slots() {
-        return groups * GROUP;
-    }
-
-    /** Rises with the hash, so that a copy reads and writes memory in order. */
-    private int home(long hash) {
-        return (int) Math.unsignedMultiplyHigh(hash, groups);
-    }
-
-    private int next(int group) {
-        return group + 1 == groups ? 0 : group + 1;
-    }
-
-    private long tags(int group) {
-        return (long) WORD.getAcquire(memory, (long) group * GROUP);
-    }
-
-    private long word(int slot, int at) {
-        return (long) WORD.getAcquire(memory, slots() + (long) slot * SLOT_BYTES + at);
-    }
-
-    private void setWord(int slot, int at, long value) {
-        WORD.setRelease(memory, slots() + (long) slot * SLOT_BYTES + at, value);
+    private void replace(IndexTable old, List<IndexTable> heirs) {
+        IndexTable[] before = directory;
+        IndexTable[] next = new IndexTable[Math.max(before.length, 1 << heirs.getFirst().depth)];
+        for (int at = 0; at < next.length; at += before.length) {
+            System.arraycopy(before, 0, next, at, before.length);
+        }
+        for (IndexTable heir : heirs) {
+            for (int at = heir.suffix; at < next.length; at += 1 << heir.depth) {
+                next[at] = heir;
+            }
+        }
+        directory = next;
+        tables.remove(old);
+        tables.addAll(heirs);
+        tableBytes = tables.stream().mapToLong(IndexTable::bytes).sum();
+        old.close();
     }
 }

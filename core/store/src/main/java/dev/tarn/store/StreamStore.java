@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class StreamStore implements AutoCloseable {
     public static final int DEFAULT_SEGMENT_BYTES = 64 << 20;
 
     private static final int MAX_SNAPSHOTS = 4;
+    private static final long PURGE_PAUSE_NANOS = 1_000_000;
 
     private final StreamFiles files;
     private final CompactionPolicy policy;
@@ -216,8 +218,8 @@ public final class StreamStore implements AutoCloseable {
     }
 
     /**
-     * A store that reads as this one does now, whatever is applied or compacted later. It costs a copy of the index, and
-     * keeps its files on the disk until it is closed. Throws OVERLOADED while a few others are open.
+     * A store that reads as this one does now, whatever is applied or compacted later. It takes memory for each key that
+     * changes meanwhile, and keeps its files on the disk until it is closed. Throws OVERLOADED while a few others are open.
      */
     public StreamStore snapshot() {
         synchronized (table) {
@@ -227,7 +229,7 @@ public final class StreamStore implements AutoCloseable {
                         ErrorCode.OVERLOADED,
                         "This replica is being verified, exported or checkpointed " + MAX_SNAPSHOTS + " times already");
             }
-            StreamStore snapshot = new StreamStore(files, policy, table.copy(), stored, this);
+            StreamStore snapshot = new StreamStore(files, policy, table.snapshot(stored.position()), stored, this);
             compactor.pin(snapshot.table);
             return snapshot;
         }
@@ -250,14 +252,20 @@ public final class StreamStore implements AutoCloseable {
         synchronized (compactor) {
             long trim;
             List<Segment> run;
-            synchronized (table) {
-                if (closed) {
-                    return false;
+            while (true) {
+                synchronized (table) {
+                    if (closed) {
+                        return false;
+                    }
+                    trim = stored.trim();
+                    if (!table.purgeSome(trim)) {
+                        run = compactor.choose(trim);
+                        tail = tail != null && run.contains(tail) ? null : tail;
+                        break;
+                    }
                 }
-                trim = stored.trim();
-                table.purge(trim);
-                run = compactor.choose(trim);
-                tail = tail != null && run.contains(tail) ? null : tail;
+                // A monitor isn't fair, so the thread that applies would never get its turn.
+                LockSupport.parkNanos(PURGE_PAUSE_NANOS);
             }
             if (run.isEmpty()) {
                 return compactor.doChores();
@@ -286,14 +294,14 @@ public final class StreamStore implements AutoCloseable {
         return policy.surplusBytes(table);
     }
 
-    /** The size of the index, which is off the heap. */
+    /** The size of the index and of what its snapshots keep, all off the heap. */
     public long memoryBytes() {
-        return table.index().bytes();
+        return table.view().bytes();
     }
 
     /** How many entries the index has. Deletes count, and trimmed ones until the next compaction. */
     public long keys() {
-        return table.index().keys();
+        return table.view().keys();
     }
 
     /** The size of the entries that compaction is not known to be able to drop. */
@@ -324,8 +332,8 @@ public final class StreamStore implements AutoCloseable {
                 }
             }
         }
-        table.index().close();
         synchronized (original.table) {
+            table.release();
             original.compactor.unpin(table);
         }
     }

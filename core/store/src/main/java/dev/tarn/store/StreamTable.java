@@ -1,6 +1,6 @@
 package dev.tarn.store;
 
-import static dev.tarn.store.StreamIndex.NONE;
+import static dev.tarn.store.IndexTable.NONE;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
@@ -9,7 +9,9 @@ import dev.tarn.store.StreamEntry.Identity;
 import dev.tarn.store.StreamEntry.Kind;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,10 @@ final class StreamTable {
             () -> Lists.transform(segments(), segment -> segment.file),
             () -> Lists.transform(segments(), Segment::mapping));
 
-    private volatile StreamIndex index;
+    private final StreamIndex index;
+    /** Set if this is a snapshot, whose {@link #index} is still the live one. */
+    private final @Nullable IndexSnapshot frozen;
+
     private volatile ImmutableList<Segment> segments = ImmutableList.of();
     /** Holds a segment at its id modulo the length. Ids come round only after a million, so a stale one finds nothing. */
     private volatile @Nullable Segment[] byId = new Segment[4];
@@ -43,36 +48,48 @@ final class StreamTable {
     private long touched;
 
     StreamTable(IndexHasher hasher, StreamIndex index) {
-        this.hasher = hasher;
-        this.index = index;
+        this(hasher, index, null);
     }
 
-    /** A table that stays as this one is now. It has its own index, and shares the segments. */
-    StreamTable copy() {
-        StreamTable copy = new StreamTable(hasher, index.copy());
+    private StreamTable(IndexHasher hasher, StreamIndex index, @Nullable IndexSnapshot frozen) {
+        this.hasher = hasher;
+        this.index = index;
+        this.frozen = frozen;
+    }
+
+    /** A table that stays as this one is now, at a position. It shares the segments. */
+    StreamTable snapshot(long position) {
+        StreamTable copy = new StreamTable(hasher, index, index.snapshot(position));
         copy.segments = segments;
         copy.byId = byId;
         return copy;
     }
 
+    /** Ends a snapshot. Call it holding the original's lock. */
+    void release() {
+        index.release(Objects.requireNonNull(frozen));
+    }
+
+    /** A snapshot's look-ups must use {@link #view} instead. */
     StreamIndex index() {
         return index;
     }
 
+    KeyIndex view() {
+        return frozen != null ? frozen : index;
+    }
+
+    boolean isSnapshot() {
+        return frozen != null;
+    }
+
     /** The offset of the last entry with this identity, or -1. */
-    @SuppressWarnings("ReferenceEquality")
     long offsetOf(long hash, int check) {
-        while (true) {
-            StreamIndex current = index;
-            try {
-                int slot = current.find(hash, check);
-                return slot == NONE ? -1 : current.offset(slot);
-            } catch (IllegalStateException replacedOrClosed) {
-                Arenas.clearInterrupt();
-                if (current == index) {
-                    throw Failures.unavailable("A stream store is closed");
-                }
-            }
+        try {
+            KeyIndex.Slot slot = view().get(hash, check);
+            return slot == null ? -1 : slot.offset();
+        } catch (IllegalStateException _) {
+            throw Failures.unavailable("A stream store is closed");
         }
     }
 
@@ -148,13 +165,7 @@ final class StreamTable {
     void reserve(FeedChunk chunk) {
         int[] entries = {0};
         chunk.visit((_, _) -> entries[0]++);
-        reserve(entries[0]);
-    }
-
-    void reserve(int keys) {
-        if (!index.hasRoomFor(keys)) {
-            replaceIndex(index.copy(Math.addExact(index.keys(), keys), _ -> true));
-        }
+        index.reserve(entries[0]);
     }
 
     /** Points the index to the entries of a chunk that lies at a position in a segment. */
@@ -173,41 +184,46 @@ final class StreamTable {
                 long hash = hasher.ofEntry(bytes, start);
                 int check = IndexHasher.check(bytes, start);
                 if (plain && identity == Identity.KEY) {
-                    overwrites.note(indexed(index.find(hash, check), offset));
+                    overwrites.note(indexed(hash, check, offset));
                 }
                 put(hash, check, size, offset, segment, position + start);
             }
         });
     }
 
-    private Earlier indexed(int slot, long overwrittenBy) {
+    private Earlier indexed(long hash, int check, long overwrittenBy) {
+        IndexTable table = index.tableOf(hash);
+        int slot = table.find(hash, check);
         return slot == NONE
                 ? new Earlier(overwrittenBy, -1, 0, 0)
-                : new Earlier(overwrittenBy, index.offset(slot), index.location(slot), index.size(slot));
+                : new Earlier(overwrittenBy, table.offset(slot), table.location(slot), table.size(slot));
     }
 
     private void put(long hash, int check, int size, long offset, Segment segment, long position) {
-        int slot = index.find(hash, check);
+        IndexTable table = index.tableOf(hash);
+        int slot = table.find(hash, check);
         if (slot == NONE) {
             index.insert(hash, check, size, offset, segment.location(position));
         } else {
-            release(slot);
-            index.update(slot, size, offset, segment.location(position));
+            Segment earlier = segmentOf(table, slot);
+            int earlierSize = table.size(slot);
+            index.update(table, slot, size, offset, segment.location(position));
+            earlier.indexedBytes -= earlierSize;
         }
         segment.indexedBytes += size;
     }
 
     /** Points the index to a segment's entries, from their saved hints. */
     void putAll(ByteBuffer hints, Segment segment) {
-        reserve(hints.remaining() / HintBuffer.HINT_BYTES);
-        StreamIndex current = index;
+        index.reserve(hints.remaining() / HintBuffer.HINT_BYTES);
         for (int at = hints.position(); at < hints.limit(); at += TOUCHED_HINT_BYTES) {
             ByteBuffer part = hints.slice(at, Math.min(TOUCHED_HINT_BYTES, hints.limit() - at))
                     .order(hints.order());
             // So that the cache misses of a part overlap.
             long sum = 0;
             for (int hint = 0; hint < part.limit(); hint += HintBuffer.HINT_BYTES) {
-                sum += current.touchGroup(part.getLong(hint));
+                long hash = part.getLong(hint);
+                sum += index.tableOf(hash).touchGroup(hash);
             }
             touched = sum;
             HintBuffer.visit(
@@ -228,33 +244,36 @@ final class StreamTable {
         return trim > purgedBelow;
     }
 
-    /** Forgets the keys whose last entry is below the trim mark. */
-    void purge(long trim) {
+    /** Forgets the keys whose last entry is below the trim mark, in one of the index's tables. False if none is left. */
+    boolean purgeSome(long trim) {
         if (!needsPurge(trim)) {
-            return;
+            return false;
         }
-        StreamIndex old = index;
-        int kept = 0;
-        for (int slot = old.usedAfter(NONE); slot != NONE; slot = old.usedAfter(slot)) {
-            kept += old.offset(slot) >= trim ? 1 : 0;
+        List<IndexTable> due = index.tables().stream()
+                .filter(table -> table.purgedBelow < trim)
+                .toList();
+        if (!due.isEmpty()) {
+            purge(due.getFirst(), trim);
         }
-        if (kept < old.keys()) {
-            replaceIndex(old.copy(kept, slot -> {
-                boolean trimmed = old.offset(slot) < trim;
-                if (trimmed) {
-                    release(slot);
-                }
-                return !trimmed;
-            }));
+        purgedBelow = due.size() > 1 ? purgedBelow : trim;
+        return needsPurge(trim);
+    }
+
+    private void purge(IndexTable table, long trim) {
+        Map<Segment, long[]> freed = new HashMap<>();
+        for (int slot = table.usedAfter(NONE); slot != NONE; slot = table.usedAfter(slot)) {
+            if (table.offset(slot) < trim) {
+                freed.computeIfAbsent(segmentOf(table, slot), _ -> new long[1])[0] += table.size(slot);
+            }
         }
-        purgedBelow = trim;
+        index.retain(table, slot -> table.offset(slot) >= trim);
+        freed.forEach((segment, bytes) -> segment.indexedBytes -= bytes[0]);
+        index.tableOf(table.suffix).purgedBelow = trim;
     }
 
     /** Gives back the memory that opening has set aside in vain. */
     void shrink() {
-        if (index.isOversized()) {
-            replaceIndex(index.copy(index.keys(), _ -> true));
-        }
+        index.tables().stream().filter(IndexTable::isOversized).forEach(table -> index.retain(table, _ -> true));
     }
 
     void close() {
@@ -262,13 +281,7 @@ final class StreamTable {
         index.close();
     }
 
-    private void replaceIndex(StreamIndex next) {
-        StreamIndex old = index;
-        index = next;
-        old.close();
-    }
-
-    private void release(int slot) {
-        Objects.requireNonNull(segment(index.location(slot))).indexedBytes -= index.size(slot);
+    private Segment segmentOf(IndexTable table, int slot) {
+        return Objects.requireNonNull(segment(table.location(slot)));
     }
 }

@@ -11,7 +11,6 @@ import static dev.tarn.store.Fixtures.truncate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.batch.LittleEndian;
@@ -78,7 +77,6 @@ class StreamBoundsTest {
 
     /** A server gives its cache all the memory that its stores don't report. */
     @Test
-    @KnownBug(value = "H115", failsWith = "the memory that the store reports")
     void aSnapshotsMemoryIsCounted() {
         try (StreamStore store = StreamStore.open(dir, 1 << 20)) {
             IntStream.range(0, 3000).forEach(i -> applyPut(store, i, "old"));
@@ -216,7 +214,9 @@ class StreamBoundsTest {
                 long hash = table.hasher.ofKey(key, 0, key.length);
                 int check = (int) KeyHash.of(key);
                 skippedSlots += Math.max(
-                        0, table.index().find(hash, check) - table.index().candidate(hash, check));
+                        0,
+                        table.index().tableOf(hash).find(hash, check)
+                                - table.index().tableOf(hash).candidate(hash, check));
             }
             assertThat(skippedSlots / keys.size()).isLessThan(16);
         }

@@ -46,7 +46,7 @@ final class CacheShard {
 
     CacheShard(long bytes, long maxEntries) {
         freePages = (int) Math.min(Integer.MAX_VALUE, bytes / PAGE_BYTES);
-        memory = Libc.allocateZeroed((long) freePages * PAGE_BYTES, arena);
+        memory = NativeMemory.allocateZeroed((long) freePages * PAGE_BYTES, arena);
         links = arena.allocate(JAVA_INT, freePages);
         for (int page = 0; page < freePages; page++) {
             link(page, page + 1);

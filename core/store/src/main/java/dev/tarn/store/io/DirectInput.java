@@ -21,7 +21,7 @@ public final class DirectInput extends InputStream {
     @SuppressWarnings("MustBeClosedChecker") // It is closed with the stream.
     private final Arena arena = Arena.ofConfined();
 
-    private final MemorySegment piece = Libc.allocate(PIECE_BYTES, arena);
+    private final MemorySegment piece = NativeMemory.allocate(PIECE_BYTES, arena);
     private long position;
     private long pieceStart;
     private long pieceEnd;

@@ -24,9 +24,15 @@ public final class Libc {
     private static final boolean ARM = ARCH.equals("aarch64");
 
     /** The numbers below are those of Linux on these two architectures. */
-    private static final boolean LINUX = System.getProperty("os.name").equals("Linux") && (ARM || ARCH.equals("amd64"));
+    static final boolean LINUX = System.getProperty("os.name").equals("Linux") && (ARM || ARCH.equals("amd64"));
 
-    private static final int MADV_HUGEPAGE = 14;
+    static final int MADV_HUGEPAGE = 14;
+    static final int MADV_POPULATE_WRITE = 23;
+
+    private static final int MMAP = ARM ? 222 : 9;
+    private static final int MUNMAP = ARM ? 215 : 11;
+    private static final int PROT_READ_WRITE = 3;
+    private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
     private static final int OPENAT = ARM ? 56 : 257;
     private static final int CLOSE = ARM ? 57 : 3;
     private static final int PREAD = ARM ? 67 : 17;
@@ -73,23 +79,13 @@ public final class Libc {
         }
     }
 
-    /** Zeroed memory, on huge pages if it is large enough and the kernel has some. Throws OutOfMemoryError. */
-    public static MemorySegment allocateZeroed(long bytes, Arena arena) {
-        return allocate(bytes, arena).fill((byte) 0);
+    /** Zeroed pages that are this process's alone. */
+    static long map(long bytes) {
+        return syscall(MMAP, 0, bytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0);
     }
 
-    /** The same with any contents, and aligned to a page. Its pages are not touched. */
-    public static MemorySegment allocate(long bytes, Arena arena) {
-        long alignment = bytes >= 2 * HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : PAGE_BYTES;
-        long start = malloc(bytes + alignment);
-        if (start == 0) {
-            throw new OutOfMemoryError("Can't allocate " + bytes + " bytes");
-        }
-        long aligned = (start + alignment - 1) & -alignment;
-        if (LINUX && alignment == HUGE_PAGE_BYTES) {
-            advise(aligned, bytes & -alignment, MADV_HUGEPAGE);
-        }
-        return MemorySegment.ofAddress(aligned).reinterpret(bytes, arena, _ -> free(start));
+    static void unmap(long address, long bytes) {
+        syscall(MUNMAP, address, bytes, 0, 0, 0);
     }
 
     /** Starts to write a range of a file to the disk. That doesn't make it durable. */
@@ -167,7 +163,7 @@ public final class Libc {
         }
     }
 
-    private static long malloc(long bytes) {
+    static long malloc(long bytes) {
         try {
             return (long) MALLOC.invokeExact(bytes);
         } catch (Throwable e) {
@@ -175,7 +171,7 @@ public final class Libc {
         }
     }
 
-    private static void free(long address) {
+    static void free(long address) {
         try {
             FREE.invokeExact(address);
         } catch (Throwable e) {

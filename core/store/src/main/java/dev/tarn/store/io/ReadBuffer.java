@@ -31,11 +31,11 @@ public final class ReadBuffer {
             return usual;
         }
         if (bytes <= KEPT_BYTES) {
-            kept = kept == null ? Libc.allocate(KEPT_BYTES, Arena.ofAuto()) : kept;
+            kept = kept == null ? NativeMemory.allocate(KEPT_BYTES, Arena.ofAuto()) : kept;
             return kept;
         }
         large = Arena.ofShared();
-        return Libc.allocate(bytes, large);
+        return NativeMemory.allocate(bytes, large);
     }
 
     public void release() {
@@ -47,7 +47,7 @@ public final class ReadBuffer {
 
     private static synchronized MemorySegment partOfHugePages() {
         if (!unusedParts.hasNext()) {
-            unusedParts = Libc.allocate(2 * Libc.HUGE_PAGE_BYTES, Arena.ofAuto())
+            unusedParts = NativeMemory.allocate(2 * Libc.HUGE_PAGE_BYTES, Arena.ofAuto())
                     .elements(MemoryLayout.sequenceLayout(USUAL_BYTES, JAVA_BYTE))
                     .iterator();
         }

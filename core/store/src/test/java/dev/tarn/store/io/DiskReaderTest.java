@@ -35,7 +35,7 @@ class DiskReaderTest {
             List<DiskRead> reads = new ArrayList<>();
             List<CompletableFuture<byte[]>> results = new ArrayList<>();
             for (int i = 0; i < READS; i++) {
-                MemorySegment buffer = Libc.allocate(READ_BYTES, arena);
+                MemorySegment buffer = NativeMemory.allocate(READ_BYTES, arena);
                 CompletableFuture<Integer> length = new CompletableFuture<>();
                 reads.add(new DiskRead(file, (long) i * spacing, buffer, length::complete));
                 results.add(length.thenApply(read -> buffer.asSlice(0, read).toArray(JAVA_BYTE)));
@@ -56,7 +56,7 @@ class DiskReaderTest {
                 Arena arena = Arena.ofShared()) {
             CompletableFuture<Integer> length = new CompletableFuture<>();
             new DiskReader(rings)
-                    .submit(List.of(new DiskRead(file, 0, Libc.allocate(READ_BYTES, arena), length::complete)));
+                    .submit(List.of(new DiskRead(file, 0, NativeMemory.allocate(READ_BYTES, arena), length::complete)));
             assertThat(length.orTimeout(1, MINUTES).join()).isNegative();
         }
     }

@@ -5,7 +5,7 @@ import dev.tarn.bench.Cpu;
 import dev.tarn.store.io.DirectFile;
 import dev.tarn.store.io.DiskRead;
 import dev.tarn.store.io.DiskReader;
-import dev.tarn.store.io.Libc;
+import dev.tarn.store.io.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -41,7 +41,7 @@ public record DiskCeiling(long readsPerSecond, long cpuNanosPerRead) {
         long endNanos = System.nanoTime() + TIME.toNanos();
         try (Arena arena = Arena.ofShared()) {
             for (int i = 0; i < IN_FLIGHT; i++) {
-                readUntil(endNanos, files, Libc.allocate(READ_BYTES, arena), reads, ended);
+                readUntil(endNanos, files, NativeMemory.allocate(READ_BYTES, arena), reads, ended);
             }
             Uninterruptibles.awaitUninterruptibly(ended);
         }

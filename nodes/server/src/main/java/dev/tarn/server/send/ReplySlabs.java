@@ -2,6 +2,7 @@ package dev.tarn.server.send;
 
 import dev.tarn.net.Lender;
 import dev.tarn.store.io.Libc;
+import dev.tarn.store.io.NativeMemory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -34,7 +35,7 @@ public final class ReplySlabs implements Lender {
     };
 
     ReplySlabs(int slabs) {
-        MemorySegment all = Libc.allocate((long) slabs * SLAB_BYTES, Arena.ofAuto());
+        MemorySegment all = NativeMemory.allocate((long) slabs * SLAB_BYTES, Arena.ofAuto());
         for (long i = 0; i < slabs; i++) {
             free.add(new Slab(all.asSlice(i * SLAB_BYTES, SLAB_BYTES)));
         }
