@@ -10,11 +10,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -100,6 +102,26 @@ public final class Load {
                 .filter(error -> !error.isEmpty())
                 .distinct()
                 .toList();
+    }
+
+    /** A task to run alongside, which acts so long after the warm-up. */
+    public <T> FutureTask<T> at(Duration after, Supplier<T> action) {
+        return new FutureTask<>(() -> {
+            sleepUntil(startNanos + after.toNanos());
+            return action.get();
+        });
+    }
+
+    /** Since the warm-up ended. */
+    public Duration elapsed() {
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    /** With those of the warm-up. */
+    public long readsSent() {
+        return Stream.concat(Stream.of(warmup), windows.stream())
+                .mapToLong(window -> window.lateMicros.getTotalCount())
+                .sum();
     }
 
     long nanosAt(int second) {

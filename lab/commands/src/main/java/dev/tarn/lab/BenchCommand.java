@@ -32,6 +32,7 @@ import picocli.CommandLine.Parameters;
         description = "Run a workload file on a throwaway local cluster, or on the one that --cluster names.",
         subcommands = {
             PeersCommand.class,
+            LadderCommand.class,
             DenseBenchCommand.class,
             SavingsBenchCommand.class,
             GatewayBenchCommand.class,

@@ -3,7 +3,7 @@ package dev.tarn.bench.peers;
 import dev.tarn.bench.Target;
 import java.util.List;
 
-/** One of the two stores of a comparison. It stays up, and waits on other cores while it is the other's turn. */
+/** One of the stores of a comparison. It stays up, and waits on other cores while it is another's turn. */
 interface Contender extends AutoCloseable {
     String name();
 
@@ -14,6 +14,9 @@ interface Contender extends AutoCloseable {
 
     /** Replaces every row at this pace, and returns once the new ones are served. */
     void reload(double rowsPerSecond);
+
+    /** The requests so far that reads have sent to the servers. */
+    long readMessages();
 
     /** The keys so far that were read from servers whose cores aren't counted. */
     default long keysReadElsewhere() {

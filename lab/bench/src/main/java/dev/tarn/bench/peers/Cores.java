@@ -24,8 +24,10 @@ import java.util.stream.Stream;
  */
 public record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
     private static final String ALLOWED = "Cpus_allowed_list:";
-    private static final int MAX_SUPPORT = 4;
-    private static final int BACKGROUND_SHARE = 6;
+    private static final int MAX_SUPPORT = 6;
+    private static final int BACKGROUND_SHARE = 10;
+    /** Of so few CPUs for the load, the readers can spare none. */
+    private static final int FEW = 3;
 
     /** The CPUs that this process may use. */
     public static List<Integer> allowed() {
@@ -79,13 +81,13 @@ public record Cores(List<Integer> servers, List<Integer> support, List<Integer> 
         return cpus.stream().map(String::valueOf).collect(joining(","));
     }
 
-    /** The part of the load's CPUs that is for everything but reads. */
+    /** Where the generator does everything but read. */
     List<Integer> background() {
-        return load.subList(0, Math.ceilDiv(load.size(), BACKGROUND_SHARE));
+        return load.size() <= FEW ? support : load.subList(0, Math.ceilDiv(load.size(), BACKGROUND_SHARE));
     }
 
     List<Integer> readers() {
-        return load.subList(load.size() > 1 ? background().size() : 0, load.size());
+        return load.subList(load.size() > FEW ? background().size() : 0, load.size());
     }
 
     /** One process's share of the servers' CPUs. */

@@ -271,7 +271,7 @@ public final class DenseServer {
         Workload workload = workload(keys, 0, 1);
         Trial best = new RateSearch(HIGH_KEYS_PER_SECOND / KEYS_PER_READ, (rate, length) -> {
                     Load load = new Load(workload.at(rate, length.seconds), target, PATIENCE);
-                    Trial trial = new Trial(load.run(List.of(), _ -> {}), 0, 0, true);
+                    Trial trial = new Trial(load.run(List.of(), _ -> {}));
                     progress.accept(trial.line(1));
                     return trial;
                 })

@@ -15,6 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What a fair comparison needs from the kernel, and Java doesn't offer. */
@@ -24,6 +27,8 @@ final class Linux {
     private static final long PIDFD_GETFD = 438;
     private static final long IPPROTO_TCP = 6;
     private static final long TCP_CONGESTION = 13;
+    private static final int IDLE_COLUMN = 4;
+    private static final int DISK_WAIT_COLUMN = 5;
     private static final int STEAL_COLUMN = 8;
     private static final double TICKS_PER_SECOND = 100;
 
@@ -61,12 +66,24 @@ final class Linux {
 
     /** For how long the host has kept these virtual CPUs waiting, together. */
     static double stolenSeconds(List<Integer> cpus) {
-        List<String> names = cpus.stream().map(cpu -> "cpu" + cpu).toList();
+        Map<Integer, Double> stolen = secondsByCpu(STEAL_COLUMN);
+        return cpus.stream().mapToDouble(cpu -> stolen.getOrDefault(cpu, 0.0)).sum();
+    }
+
+    static Map<Integer, Double> idleSeconds() {
+        return secondsByCpu(IDLE_COLUMN, DISK_WAIT_COLUMN);
+    }
+
+    private static Map<Integer, Double> secondsByCpu(int... columns) {
         try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
             return lines.map(Splitter.on(' ').omitEmptyStrings()::splitToList)
-                    .filter(row -> names.contains(row.getFirst()))
-                    .mapToDouble(row -> Long.parseLong(row.get(STEAL_COLUMN)) / TICKS_PER_SECOND)
-                    .sum();
+                    .filter(row -> row.getFirst().matches("cpu\\d+"))
+                    .collect(Collectors.toMap(
+                            row -> Integer.parseInt(row.getFirst().substring("cpu".length())),
+                            row -> IntStream.of(columns)
+                                            .mapToLong(column -> Long.parseLong(row.get(column)))
+                                            .sum()
+                                    / TICKS_PER_SECOND));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

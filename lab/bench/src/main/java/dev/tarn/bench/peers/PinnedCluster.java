@@ -22,7 +22,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Three regions, of which the first has the servers that are measured, each on cores of its own. The others have one. */
+/** A cluster whose first region has the servers that are measured, each on cores of its own. The others have one. */
 final class PinnedCluster implements AutoCloseable {
     static final String REGION = Layout.REGIONS.getFirst();
 
@@ -31,14 +31,14 @@ final class PinnedCluster implements AutoCloseable {
     private final List<LocalNode> measured;
 
     PinnedCluster(Path dir, Cores cores) throws IOException {
-        this(dir, cores, cores.servers().size(), false);
+        this(dir, cores, Layout.onFreePorts(cores.servers().size()), false);
     }
 
-    PinnedCluster(Path dir, Cores cores, int servers, boolean secure) throws IOException {
+    PinnedCluster(Path dir, Cores cores, Layout layout, boolean secure) throws IOException {
         this.cores = cores;
         cluster = LocalCluster.create(
                 dir,
-                Layout.onFreePorts(servers),
+                layout,
                 full -> secure ? withoutSpares(full).securedBy(dir.resolve("security")) : withoutSpares(full));
         cluster.tieToThisProcess();
         if (secure) {
@@ -46,6 +46,7 @@ final class PinnedCluster implements AutoCloseable {
         }
         measured = cluster.nodes(PinnedCluster::isMeasured);
         cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(cores.others()))));
+        int servers = measured.size();
         for (int i = 0; i < servers; i++) {
             measured.get(i).setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(cores.ofServer(i, servers))));
         }

@@ -53,12 +53,6 @@ final class RateSearch {
         rate = startRate / (1 << (WARMUP_TRIALS - 1));
     }
 
-    void warmUp() {
-        while (length == Length.WARMUP) {
-            runNext();
-        }
-    }
-
     boolean done() {
         return length == Length.WHOLE && isNarrow();
     }
@@ -78,9 +72,7 @@ final class RateSearch {
 
     void runNext() {
         Trial trial = trials.apply(rate, length);
-        if (trial.windows().stream().anyMatch(window -> window.wrongReads() > 0)) {
-            throw new TarnException(ErrorCode.CORRUPT, "A read gave a wrong answer");
-        }
+        trial.requireRightAnswers();
         if (length == Length.WARMUP) {
             length = rate < startRate ? Length.WARMUP : Length.SHORT;
             rate *= length == Length.WARMUP ? 2 : 1;

@@ -1,5 +1,6 @@
 package dev.tarn.bench.peers;
 
+import com.google.common.collect.Sets;
 import dev.tarn.bench.Spread;
 import dev.tarn.bench.Workload;
 import dev.tarn.protocol.ErrorCode;
@@ -28,6 +29,8 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
     private static final List<Shape> OTHERS = List.of(
             mainJob("no-push"),
             mainJob("self-check", Trait.AGAINST_ITSELF),
+            // A leader and a follower of each partition, on four cores in all.
+            new Shape("small", 2, 50, 1024, 200_000, Set.of(Trait.RELOADS, Trait.ONE_REGION)),
             // One server's share of the main job, for a machine with few cores.
             new Shape("one-server", 1, 50, 1024, 500_000, Set.of(Trait.RELOADS)),
             new Shape("one-server-defaults", 1, 50, 1024, 500_000, Set.of(Trait.RELOADS, Trait.CLIENT_DEFAULTS)));
@@ -45,6 +48,8 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
         TLS,
         /** One Tarn server has all the cores. */
         ONE_PROCESS,
+        /** Tarn has one region, so that its log fits on one core. */
+        ONE_REGION,
         /** Zipf 0.8 in place of 0.99. */
         LESS_SKEW,
         /** Tarn's servers score an embedding in each value, while Valkey's return the values. */
@@ -66,6 +71,29 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
                         ErrorCode.INVALID,
                         "There is no shape " + name + "; the shapes are "
                                 + known.stream().map(Shape::name).toList()));
+    }
+
+    public boolean fitsThisMachine() {
+        return Cores.allowed().size() >= Cores.neededFor(servers);
+    }
+
+    /** The same reads on another cluster. */
+    public Shape resized(int newServers, int newKeys, boolean oneRegion) {
+        if (newServers < 1 || newKeys < 10 * batchKeys) {
+            throw new TarnException(
+                    ErrorCode.INVALID, name + " needs at least one server and " + 10 * batchKeys + " keys");
+        }
+        return new Shape(
+                name,
+                newServers,
+                batchKeys,
+                valueBytes,
+                newKeys,
+                oneRegion ? Sets.union(traits, Set.of(Trait.ONE_REGION)) : traits);
+    }
+
+    double readsPerSecond(double keysPerSecondAndCore) {
+        return keysPerSecondAndCore * servers / batchKeys;
     }
 
     boolean has(Trait trait) {

@@ -8,9 +8,8 @@ import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.Workload;
 import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.config.SecurityConfig;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tarn with three regions of log, read through the Java client. */
@@ -24,14 +23,12 @@ final class TarnContender implements Contender {
     private final Corpus corpus;
     private long pushes;
 
-    TarnContender(Shape shape, Workload workload, Cores cores, int clients, Path dir, Path inMemory)
-            throws IOException {
+    TarnContender(Shape shape, Workload workload, PinnedCluster cluster, int clients, Consumer<String> progress) {
         TarnTarget.holdValues(shape.has(Shape.Trait.CLIENT_DEFAULTS));
         corpus = new Corpus(workload);
-        cluster = new PinnedCluster(
-                dir, cores, shape.has(Shape.Trait.ONE_PROCESS) ? 1 : shape.servers(), shape.has(Shape.Trait.TLS));
-        cluster.keepOthersIn(inMemory);
+        this.cluster = cluster;
         tarn = cluster.startWithClients(clients);
+        progress.accept("Tarn is up");
         if (shape.has(Shape.Trait.SCORES)) {
             target = new ScoreTarget(tarn, workload);
         } else {
@@ -39,6 +36,7 @@ final class TarnContender implements Contender {
             // From the third push on, as on any night but the first two, one takes over a retired version's files.
             while (pushes < (shape.has(Shape.Trait.RELOADS) ? 3 : 1)) {
                 tarn.push(corpus, ++pushes);
+                progress.accept("Push " + pushes + " is served");
             }
             target = tarn;
         }
@@ -89,6 +87,13 @@ final class TarnContender implements Contender {
     }
 
     @Override
+    public long readMessages() {
+        return (long) cluster.measured().parallelStream()
+                .mapToDouble(node -> Meters.sum(node, "tarn_read_requests_total"))
+                .sum();
+    }
+
+    @Override
     public long keysReadElsewhere() {
         return (long) cluster.remoteServers().stream()
                 .filter(LocalNode::isUp)
@@ -103,8 +108,6 @@ final class TarnContender implements Contender {
 
     @Override
     public void close() {
-        try (cluster) {
-            tarn.close();
-        }
+        tarn.close();
     }
 }

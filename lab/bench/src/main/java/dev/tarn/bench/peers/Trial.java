@@ -1,9 +1,12 @@
 package dev.tarn.bench.peers;
 
 import dev.tarn.bench.WindowReport;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /**
  * One run at one rate.
@@ -11,10 +14,28 @@ import java.util.Locale;
  * @param stolen the share of the servers' and the readers' CPU time that the host kept
  * @param supportCores what the log and the controller used meanwhile
  * @param complete whether a reload, if any, ended within the run, and only the counted servers answered
+ * @param reloadSeconds until the new rows were served; 0 without a reload
  */
-record Trial(List<WindowReport> windows, double stolen, double supportCores, boolean complete) {
+record Trial(
+        List<WindowReport> windows,
+        double stolen,
+        double supportCores,
+        boolean complete,
+        double reloadSeconds,
+        Usage usage) {
     private static final double P99_LIMIT_MS = 5;
     private static final double MOST_STOLEN = 0.005;
+
+    /** Of a run about which only its windows are known. */
+    Trial(List<WindowReport> windows) {
+        this(windows, 0, 0, true, 0, Usage.UNKNOWN);
+    }
+
+    void requireRightAnswers() {
+        if (windows.stream().anyMatch(window -> window.wrongReads() > 0)) {
+            throw new TarnException(ErrorCode.CORRUPT, "A read gave a wrong answer");
+        }
+    }
 
     WindowReport worst() {
         return windows.stream()
@@ -40,17 +61,25 @@ record Trial(List<WindowReport> windows, double stolen, double supportCores, boo
 
     String line(int servers) {
         WindowReport worst = worst();
+        long failed = windows.stream()
+                .mapToLong(window -> window.failedReads() + window.failedWrites())
+                .sum();
         return String.format(
                 Locale.ROOT,
-                "%,10d keys/s a core %-6s p50 %.2f, p99 %s ms; late %.2f ms, stolen %.1f%%; ns a key: server %d, client %d%s",
+                "%,d keys/s a core %s: p50 %.2f, p99 %s ms; late %.1f ms, stolen %.1f%%; ns a key: server %.0f, client %.0f%s%s%s%s",
                 worst.keysPerSecond() / servers,
                 held() ? "held" : isVoid() ? "void" : "failed",
                 worst.p50Ms(),
-                windows.stream().map(WindowReport::p99Ms).toList(),
+                windows.stream()
+                        .map(window -> String.format(Locale.ROOT, "%.2f", window.p99Ms()))
+                        .collect(Collectors.joining("/")),
                 worst.lateP99Ms(),
                 100 * stolen,
-                worst.serverNanosPerKey(),
-                worst.clientNanosPerKey(),
+                windows.stream().collect(Collectors.averagingLong(WindowReport::serverNanosPerKey)),
+                windows.stream().collect(Collectors.averagingLong(WindowReport::clientNanosPerKey)),
+                usage.summary(),
+                reloadSeconds > 0 ? "; pushed in " + Math.round(reloadSeconds) + " s" : "",
+                failed > 0 ? "; " + failed + " requests failed" : "",
                 complete ? "" : "; incomplete");
     }
 }

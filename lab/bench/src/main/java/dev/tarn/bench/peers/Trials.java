@@ -7,6 +7,9 @@ import dev.tarn.bench.Workload;
 import dev.tarn.protocol.TarnException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -21,6 +24,13 @@ final class Trials {
     /** A run goes on for this long after a swap, since the clearing up is part of it. */
     private static final Duration AFTER_RELOAD = Duration.ofSeconds(3);
 
+    /** Gently, since a server's compiler shares its one core, and gets only the time that reads leave. */
+    private static final List<Double> WARM_UP_SHARES = List.of(0.125, 0.25, 0.5, 0.75);
+
+    private static final int TARN_WARM_UP_SECONDS = 5;
+    /** The drivers' threads end with the run, and take their CPU time with them. */
+    private static final Duration LAST_SAMPLE_LEAD = Duration.ofMillis(200);
+
     private static final double MOST_READ_ELSEWHERE = 0.005;
 
     private final Contender store;
@@ -29,6 +39,7 @@ final class Trials {
     private final Cores cores;
     private final Target target;
     private final Consumer<String> progress;
+    private boolean warm;
 
     Trials(Contender store, Shape shape, Workload workload, Cores cores, Consumer<String> progress) {
         this.store = store;
@@ -42,44 +53,103 @@ final class Trials {
 
     /** A whole trial is one window or, with a reload, as many as that takes. */
     Trial run(double readsPerSecond, RateSearch.Length length) {
-        boolean reloads = length == RateSearch.Length.WHOLE && shape.has(Shape.Trait.RELOADS);
-        int seconds = length.seconds + (reloads ? RELOAD_SECONDS : 0);
+        return length == RateSearch.Length.WHOLE && shape.has(Shape.Trait.RELOADS)
+                ? throughReload(readsPerSecond)
+                : quiet(readsPerSecond, length.seconds);
+    }
+
+    /** Of the other stores, only the client has code to compile. */
+    void warmUpOnce(double readsPerSecond) {
+        if (!warm) {
+            warm = true;
+            WARM_UP_SHARES.forEach(
+                    share -> quiet(share * readsPerSecond, store instanceof TarnContender ? TARN_WARM_UP_SECONDS : 1));
+        }
+    }
+
+    Trial quiet(double readsPerSecond, int seconds) {
+        return onServersCores(workload.at(readsPerSecond, seconds), false);
+    }
+
+    Trial throughReload(double readsPerSecond) {
+        return onServersCores(workload.at(readsPerSecond, RELOAD_SECONDS + Load.WINDOW_SECONDS), true);
+    }
+
+    String describe(Trial trial) {
+        return store.name() + " " + trial.line(shape.servers());
+    }
+
+    private Trial onServersCores(Workload run, boolean reloads) {
         takeCores();
         try {
-            Trial trial = measure(new Load(workload.at(readsPerSecond, seconds), target, PATIENCE), reloads);
-            progress.accept(String.format("%-6s %2d s %s", store.name(), seconds, trial.line(shape.servers())));
+            Trial trial = measure(run, reloads);
+            progress.accept(describe(trial));
+            trial.requireRightAnswers();
             return trial;
         } finally {
             leaveCores();
         }
     }
 
-    private Trial measure(Load load, boolean reloads) {
-        FutureTask<Long> reload = new FutureTask<>(() -> {
-            Thread.sleep(Duration.ofSeconds(1));
+    /** Draws the keys on the readers' cores, which are idle. On the few others that would take seconds. */
+    private Load prepare(Workload run) {
+        ForkJoinPool.ForkJoinWorkerThreadFactory pinned = pool -> new ForkJoinWorkerThread(pool) {
+            @Override
+            protected void onStart() {
+                Linux.pinThisThread(cores.load());
+            }
+        };
+        try (ForkJoinPool pool = new ForkJoinPool(cores.load().size(), pinned, null, false)) {
+            return CompletableFuture.supplyAsync(() -> new Load(run, target, PATIENCE), pool)
+                    .join();
+        }
+    }
+
+    private Trial measure(Workload run, boolean reloads) {
+        Load load = prepare(run);
+        Duration length = Duration.ofSeconds(run.seconds());
+        FutureTask<CpuSample> first = load.at(Duration.ZERO, () -> CpuSample.take(store.servers()));
+        FutureTask<CpuSample> last = load.at(length.minus(LAST_SAMPLE_LEAD), () -> CpuSample.take(store.servers()));
+        FutureTask<Duration> reload = load.at(Duration.ZERO, () -> {
+            if (!reloads) {
+                return Duration.ZERO;
+            }
             store.reload((double) workload.keys() / RELOAD_SECONDS);
-            return System.nanoTime() + AFTER_RELOAD.toNanos();
+            return load.elapsed();
         });
         List<Integer> cpus = Stream.concat(cores.servers().stream(), cores.readers().stream())
                 .toList();
+        long messagesBefore = store.readMessages();
         long elsewhereBefore = store.keysReadElsewhere();
         long supportBefore = store.supportCpuNanos();
         double stolenBefore = Linux.stolenSeconds(cpus);
         long startNanos = System.nanoTime();
-        long[] endNanos = {0};
-        List<WindowReport> windows =
-                load.run(reloads ? List.of(reload) : List.of(), _ -> endNanos[0] = System.nanoTime());
+
+        List<WindowReport> windows = load.run(List.of(first, last, reload), _ -> {});
+
         double nanos = System.nanoTime() - startNanos;
-        if (reload.state() == Future.State.FAILED) {
-            throw TarnException.from(reload.exceptionNow());
-        }
+        load.errors().forEach(progress);
         long keys = windows.stream().mapToLong(WindowReport::reads).sum() * shape.batchKeys();
         return new Trial(
                 windows,
                 (Linux.stolenSeconds(cpus) - stolenBefore) * 1e9 / nanos / cpus.size(),
                 (store.supportCpuNanos() - supportBefore) / nanos,
-                (!reloads || reload.resultNow() <= endNanos[0])
-                        && store.keysReadElsewhere() - elsewhereBefore <= keys * MOST_READ_ELSEWHERE);
+                (!reloads || resultOf(reload).plus(AFTER_RELOAD).compareTo(length) <= 0)
+                        && store.keysReadElsewhere() - elsewhereBefore <= keys * MOST_READ_ELSEWHERE,
+                resultOf(reload).toMillis() / 1000.0,
+                Usage.between(
+                        resultOf(first),
+                        resultOf(last),
+                        cores,
+                        (double) keys / run.seconds(),
+                        (double) (store.readMessages() - messagesBefore) / load.readsSent()));
+    }
+
+    private static <T> T resultOf(Future<T> ended) {
+        if (ended.state() == Future.State.FAILED) {
+            throw TarnException.from(ended.exceptionNow());
+        }
+        return ended.resultNow();
     }
 
     private void takeCores() {

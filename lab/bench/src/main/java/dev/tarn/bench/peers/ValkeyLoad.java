@@ -11,7 +11,7 @@ public final class ValkeyLoad {
     /** The CPU time that one empty instance, without persistence, uses for the pipelined MSETs. */
     public static long cpuNanos(Path server, Corpus corpus, Path dir) throws IOException {
         try (ValkeyTarget target = new ValkeyTarget(0, corpus, 0, ValkeySetup.PLAIN)) {
-            target.start(server, Cores.allowed().reversed().subList(0, 1), dir);
+            target.start(server, Cores.allowed().reversed().subList(0, 1), dir, Stage::freePort);
             long before = target.serverCpuNanos();
             target.reload(Double.POSITIVE_INFINITY);
             return target.serverCpuNanos() - before;

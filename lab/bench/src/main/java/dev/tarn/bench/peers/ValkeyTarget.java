@@ -17,8 +17,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +26,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +45,7 @@ final class ValkeyTarget implements Target, Contender {
     private final List<Process> processes = new ArrayList<>();
     private final List<Integer> ports = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
+    private final LongAdder readMessages = new LongAdder();
     private final EventLoopGroup loops;
     private final int readers;
     private final Corpus corpus;
@@ -61,9 +62,9 @@ final class ValkeyTarget implements Target, Contender {
         this.readers = readers;
     }
 
-    void start(Path server, List<Integer> cpus, Path dir) throws IOException {
+    void start(Path server, List<Integer> cpus, Path dir, IntSupplier freePorts) throws IOException {
         for (int cpu : cpus) {
-            int port = freePort();
+            int port = freePorts.getAsInt();
             int copy = ports.size() % COPIES;
             String source = copy == 0 ? "" : "replicaof 127.0.0.1 " + ports.get(ports.size() - copy);
             Path settings = Files.writeString(dir.resolve("valkey-" + port + ".conf"), setup.settings(port) + source);
@@ -129,6 +130,11 @@ final class ValkeyTarget implements Target, Contender {
         }
     }
 
+    @Override
+    public long readMessages() {
+        return readMessages.sum();
+    }
+
     private ValkeyConnection primary(int shard) {
         return clients.getLast().shards.get(shard).getFirst();
     }
@@ -161,12 +167,6 @@ final class ValkeyTarget implements Target, Contender {
 
     private int shardOf(byte[] key) {
         return KeyHash.partition(KeyHash.of(key), shards());
-    }
-
-    private static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 
     private static String textOf(Path log) {
@@ -202,6 +202,7 @@ final class ValkeyTarget implements Target, Contender {
                 ValkeyConnection other = copies.get((turn + i) % copies.size());
                 best = other.unanswered() < best.unanswered() ? other : best;
             }
+            readMessages.increment();
             return best;
         }
 

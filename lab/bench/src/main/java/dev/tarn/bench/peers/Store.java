@@ -1,0 +1,14 @@
+package dev.tarn.bench.peers;
+
+import java.util.Locale;
+
+/** The stores that can be measured. */
+enum Store {
+    TARN,
+    VALKEY;
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}
