@@ -63,7 +63,17 @@ final class RandomSchedule {
         new RandomSchedule(simulation, Severity.WITHIN_SERVED, 40_000).run();
     }
 
+    /** Lets anything strike within the given time, and returns at once. */
+    static void inBackground(Simulation simulation, long durationMs) {
+        new RandomSchedule(simulation, Severity.ANYTHING, durationMs).draw();
+    }
+
     private void run() {
+        draw();
+        world.scheduler.runFor(durationMs);
+    }
+
+    private void draw() {
         world.scheduler.note(() -> severity + " for " + durationMs + " ms, in " + regions + " and on " + servers);
         scatter(operations(), random.nextInt(1, 7));
         if (severity != Severity.STEADY) {
@@ -72,7 +82,6 @@ final class RandomSchedule {
             servers.forEach(server -> at(server.disk::backUp, durationMs / 3));
             scatter(faults(), random.nextInt(1, 13));
         }
-        world.scheduler.runFor(durationMs);
     }
 
     private void scatter(List<Runnable> kinds, int count) {

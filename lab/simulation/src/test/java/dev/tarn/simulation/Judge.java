@@ -1,0 +1,125 @@
+package dev.tarn.simulation;
+
+import com.google.common.primitives.Ints;
+import dev.tarn.simulation.Oracle.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Keeps what a user was told and what readers got, and afterwards holds each answer against the {@link Oracle}. */
+final class Judge {
+    /**
+     * One read of all keys.
+     *
+     * @param session whether the reader's answers must never go backward
+     * @param freshAsOfMs by its lag, it has every write that was saved before this time
+     */
+    record Answer(String reader, boolean session, long version, List<Map<String, Object>> rows, long freshAsOfMs) {}
+
+    /** It shows at least and at most so many of the user's writes. */
+    private record Seen(Answer answer, int atLeast, int atMost) {}
+
+    /** What a session has seen: a version, and for each key the fewest writes that explain it. */
+    private record Floor(long version, int[] writes) {}
+
+    private final Oracle oracle;
+    private final List<Long> savedMs = new ArrayList<>();
+    private final List<Seen> seen = new ArrayList<>();
+    /** A number that the user was never told, such as a checkpoint's, reads as the one before it. */
+    private final NavigableMap<Long, List<Version>> numbers = new TreeMap<>(Map.of(0L, List.of(Version.EMPTY)));
+
+    Judge(Oracle oracle) {
+        this.oracle = oracle;
+    }
+
+    /** The user's latest write was acknowledged. */
+    void saved(long nowMs) {
+        savedMs.add(nowMs);
+    }
+
+    void served(long number, Version version) {
+        numbers.put(number, List.of(version));
+    }
+
+    /** After a command whose outcome is unknown, any later number may be any of these. */
+    void mayServe(List<Version> versions) {
+        numbers.put(numbers.lastKey() + 1, versions);
+    }
+
+    /** @param ownWrites how many of the writes the reader's session made itself */
+    void add(Answer answer, int ownWrites) {
+        int promised =
+                (int) savedMs.stream().filter(ms -> ms < answer.freshAsOfMs()).count();
+        seen.add(new Seen(answer, Math.max(ownWrites, promised), oracle.writes().size()));
+    }
+
+    /** Throws for the first wrong answer, and otherwise returns how many there were. */
+    int check() {
+        Map<String, Floor> floors = new HashMap<>();
+        for (Seen next : seen) {
+            Answer answer = next.answer();
+            Floor floor = floors.getOrDefault(answer.reader(), new Floor(0, new int[Oracle.KEYS]));
+            if (answer.version() < floor.version()) {
+                throw new AssertionError(answer + " came after version " + floor.version());
+            }
+            List<Version> versions = numbers.floorEntry(answer.version()).getValue();
+            int[] writes = versions.stream()
+                    .map(version -> explain(next, version, floor))
+                    .filter(counts -> IntStream.of(counts).allMatch(count -> count >= 0))
+                    .reduce(Judge::lowest)
+                    .orElseThrow(() -> wrong(next, versions.getFirst(), floor));
+            if (answer.session()) {
+                floors.put(answer.reader(), new Floor(answer.version(), writes));
+            }
+        }
+        return seen.size();
+    }
+
+    /** For each key, the fewest writes after which it reads as it did, or -1. */
+    private int[] explain(Seen seen, Version version, Floor floor) {
+        return IntStream.range(0, Oracle.KEYS)
+                .map(key -> counts(seen, version, floor, key)
+                        .filter(count -> Objects.equals(
+                                oracle.read(version, key, count),
+                                seen.answer().rows().get(key)))
+                        .findFirst()
+                        .orElse(-1))
+                .toArray();
+    }
+
+    private static IntStream counts(Seen seen, Version version, Floor floor, int key) {
+        int fewest = Math.max(Math.max(seen.atLeast(), version.cut()), floor.writes()[key]);
+        return IntStream.rangeClosed(fewest, seen.atMost());
+    }
+
+    private static int[] lowest(int[] one, int[] other) {
+        return IntStream.range(0, one.length)
+                .map(i -> Math.min(one[i], other[i]))
+                .toArray();
+    }
+
+    private AssertionError wrong(Seen seen, Version version, Floor floor) {
+        int key = Ints.indexOf(explain(seen, version, floor), -1);
+        String right = counts(seen, version, floor, key)
+                .mapToObj(count -> String.valueOf(oracle.read(version, key, count)))
+                .distinct()
+                .collect(Collectors.joining(" or "));
+        Answer answer = seen.answer();
+        return new AssertionError("After %d to %d writes, %s read key %d of version %d (%s) as %s, and not as %s"
+                .formatted(
+                        seen.atLeast(),
+                        seen.atMost(),
+                        answer.reader(),
+                        key,
+                        answer.version(),
+                        version,
+                        answer.rows().get(key),
+                        right));
+    }
+}

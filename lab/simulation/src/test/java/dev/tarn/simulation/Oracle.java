@@ -1,0 +1,130 @@
+package dev.tarn.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * What the manual says that a dataset reads as, given only what its user did. It uses no class of the product, and knows
+ * nothing of offsets, partitions, checkpoints or the control log. A cut is how many writes the user had made.
+ */
+final class Oracle {
+    static final String SCHEMA = """
+            {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "int"},
+              {"name": "required", "type": "long"}, {"name": "order", "type": "long", "default": 0},
+              {"name": "sum", "type": "long", "default": 0},
+              {"name": "list", "type": {"type": "array", "items": "long"}, "default": []}]}""";
+    static final List<String> FIELDS = List.of("required", "order", "sum", "list");
+    static final int KEYS = 6;
+    static final int KEEP_LAST = 3;
+
+    private static final long NEVER = Long.MIN_VALUE;
+    private static final Map<String, Object> DEFAULTS = Map.of("order", 0L, "sum", 0L, "list", List.of());
+
+    enum Change {
+        PUT,
+        DELETE,
+        SET,
+        ADD,
+        APPEND
+    }
+
+    /** A put, set or delete has an order among its fields. An addition has a sum, and an append a list. */
+    record Write(int key, Change change, Map<String, Object> fields) {}
+
+    /** A push's rows, served in place of an earlier version. A rollback serves that earlier version again. */
+    record Version(String name, Map<Integer, Map<String, Object>> rows, int cut, Version replaced) {
+        static final Version EMPTY = new Version("no push", Map.of(), 0, null);
+
+        @Override
+        public String toString() {
+            return name + " from write " + cut;
+        }
+    }
+
+    /** A key's fields or null, the order that a write must reach, and that of a delete which no put has replaced. */
+    private record State(Map<String, Object> fields, long order, long deleted) {}
+
+    private final boolean ordered;
+    private final List<Write> writes = new ArrayList<>();
+
+    Oracle(boolean ordered) {
+        this.ordered = ordered;
+    }
+
+    boolean ordered() {
+        return ordered;
+    }
+
+    /** Each write is added once, however often it is sent. */
+    void add(Write write) {
+        writes.add(write);
+    }
+
+    List<Write> writes() {
+        return writes;
+    }
+
+    /** What the key reads as in a version after so many writes, or null if it is absent. */
+    Map<String, Object> read(Version version, int key, int upTo) {
+        Map<String, Object> fields = state(version, key, upTo).fields();
+        return fields != null && fields.containsKey("required") ? fields : null;
+    }
+
+    private State state(Version version, int key, int upTo) {
+        State state = pushed(version, key);
+        for (int next = version.cut(); next < upTo; next++) {
+            state = writes.get(next).key() == key ? apply(state, writes.get(next)) : state;
+        }
+        return state;
+    }
+
+    /** An ordered delete is remembered until a push has the key. */
+    private State pushed(Version version, int key) {
+        Map<String, Object> row = version.rows().get(key);
+        if (row != null) {
+            return new State(with(DEFAULTS, row), (long) row.get("order"), NEVER);
+        }
+        long deleted = version.replaced() == null
+                ? NEVER
+                : state(version.replaced(), key, version.cut()).deleted();
+        return new State(null, deleted, deleted);
+    }
+
+    private State apply(State state, Write write) {
+        long order = (long) write.fields().getOrDefault("order", state.order());
+        if (ordered && order < state.order()) {
+            return state;
+        }
+        Map<String, Object> had = state.fields() == null ? DEFAULTS : state.fields();
+        Map<String, Object> given = write.fields();
+        return new State(
+                switch (write.change()) {
+                    case PUT -> with(DEFAULTS, given);
+                    case DELETE -> null;
+                    case SET -> with(had, given);
+                    case ADD -> with(had, Map.of("sum", (long) had.get("sum") + (long) given.get("sum")));
+                    case APPEND -> with(had, Map.of("list", lastOf(had.get("list"), given.get("list"))));
+                },
+                order,
+                switch (write.change()) {
+                    case PUT -> NEVER;
+                    case DELETE -> order;
+                    case SET, ADD, APPEND -> state.deleted();
+                });
+    }
+
+    private static List<?> lastOf(Object older, Object newer) {
+        List<?> all = Stream.concat(((List<?>) older).stream(), ((List<?>) newer).stream())
+                .toList();
+        return all.subList(Math.max(0, all.size() - KEEP_LAST), all.size());
+    }
+
+    private static Map<String, Object> with(Map<String, Object> fields, Map<String, Object> changed) {
+        Map<String, Object> all = new HashMap<>(fields);
+        all.putAll(changed);
+        return all;
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tarn.simulation;
+
+import com.google.common.collect.Multiset;
+import dev.tarn.proto.DatasetSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Works with a dataset of its own at random, before, through and after faults, and has every answer judged. */
+final class RandomUser {
+    static final String DATASET = "judged";
+    static final long PATIENCE_MS = 200_000;
+
+    private final Simulation simulation;
+    private final World world;
+    private final Scheduler scheduler;
+    private final Oracle oracle;
+    private final DatasetSpec spec;
+    private final Judge judge;
+    private final UserWrites writes;
+    private final UserVersions versions;
+    private final UserReads reads;
+    private final Multiset<String> done;
+    private boolean calm = true;
+
+    /** @param done counts the operations that succeeded, and the answers */
+    RandomUser(Simulation simulation, Multiset<String> done) {
+        this.simulation = simulation;
+        this.done = done;
+        world = simulation.world;
+        scheduler = world.scheduler;
+        oracle = new Oracle(world.oneIn(2));
+        judge = new Judge(oracle);
+        writes = new UserWrites(simulation, oracle, judge);
+        spec = someSpec();
+        versions = new UserVersions(world, spec, oracle, judge, writes, done);
+        reads = new UserReads(simulation, judge);
+    }
+
+    void run() {
+        create();
+        // The other dataset's traffic has its own schedules, and would double this one's cost.
+        scheduler.after(3_000, simulation.traffic::stop);
+        reads.start();
+        workFor(world.random.nextLong(5_000, 25_000));
+        if (!world.oneIn(4)) {
+            calm = false;
+            long faultsMs = world.random.nextLong(3_000, 10_000);
+            RandomSchedule.inBackground(simulation, faultsMs);
+            workFor(2 * faultsMs);
+            simulation.faults.heal();
+            calm = true;
+        }
+        workFor(10_000);
+        for (SimClient client : simulation.traffic.clients()) {
+            scheduler.await(
+                    PATIENCE_MS, () -> readOwnWrites(client) ? Optional.empty() : Optional.of("no read is answered"));
+        }
+        reads.stop();
+        done.add("answer", judge.check());
+    }
+
+    private DatasetSpec someSpec() {
+        return DatasetSpec.newBuilder()
+                .setName(DATASET)
+                .addKeyColumns("id")
+                .setPartitions(world.random.nextInt(1, 3))
+                .setOrderBy(oracle.ordered() ? "order" : "")
+                .setKeep(world.pick(List.of(1, 2, 2, 4)))
+                .setCheckpointMs(world.oneIn(2) ? world.random.nextLong(2_000, 6_000) : 0)
+                .setRetireMs(world.oneIn(4) ? world.random.nextLong(500, 5_000) : 0)
+                .build();
+    }
+
+    private void create() {
+        scheduler.note(() -> "user: creates " + Network.oneLine(spec));
+        scheduler.await(PATIENCE_MS, "Creating a dataset", someClient().admin().createDataset(spec, Oracle.SCHEMA));
+    }
+
+    private void workFor(long durationMs) {
+        for (long endMs = scheduler.nowMs() + durationMs; scheduler.nowMs() < endMs; ) {
+            for (int left = world.random.nextInt(6); left > 0; left--) {
+                writes.write(calm);
+            }
+            List<Runnable> choices = new ArrayList<>(versions.choices());
+            choices.add(writes::replay);
+            choices.add(() -> readOwnWrites(someClient()));
+            // Long enough for a checkpoint to come between two versions.
+            choices.add(() -> scheduler.runFor(world.random.nextLong(world.oneIn(3) ? 7_000 : 500)));
+            world.pick(choices).run();
+        }
+    }
+
+    private boolean readOwnWrites(SimClient client) {
+        return scheduler.await(
+                PATIENCE_MS,
+                "A read",
+                reads.read("the writer", client, writes.session, oracle.writes().size()));
+    }
+
+    private SimClient someClient() {
+        return world.pick(simulation.traffic.clients());
+    }
+}

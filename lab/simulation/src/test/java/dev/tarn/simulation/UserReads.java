@@ -1,0 +1,118 @@
+package dev.tarn.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Maps;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.Session;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.batch.PackedValues;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.records.DatasetCodec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.avro.generic.GenericRecord;
+
+/** Reads the {@link RandomUser}'s dataset through clients and from single replicas, and gives the answers to the judge. */
+final class UserReads {
+    private static final List<Integer> ALL =
+            IntStream.range(0, Oracle.KEYS).boxed().toList();
+
+    private final World world;
+    private final Scheduler scheduler;
+    private final List<SimClient> clients;
+    private final Judge judge;
+    private boolean stopped;
+
+    UserReads(Simulation simulation, Judge judge) {
+        world = simulation.world;
+        scheduler = world.scheduler;
+        clients = simulation.traffic.clients();
+        this.judge = judge;
+    }
+
+    void start() {
+        clients.forEach(client -> readOften("a session in " + client.region(), List.of(client), new Session()));
+        readOften("a session that moves", clients, new Session());
+        askReplicasOften();
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** Completes with whether it was answered. */
+    CompletableFuture<Boolean> read(String reader, SimClient client, Session session, int ownWrites) {
+        long startMs = scheduler.nowMs();
+        CompletableFuture<Boolean> answered = new CompletableFuture<>();
+        scheduler.when(
+                client.tarn().records(RandomUser.DATASET).getAllAsync(ALL, ReadOptions.in(session)),
+                result -> {
+                    var rows = result.values().stream().map(UserReads::fields).toList();
+                    judge.add(
+                            new Judge.Answer(reader, true, result.version(), rows, startMs - result.lagMs()),
+                            ownWrites);
+                    answered.complete(true);
+                },
+                _ -> answered.complete(false));
+        return answered;
+    }
+
+    private void readOften(String reader, List<SimClient> through, Session session) {
+        if (!stopped) {
+            var _ = read(reader, world.pick(through), session, 0)
+                    .thenRun(() ->
+                            scheduler.after(world.random.nextLong(1, 400), () -> readOften(reader, through, session)));
+        }
+    }
+
+    /** Clients avoid a replica that is in trouble, which is the likeliest to answer wrongly. */
+    private void askReplicasOften() {
+        if (stopped) {
+            return;
+        }
+        scheduler.after(50, this::askReplicasOften);
+        SimServer server = world.pick(world.servers);
+        if (server.process() == null || !server.process().connected()) {
+            return;
+        }
+        long startMs = scheduler.nowMs();
+        long version = world.pick(dataset().getVersionsList()).getNumber();
+        byte[][] keys = ALL.stream().map(key -> key.toString().getBytes(UTF_8)).toArray(byte[][]::new);
+        scheduler.when(
+                server.get(new GetRequest(dataset().getId(), version, keys, new long[keys.length], 0, null)),
+                reply -> {
+                    if (List.of(GetReply.Outcome.FOUND, GetReply.Outcome.ABSENT)
+                            .containsAll(List.of(reply.outcomes()))) {
+                        var rows = Arrays.stream(reply.values())
+                                .map(this::decode)
+                                .map(UserReads::fields)
+                                .toList();
+                        judge.add(
+                                new Judge.Answer(server.toString(), false, version, rows, startMs - reply.lagMs()), 0);
+                    }
+                },
+                _ -> {});
+    }
+
+    private Dataset dataset() {
+        return States.requireDataset(world.truth.state(), RandomUser.DATASET, 0);
+    }
+
+    private GenericRecord decode(byte[] stored) {
+        return stored == null ? null : DatasetCodec.of(dataset()).values().toRecord(PackedValues.unpack(stored));
+    }
+
+    private static Map<String, Object> fields(GenericRecord row) {
+        return row == null
+                ? null
+                : Maps.toMap(
+                        Oracle.FIELDS,
+                        name -> row.get(name) instanceof List<?> list ? List.copyOf(list) : row.get(name));
+    }
+}

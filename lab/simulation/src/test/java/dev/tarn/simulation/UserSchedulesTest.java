@@ -1,0 +1,24 @@
+package dev.tarn.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import org.junit.jupiter.api.Test;
+
+class UserSchedulesTest {
+    @Test
+    void everyAnswerIsTheOracles() {
+        long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 20);
+        Multiset<String> done = ConcurrentHashMultiset.create();
+        Schedules.check(
+                Long.getLong("simulation.seed", 1),
+                count,
+                _ -> Shape.of(3, 1),
+                simulation -> new RandomUser(simulation, done).run());
+        System.out.println(count + " schedules passed, with " + done);
+        if (count >= 10) {
+            assertThat(done).contains("answer", "cut", "hold", "canary", "activate", "abort", "rollback");
+        }
+    }
+}

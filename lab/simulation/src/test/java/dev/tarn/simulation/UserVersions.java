@@ -1,0 +1,267 @@
+package dev.tarn.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import dev.tarn.client.Cut;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushResult;
+import dev.tarn.push.TaskResult;
+import dev.tarn.push.TaskWriter;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.simulation.Oracle.Version;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes cuts of the {@link RandomUser}'s dataset, runs overlapping pushes, and holds, tries, activates, aborts and rolls them back. It
+ * learns only numbers and refusals from the cluster, and works out by itself what each number must read as.
+ */
+final class UserVersions {
+    private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.CONFLICT, ErrorCode.INVALID, ErrorCode.NOT_FOUND);
+
+    /** @param rank rises with each cut that is taken */
+    private record Moment(AsOf asOf, int writes, int rank) {}
+
+    private static final class Job {
+        final PushJob push;
+        final Moment moment;
+        final Map<Integer, Map<String, Object>> rows = new TreeMap<>();
+        TaskResult written;
+        boolean held;
+
+        Job(PushJob push, Moment moment) {
+            this.push = push;
+            this.moment = moment;
+        }
+    }
+
+    private final World world;
+    private final SimClient client;
+    private final Oracle oracle;
+    private final Judge judge;
+    private final UserWrites writes;
+    private final Multiset<String> done;
+    private final List<Moment> cuts = new ArrayList<>();
+    private final List<Job> jobs = new ArrayList<>();
+    private final TreeMap<Long, Version> told = new TreeMap<>(Map.of(0L, Version.EMPTY));
+    /** What plain rollbacks go through, by the number under which each was first served. It has no rejected push. */
+    private final TreeMap<Long, Version> wayBack = new TreeMap<>(told);
+
+    private final boolean keepsPrevious;
+    private Version current = Version.EMPTY;
+    private Job canary;
+    private long canaryNumber;
+    private int ranks;
+    private int highestRankServed;
+    private int rowsPushed;
+    private boolean inDoubt;
+
+    UserVersions(World world, DatasetSpec spec, Oracle oracle, Judge judge, UserWrites writes, Multiset<String> done) {
+        this.world = world;
+        client = world.newClient("user", world.pick(World.REGIONS));
+        this.oracle = oracle;
+        this.judge = judge;
+        this.writes = writes;
+        this.done = done;
+        keepsPrevious = spec.getKeep() > 1 && spec.getRetireMs() == 0 && spec.getCheckpointMs() == 0;
+    }
+
+    /** None once a command's outcome was unknown, since the user can't tell any more which version another would replace. */
+    List<Runnable> choices() {
+        if (inDoubt) {
+            return List.of();
+        }
+        List<Runnable> choices =
+                new ArrayList<>(List.of(this::cut, this::begin, this::begin, this::rollBack, this::rollBackTo));
+        if (!jobs.isEmpty()) {
+            Job job = world.pick(jobs);
+            Runnable activate = () -> activate(job);
+            choices.addAll(List.of(activate, activate, activate, () -> abort(job)));
+            if (job != canary) {
+                Runnable next = job.held ? () -> tryOut(job) : () -> hold(job);
+                choices.addAll(List.of(next, next, next));
+            }
+        }
+        return choices;
+    }
+
+    private void cut() {
+        attempt("cut", Cut.take(client.tarn(), RandomUser.DATASET), true)
+                .ifPresent(cut -> cuts.add(moment(AsOf.cut(cut))));
+    }
+
+    private Moment moment(AsOf asOf) {
+        return new Moment(asOf, oracle.writes().size(), ++ranks);
+    }
+
+    private void begin() {
+        Moment moment = cuts.isEmpty() || world.oneIn(2)
+                ? moment(AsOf.NOW)
+                : world.oneIn(2) ? cuts.getLast() : world.pick(cuts);
+        attempt("begin", PushJob.begin(client.tarn(), RandomUser.DATASET, moment.asOf(), 0), isNewest(moment))
+                .ifPresent(push -> write(new Job(push, moment)));
+    }
+
+    /** Nothing may outdate such a cut, as it is still pinned or its push is running. */
+    private boolean isNewest(Moment moment) {
+        return moment.rank() > highestRankServed;
+    }
+
+    private void write(Job job) {
+        // No read asks for the last key. It keeps two pushes from having the same rows, which would make them repeats.
+        for (int key = 0; key <= Oracle.KEYS; key++) {
+            if (key == Oracle.KEYS || world.oneIn(2)) {
+                job.rows.put(key, Map.of("required", (long) - ++rowsPushed, "order", writes.someOrder()));
+            }
+        }
+        world.scheduler.note(() -> "user: " + versionOf(job) + " has " + job.rows);
+        DatasetCodec codec = DatasetCodec.of(job.push.dataset());
+        TaskWriter writer = job.push.newTask(1 << 20);
+        job.rows.forEach((key, row) ->
+                writer.put(key.toString().getBytes(UTF_8), codec.values().fromJava(row)));
+        attempt("write", writer.finish(), false).ifPresent(written -> {
+            job.written = written;
+            jobs.add(job);
+        });
+    }
+
+    private void hold(Job job) {
+        var loaded = job.push.commit(List.of(job.written), PushJob.Option.CONFIRM, PushJob.Option.HOLD);
+        job.held = attempt("hold", loaded, isNewest(job.moment)).isPresent();
+        if (!job.held) {
+            jobs.remove(job);
+        }
+    }
+
+    private void tryOut(Job job) {
+        var tried = client.admin()
+                .tryPush(RandomUser.DATASET, idOf(job), world.pick(World.REGIONS), Duration.ofSeconds(60));
+        serve("canary", job, tried).ifPresent(number -> {
+            canary = job;
+            canaryNumber = number;
+            jobs.add(job);
+        });
+    }
+
+    private void activate(Job job) {
+        CompletableFuture<PushResult> served = job.held
+                ? client.admin().releasePush(RandomUser.DATASET, idOf(job)).thenCompose(_ -> job.push.awaitDone())
+                : job.push.commit(List.of(job.written), PushJob.Option.CONFIRM);
+        serve("activate", job, served.thenApply(PushResult::version)).ifPresent(number -> {
+            canary = null;
+            becomes(number, versionOf(job));
+        });
+    }
+
+    private Optional<Long> serve(String what, Job job, CompletableFuture<Long> command) {
+        jobs.remove(job);
+        if (canary != null && canary != job) {
+            mayEndCanary();
+        }
+        Optional<Long> number = change(what, command, versionOf(job), isNewest(job.moment));
+        if (number.isPresent()) {
+            world.scheduler.check(job.moment.writes() >= current.cut(), () -> versionOf(job) + " replaced " + current);
+            highestRankServed = Math.max(highestRankServed, job.moment.rank());
+        }
+        return number;
+    }
+
+    /** Its end gives the old base the next number, unless a newer push takes that. */
+    private void mayEndCanary() {
+        judge.served(canaryNumber + 1, current);
+    }
+
+    private void abort(Job job) {
+        jobs.remove(job);
+        if (job == canary) {
+            mayEndCanary();
+        }
+        var aborted = attempt(
+                job == canary ? "abort of a canary" : "abort",
+                job.push.abort("It was given up").thenApply(_ -> true),
+                false);
+        if (job == canary && aborted.isPresent()) {
+            canary = null;
+        }
+    }
+
+    private void rollBack() {
+        var before = wayBack.lowerEntry(firstNumberOf(current));
+        if (before != null) {
+            boolean valid =
+                    keepsPrevious && canary == null && before.getKey() > 0 && firstNumberOf(current) == told.lastKey();
+            rollBack(client.admin().rollBack(RandomUser.DATASET), before.getValue(), valid);
+        }
+    }
+
+    private void rollBackTo() {
+        long number = world.pick(told.descendingKeySet().stream().limit(4).toList());
+        rollBack(client.admin().rollBack(RandomUser.DATASET, number), told.get(number), false);
+    }
+
+    private void rollBack(CompletableFuture<Long> command, Version target, boolean valid) {
+        change("rollback", command, target, valid).ifPresent(number -> becomes(number, target));
+    }
+
+    private void becomes(long number, Version version) {
+        told.put(number, version);
+        current = version;
+        wayBack.tailMap(firstNumberOf(version)).clear();
+        wayBack.put(firstNumberOf(version), version);
+    }
+
+    private long firstNumberOf(Version version) {
+        return Maps.filterValues(told, version::equals).firstKey();
+    }
+
+    private Optional<Long> change(String what, CompletableFuture<Long> command, Version version, boolean valid) {
+        Optional<Long> number = attempt(what, command, valid);
+        if (number.isPresent()) {
+            world.scheduler.note(() -> "user: version " + number.get() + " is " + version);
+            judge.served(number.get(), version);
+        } else if (!isRefusal(command)) {
+            inDoubt = true;
+            judge.mayServe(List.of(current, version));
+        }
+        return number;
+    }
+
+    /** Any command may fail under faults, but a valid one must not be refused. */
+    private <T> Optional<T> attempt(String what, CompletableFuture<T> command, boolean valid) {
+        world.scheduler.await(RandomUser.PATIENCE_MS, "The user's " + what, command.handle((_, _) -> true));
+        if (!command.isCompletedExceptionally()) {
+            world.scheduler.note(() -> "user: " + what + " succeeded");
+            done.add(what);
+            return Optional.of(command.resultNow());
+        }
+        TarnException failure = world.scheduler.expected(command.exceptionNow());
+        world.scheduler.note(() -> "user: " + what + " failed with " + failure.code() + ": " + failure.getMessage());
+        world.scheduler.check(
+                !valid || !isRefusal(command), () -> "A valid " + what + " was refused: " + failure.getMessage());
+        return Optional.empty();
+    }
+
+    private static boolean isRefusal(CompletableFuture<?> failed) {
+        return REFUSALS.contains(TarnException.from(failed.exceptionNow()).code());
+    }
+
+    private Version versionOf(Job job) {
+        return new Version("push " + Long.toHexString(idOf(job)), job.rows, job.moment.writes(), current);
+    }
+
+    private static long idOf(Job job) {
+        return job.push.target().pushId();
+    }
+}

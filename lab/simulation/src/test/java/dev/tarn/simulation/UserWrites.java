@@ -1,0 +1,93 @@
+package dev.tarn.simulation;
+
+import dev.tarn.client.RecordWrite;
+import dev.tarn.client.Session;
+import dev.tarn.simulation.Oracle.Change;
+import dev.tarn.simulation.Oracle.Write;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Streams to the {@link RandomUser}'s dataset. Each write is sent until it is saved, so their order needs no look at the log. */
+final class UserWrites {
+    /** Has made every write. */
+    final Session session = new Session();
+
+    private final World world;
+    private final List<SimClient> clients;
+    private final Oracle oracle;
+    private final Judge judge;
+    /** With ids the stream is kept for longer than any schedule lasts, so only schedules without them trim it. */
+    private final boolean ids;
+
+    UserWrites(Simulation simulation, Oracle oracle, Judge judge) {
+        world = simulation.world;
+        ids = world.oneIn(3);
+        // One client's writes stay in order, so without ids a copy that lands late is next to its twin.
+        clients = ids ? simulation.traffic.clients() : List.of(world.pick(simulation.traffic.clients()));
+        this.oracle = oracle;
+        this.judge = judge;
+    }
+
+    /** @param calm whether its first outcome is sure to be known */
+    void write(boolean calm) {
+        Write write = draw(ids || calm);
+        oracle.add(write);
+        int index = oracle.writes().size() - 1;
+        world.scheduler.note(() -> "user: write %d is %s of key %d, %s"
+                .formatted(index, write.change(), write.key(), new TreeMap<>(write.fields())));
+        save(index);
+        judge.saved(world.scheduler.nowMs());
+    }
+
+    /** As a feed does after a crash. Its ids must keep the writes from counting again. */
+    void replay() {
+        int made = oracle.writes().size();
+        for (int index = Math.max(0, made - world.random.nextInt(1, 12)); ids && index < made; index++) {
+            save(index);
+        }
+    }
+
+    /** Orders rise slowly, so that many writes are late and some tie. */
+    long someOrder() {
+        return 1 + oracle.writes().size() / 8 + world.random.nextLong(6);
+    }
+
+    private Write draw(boolean mayMerge) {
+        int key = world.random.nextInt(Oracle.KEYS);
+        long stamp = oracle.writes().size() + 1L;
+        return switch (world.random.nextInt(mayMerge ? 8 : 6)) {
+            case 0, 1 -> new Write(key, Change.PUT, Map.of("order", someOrder(), "required", stamp));
+            case 2, 3 -> new Write(key, Change.DELETE, Map.of("order", someOrder()));
+            case 4 -> new Write(key, Change.SET, Map.of("order", someOrder(), "required", stamp));
+            case 5 -> new Write(key, Change.SET, Map.of("order", someOrder(), "sum", stamp));
+            case 6 -> new Write(key, Change.ADD, Map.of("sum", stamp));
+            default -> new Write(key, Change.APPEND, Map.of("list", List.of(stamp)));
+        };
+    }
+
+    private void save(int index) {
+        Write write = oracle.writes().get(index);
+        Map<String, Object> fields = write.fields();
+        RecordWrite plain = switch (write.change()) {
+            case PUT -> RecordWrite.put(write.key(), fields);
+            case DELETE ->
+                oracle.ordered()
+                        ? RecordWrite.delete(write.key(), fields.get("order"))
+                        : RecordWrite.delete(write.key());
+            case SET -> RecordWrite.set(write.key(), fields);
+            case ADD -> RecordWrite.add(write.key(), Map.of("sum", (long) fields.get("sum")));
+            case APPEND ->
+                RecordWrite.append(write.key(), Map.of("list", (List<?>) fields.get("list")), Oracle.KEEP_LAST);
+        };
+        List<RecordWrite> batch = List.of(ids ? plain.withId("write " + index) : plain);
+        world.scheduler.await(RandomUser.PATIENCE_MS, () -> {
+            var sent = world.pick(clients).tarn().records(RandomUser.DATASET).writeAsync(batch, session);
+            return Optional.ofNullable(world.scheduler
+                            .await(RandomUser.PATIENCE_MS, "A write", sent)
+                            .failure())
+                    .map(failure -> write + " is not saved: " + failure.getMessage());
+        });
+    }
+}
