@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,7 +55,11 @@ final class Connection {
     private @Nullable ChannelFuture connecting;
     private int lastId;
     private int lastIdAtSweep;
-    private boolean sweepScheduled;
+    private @Nullable Future<?> sweep;
+    private long sweepAtMs = NOT_WAITING;
+    /** No awaited request is due earlier. */
+    private long firstDeadlineMs = NOT_WAITING;
+
     private long silentSinceMs = NOT_WAITING;
 
     Connection(
@@ -165,6 +170,7 @@ final class Connection {
         lastId = lastId % Integer.MAX_VALUE + 1;
         try {
             request.write(out, lastId);
+            firstDeadlineMs = awaited.isEmpty() ? request.deadlineMs : Math.min(firstDeadlineMs, request.deadlineMs);
             awaited.put(lastId, request);
         } catch (RuntimeException e) {
             out.writerIndex(start);
@@ -174,14 +180,27 @@ final class Connection {
 
     /** One timer for all of a connection's deadlines costs far less than one for each. */
     private void scheduleSweep() {
-        if (!sweepScheduled && (!awaited.isEmpty() || !outbox.isEmpty() || receipts.isDue())) {
-            sweepScheduled = true;
-            loop.schedule(this::sweep, SWEEP_PERIOD_MS, TimeUnit.MILLISECONDS);
+        long dueMs = !outbox.isEmpty() || receipts.isDue()
+                ? Long.MIN_VALUE
+                : awaited.isEmpty() ? NOT_WAITING : firstDeadlineMs;
+        if (dueMs >= sweepAtMs) {
+            return;
+        }
+        long nowMs = ThreadLoop.clockMs();
+        long atMs = Math.max(dueMs, nowMs + SWEEP_PERIOD_MS);
+        if (atMs < sweepAtMs) {
+            if (sweep != null) {
+                sweep.cancel(false);
+            }
+            sweepAtMs = atMs;
+            sweep = loop.schedule(this::sweep, atMs - nowMs, TimeUnit.MILLISECONDS);
         }
     }
 
     private void sweep() {
-        sweepScheduled = false;
+        sweep = null;
+        sweepAtMs = NOT_WAITING;
+        firstDeadlineMs = NOT_WAITING;
         long nowMs = ThreadLoop.clockMs();
         List<Request<?>> expired = new ArrayList<>();
         Predicate<Request<?>> expire = request -> request.deadlineMs <= nowMs && expired.add(request);
@@ -190,6 +209,8 @@ final class Connection {
         for (IntObjectMap.PrimitiveEntry<Request<?>> entry : awaited.entries()) {
             if (expire.test(entry.value())) {
                 expiredIds.add(entry.key());
+            } else {
+                firstDeadlineMs = Math.min(firstDeadlineMs, entry.value().deadlineMs);
             }
         }
         expiredIds.forEach(awaited::remove);

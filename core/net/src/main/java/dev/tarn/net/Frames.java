@@ -12,6 +12,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.get.ShedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
@@ -107,13 +108,18 @@ final class Frames {
     }
 
     static Reply toReply(TarnException failure) {
-        return Reply.newBuilder()
-                .setFailure(Failure.newBuilder().setCode(failure.code().name()).setMessage(failure.getMessage()))
-                .build();
+        Failure.Builder encoded =
+                Failure.newBuilder().setCode(failure.code().name()).setMessage(failure.getMessage());
+        if (failure instanceof ShedException shed) {
+            encoded.setCutoff(shed.load().cutoff()).setOfPrefix(shed.load().ofPrefix());
+        }
+        return Reply.newBuilder().setFailure(encoded).build();
     }
 
     static TarnException toException(Failure failure) {
-        return TarnException.remote(ErrorCode.valueOf(failure.getCode()), failure.getMessage());
+        return failure.hasCutoff()
+                ? new ShedException(failure.getMessage(), failure.getCutoff(), failure.getOfPrefix())
+                : TarnException.remote(ErrorCode.valueOf(failure.getCode()), failure.getMessage());
     }
 
     /** A call's body in an array of its own, which the parsed message may keep. */

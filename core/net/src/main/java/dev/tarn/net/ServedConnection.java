@@ -30,8 +30,6 @@ final class ServedConnection extends Frames.Reader {
     /** For requests that were let in already. It is higher, so that the largest reply doesn't cost the next its place. */
     private static final int MAX_UNSENT_BYTES_ONCE_ADMITTED = Frames.MAX_BODY_BYTES;
 
-    private static final Reply SHED =
-            Frames.toReply(new TarnException(ErrorCode.OVERLOADED, "The server has more reads than it can finish"));
     /** What an unanswered call is taken to hold, beyond its own size. */
     private static final int CALL_OVERHEAD_BYTES = 512;
 
@@ -83,19 +81,15 @@ final class ServedConnection extends Frames.Reader {
             loans.returned(context, id);
             return;
         }
-        boolean first = !reading;
+
         reading = true;
         Exchange exchange = new Exchange(context, id);
         try {
             checkUnsent(context, MAX_UNSENT_BYTES);
             switch (type) {
                 case Frames.GET -> {
-                    // A connection's first request always passes, so that busy ones can't starve a quiet one.
-                    if (Shedder.ofThisLoop().admit(context.executor(), arrivalNanos) || first) {
-                        gets.serve(body, exchange);
-                    } else {
-                        exchange.send(SHED);
-                    }
+                    Turns.ofThisThread().onGet(context.executor(), arrivalNanos);
+                    gets.serve(body, exchange);
                 }
                 case Frames.CALL -> call(body, exchange);
                 default -> throw new TarnException(ErrorCode.INVALID, "Unknown frame type " + type);

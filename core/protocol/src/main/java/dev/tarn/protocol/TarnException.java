@@ -19,7 +19,8 @@ public class TarnException extends RuntimeException {
         this.code = code;
     }
 
-    private TarnException(String message, ErrorCode code) {
+    /** Without a stack trace. */
+    protected TarnException(String message, ErrorCode code) {
         super(message, null, true, false);
         this.code = code;
     }

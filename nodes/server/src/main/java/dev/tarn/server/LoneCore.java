@@ -1,6 +1,6 @@
 package dev.tarn.server;
 
-import dev.tarn.net.Shedder;
+import dev.tarn.net.Turns;
 import dev.tarn.protocol.get.GetService;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -79,7 +79,7 @@ final class LoneCore implements GetService {
     public void flush() {
         reads.flush();
         long nowNanos = System.nanoTime();
-        if (Shedder.queueNanos() < LATE_NANOS) {
+        if (Turns.ofThisThread().waitedNanos() < LATE_NANOS) {
             onTimeNanos = nowNanos;
         }
         late = nowNanos - onTimeNanos > LATE_FOR_NANOS;

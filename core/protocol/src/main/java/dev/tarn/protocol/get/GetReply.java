@@ -25,7 +25,8 @@ public record GetReply(
         int[] lengths,
         long[] positions,
         ArrayPool pool,
-        @Nullable Trial trial) {
+        @Nullable Trial trial,
+        ServerLoad load) {
 
     /** Reported when a server has no bound on its lag. */
     public static final long UNKNOWN_LAG_MS = Integer.MAX_VALUE;
@@ -65,7 +66,17 @@ public record GetReply(
             }
         }
         return new GetReply(
-                currentVersion, lagMs, lagMs, outcomes, body, starts, lengths, positions, ArrayPool.NONE, null);
+                currentVersion,
+                lagMs,
+                lagMs,
+                outcomes,
+                body,
+                starts,
+                lengths,
+                positions,
+                ArrayPool.NONE,
+                null,
+                ServerLoad.IDLE);
     }
 
     /** The same answer, with the current version and the lag that hold for a caller in this region. */
@@ -76,7 +87,7 @@ public record GetReply(
         boolean tries = trial.region().equals(region);
         long current = tries ? Math.max(currentVersion, trial.version()) : currentVersion;
         long lag = tries ? lagMs : trial.lagElsewhereMs();
-        return new GetReply(current, lag, streamLagMs, outcomes, body, starts, lengths, positions, pool, null);
+        return new GetReply(current, lag, streamLagMs, outcomes, body, starts, lengths, positions, pool, null, load);
     }
 
     /** A copy of each value that was FOUND, and null for the other keys. */

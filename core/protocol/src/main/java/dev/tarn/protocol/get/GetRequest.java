@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param abroad whether the caller is in another region than the server, whose canary is then not current for it
  * @param held per key, the position of a whole value of this version that the caller has, or {@link #NOT_HELD}. A
  *     server may confirm that value, unsent. Empty if the caller holds nothing
+ * @param priority the {@link Priority} that all parts of the read share
+ * @param traced whether the reply is to have a whole {@link ServerLoad}. It needs a priority
  */
 public record GetRequest(
         long datasetId,
@@ -28,7 +30,9 @@ public record GetRequest(
         int timeoutMs,
         int schemas,
         boolean abroad,
-        long[] held) {
+        long[] held,
+        int priority,
+        boolean traced) {
 
     public static final int NO_TIMEOUT = Integer.MAX_VALUE;
 
@@ -39,6 +43,35 @@ public record GetRequest(
 
     @SuppressWarnings("MutablePublicArray")
     public static final long[] NONE_HELD = {};
+
+    /** A request without a priority. */
+    public GetRequest(
+            long datasetId,
+            long version,
+            byte[][] keys,
+            long[] minPositions,
+            int waitMs,
+            @Nullable View view,
+            boolean asStored,
+            int timeoutMs,
+            int schemas,
+            boolean abroad,
+            long[] held) {
+        this(
+                datasetId,
+                version,
+                keys,
+                minPositions,
+                waitMs,
+                view,
+                asStored,
+                timeoutMs,
+                schemas,
+                abroad,
+                held,
+                Priority.NONE,
+                false);
+    }
 
     /** A request whose entries the server checks. */
     public GetRequest(
@@ -59,11 +92,35 @@ public record GetRequest(
     /** The same request, for entries as they are stored. */
     public GetRequest checkedByCaller() {
         return new GetRequest(
-                datasetId, version, keys, minPositions, waitMs, view, true, timeoutMs, schemas, abroad, held);
+                datasetId,
+                version,
+                keys,
+                minPositions,
+                waitMs,
+                view,
+                true,
+                timeoutMs,
+                schemas,
+                abroad,
+                held,
+                priority,
+                traced);
     }
 
     public GetRequest checkedByServer() {
         return new GetRequest(
-                datasetId, version, keys, minPositions, waitMs, view, false, timeoutMs, schemas, abroad, held);
+                datasetId,
+                version,
+                keys,
+                minPositions,
+                waitMs,
+                view,
+                false,
+                timeoutMs,
+                schemas,
+                abroad,
+                held,
+                priority,
+                traced);
     }
 }

@@ -7,13 +7,15 @@ import dev.tarn.protocol.get.GetReply.Outcome;
 import io.netty.buffer.ByteBuf;
 import java.nio.BufferUnderflowException;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wire form of a {@link GetReply}, big-endian:
  *
  * <pre>
- * reply  = currentVersion:8 lagMs:4 count:4 entryBytes:4 entry* answer* [streamLagMs:4 [trial]]
+ * reply  = currentVersion:8 lagMs:4 count:4 entryBytes:4 entry* answer* [streamLagMs:4 [load] [trial]]
  * answer = head:4 [position:8] value           head is length * 16, plus 8 if a position follows, plus the outcome
+ * load   = cutoff:2 ofPrefix:1 queueMicros:4 diskMicros:4 workMicros:4    if the top bit of streamLagMs is set
  * trial  = version:8 lagElsewhereMs:4 length:4 region
  * </pre>
  *
@@ -23,13 +25,14 @@ import java.nio.charset.StandardCharsets;
 public final class ReplyCodec {
     public static final int HEADER_BYTES = 20;
     public static final int MAX_ANSWER_HEAD_BYTES = 12;
-    public static final int TRAILER_BYTES = 4;
+    public static final int MAX_TRAILER_BYTES = 19;
 
     static final int BASE_ENTRY = 5;
     static final int STREAM_ENTRY = 6;
     static final int UNCHANGED = 7;
     static final int HAS_POSITION = 8;
     static final int LENGTH_SHIFT = 4;
+    static final int HAS_LOAD = Integer.MIN_VALUE;
 
     private ReplyCodec() {}
 
@@ -40,8 +43,13 @@ public final class ReplyCodec {
         out.writeInt(entryBytes);
     }
 
-    public static void writeTrailer(ByteBuf out, long streamLagMs) {
-        out.writeInt((int) Math.min(streamLagMs, GetReply.UNKNOWN_LAG_MS));
+    /** @param load only for a request that had a priority, since a client of 0.3.0 can't read it */
+    public static void writeTrailer(ByteBuf out, long streamLagMs, @Nullable ServerLoad load) {
+        out.writeInt((int) Math.min(streamLagMs, GetReply.UNKNOWN_LAG_MS) | (load == null ? 0 : HAS_LOAD));
+        if (load != null) {
+            out.writeShort(load.cutoff()).writeBoolean(load.ofPrefix());
+            out.writeInt(load.queueMicros()).writeInt(load.diskMicros()).writeInt(load.workMicros());
+        }
     }
 
     /** After the trailer. */

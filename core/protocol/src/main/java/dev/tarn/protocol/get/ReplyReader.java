@@ -67,9 +67,22 @@ final class ReplyReader {
             }
         }
         int streamLagMs = in.hasRemaining() ? in.getInt() : lagMs;
+        ServerLoad load = (streamLagMs & ReplyCodec.HAS_LOAD) == 0
+                ? ServerLoad.IDLE
+                : new ServerLoad(in.getShort(), in.get() != 0, in.getInt(), in.getInt(), in.getInt());
         GetReply.Trial trial = in.hasRemaining() ? readTrial() : null;
         return new GetReply(
-                currentVersion, lagMs, streamLagMs, outcomes, body, starts, lengths, positions, pool, trial);
+                currentVersion,
+                lagMs,
+                streamLagMs & ~ReplyCodec.HAS_LOAD,
+                outcomes,
+                body,
+                starts,
+                lengths,
+                positions,
+                pool,
+                trial,
+                load);
     }
 
     private GetReply.Trial readTrial() {

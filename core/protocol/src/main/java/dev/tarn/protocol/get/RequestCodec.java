@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * The wire form of a {@link GetRequest}, big-endian:
  *
  * <pre>
- * request = dataset:8 version:8 waitMs:4 asStored:1 count:4 viewLength:4 view key* timeoutMs:4 schemas:4 held*
+ * request = dataset:8 version:8 waitMs:4 asStored:1 count:4 viewLength:4 view key* timeoutMs:4 schemas:4 [rank] held*
  * key     = length:2 [minPosition:8] bytes     the length's top bit says whether a position follows
+ * rank    = zero:2 flags:4 priority:2          the flags' top bit is set, and the lowest asks for a trace
  * held    = key:2 position:6                   the key by its index
  * </pre>
  *
- * The top bit of {@code schemas} is {@link GetRequest#abroad}, and the next asks a server of 0.3.0 for packed values.
+ * The top bit of {@code schemas} is {@link GetRequest#abroad}, and the next asks a server of 0.3.0 for packed values. Such a
+ * server takes a rank for a held value of the first key, at a position that no stream reaches.
  *
  * <p>An instance reads requests one after another, without allocating for their keys.
  */
@@ -31,6 +33,8 @@ public final class RequestCodec {
     private static final int ABROAD = Integer.MIN_VALUE;
     private static final int UNPACKS = 1 << 30;
     private static final int HELD_POSITION_BITS = 48;
+    private static final long RANK = 1L << (HELD_POSITION_BITS - 1);
+    private static final long TRACED = 1L << Short.SIZE;
     private static final int RETAINED_BYTES = 1 << 20;
     private static final byte FIELDS = 0;
     private static final byte SCORE = 1;
@@ -47,13 +51,14 @@ public final class RequestCodec {
     private int count;
     private int timeoutMs;
     private int schemas;
+    private long rank;
     private @Nullable View view;
 
     public static void write(GetRequest request, ByteBuf out) {
         byte[][] keys = request.keys();
         ByteBuf view = request.view() == null ? Unpooled.EMPTY_BUFFER : encode(request.view());
         long[] held = request.held();
-        int maxBytes = HEADER_BYTES + view.readableBytes() + 2 * Integer.BYTES + held.length * Long.BYTES;
+        int maxBytes = HEADER_BYTES + view.readableBytes() + 2 * Integer.BYTES + (1 + held.length) * Long.BYTES;
         for (byte[] key : keys) {
             maxBytes += Short.BYTES + Long.BYTES + key.length;
         }
@@ -74,6 +79,9 @@ public final class RequestCodec {
             bytes.put(keys[i]);
         }
         bytes.putInt(request.timeoutMs()).putInt(request.schemas() | UNPACKS | (request.abroad() ? ABROAD : 0));
+        if (request.priority() != Priority.NONE && keys.length > 0) {
+            bytes.putLong(RANK | (request.traced() ? TRACED : 0) | request.priority());
+        }
         for (int i = 0; i < held.length; i++) {
             if (held[i] != GetRequest.NOT_HELD) {
                 bytes.putLong((long) i << HELD_POSITION_BITS | held[i]);
@@ -108,9 +116,14 @@ public final class RequestCodec {
             }
             timeoutMs = body.getInt();
             schemas = body.getInt();
+            rank = 0;
             while (body.hasRemaining()) {
                 long held = body.getLong();
-                heldPositions[(int) (held >>> HELD_POSITION_BITS)] = held & ((1L << HELD_POSITION_BITS) - 1);
+                if ((held & RANK) != 0) {
+                    rank = held;
+                } else {
+                    heldPositions[(int) (held >>> HELD_POSITION_BITS)] = held & (RANK - 1);
+                }
             }
         } catch (TarnException e) {
             throw e;
@@ -169,6 +182,14 @@ public final class RequestCodec {
 
     public int timeoutMs() {
         return timeoutMs;
+    }
+
+    public int priority() {
+        return rank == 0 ? Priority.NONE : Math.min((char) rank, Priority.CLOSED - 1);
+    }
+
+    public boolean traced() {
+        return (rank & TRACED) != 0;
     }
 
     public int schemas() {

@@ -52,6 +52,38 @@ class CodecTest {
     }
 
     @Test
+    void aPriorityTravelsAsAHeldValueThatTheRealOneReplaces() {
+        ByteBuf out = Unpooled.buffer();
+        long[] held = {5, GetRequest.NOT_HELD, GetRequest.NOT_HELD};
+        RequestCodec.write(new GetRequest(7, 3, KEYS, new long[3], 0, null, true, 100, 0, false, held, 300, true), out);
+        RequestCodec codec = new RequestCodec();
+        codec.read(out);
+        assertThat(codec.priority()).isEqualTo(300);
+        assertThat(codec.traced()).isTrue();
+        assertThat(codec.heldPosition(0)).isEqualTo(5);
+        assertThat(out.getLong(out.writerIndex() - 16) >>> 47)
+                .as("key 0, far past any stream")
+                .isOne();
+        assertThat(out.getLong(out.writerIndex() - 8)).isEqualTo(5);
+
+        codec.read(request(null));
+        assertThat(codec.priority()).isEqualTo(Priority.NONE);
+    }
+
+    @Test
+    void aLoadAndATrialFollowTheStreamsLag() {
+        ServerLoad load = new ServerLoad(Priority.CLOSED, true, 1, 2, 3);
+        GetReply.Trial trial = new GetReply.Trial("west", 5, 6);
+        ByteBuf out = reply();
+        ReplyCodec.writeTrailer(out, Long.MAX_VALUE, load);
+        ReplyCodec.writeTrial(out, trial);
+        GetReply reply = ReplyCodec.read(out, get(KEYS));
+        assertThat(reply.streamLagMs()).isEqualTo(GetReply.UNKNOWN_LAG_MS);
+        assertThat(reply.load()).isEqualTo(load);
+        assertThat(reply.trial()).isEqualTo(trial);
+    }
+
+    @Test
     void repliesSurviveTheWire() {
         GetReply reply = ReplyCodec.read(reply(), get(KEYS));
         assertThat(reply.lagMs()).isEqualTo(GetReply.UNKNOWN_LAG_MS);

@@ -65,6 +65,9 @@ final class BatchRead {
 
     private @Nullable Exchange exchange;
 
+    @Nullable
+    LoadReport load;
+
     BatchRead(Catalog catalog, ReadGroup group) {
         this.catalog = catalog;
         this.group = group;
@@ -75,6 +78,7 @@ final class BatchRead {
     void parse(ByteBuf encoded, Exchange replyTo) {
         exchange = replyTo;
         replyBytes = 0;
+        load = null;
         request.read(encoded);
         DatasetView found = catalog.dataset(request.datasetId());
         if (found == null) {
@@ -86,8 +90,13 @@ final class BatchRead {
         dataset = found;
     }
 
+    /** Throws if the read is shed. */
+    void pass(Admission admission, long nowMs) {
+        load = admission.admit(request, dataset(), prefix(), nowMs);
+    }
+
     /** For {@link HotPrefix}. A request counts as of one prefix if its first and last keys share it. */
-    long prefix() {
+    private long prefix() {
         if (source().placement().columns() == 0 || request.count() == 0) {
             return HotPrefix.NONE;
         }
@@ -199,14 +208,17 @@ final class BatchRead {
                 .allocate(ReplyCodec.HEADER_BYTES
                         + request.count() * ReplyCodec.MAX_ANSWER_HEAD_BYTES
                         + valueBytes
-                        + ReplyCodec.TRAILER_BYTES);
+                        + ReplyCodec.MAX_TRAILER_BYTES);
         try {
             int start = out.writerIndex();
             out.writerIndex(start + ReplyCodec.HEADER_BYTES);
             boolean asStored = request.asStored() && view == null && valueBytes <= MAX_STORED_BYTES;
             int storedBytes = asStored ? copyEntries(out, valueBytes) : 0;
             writeAnswers(out, view, storedBytes);
-            ReplyCodec.writeTrailer(out, first == end ? lagMs(nowMs) : Math.max(0, nowMs + 1 - streamFreshAsOfMs));
+            ReplyCodec.writeTrailer(
+                    out,
+                    first == end ? lagMs(nowMs) : Math.max(0, nowMs + 1 - streamFreshAsOfMs),
+                    load == null ? null : load.worked());
             long lagMs = lagMs(nowMs);
             CanaryAbroad canary = callersPossibleCanary();
             if (canary != null) {

@@ -1,5 +1,6 @@
 package dev.tarn.server.read;
 
+import dev.tarn.protocol.get.Priority;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,6 +23,7 @@ final class HotPrefix {
     private static final double CUT = 0.8;
     private static final double GROWTH = 1.02;
     private static final double BURST_MS = 5;
+    private static final double DEBT_MS_PER_HALVING = 10;
 
     /** So few can't be why reads queue. A starved machine is the likelier cause. */
     private static final double FEWEST_KEYS_PER_MS = 20;
@@ -52,7 +54,7 @@ final class HotPrefix {
     }
 
     /** @param prefix a hash of the dataset and the prefix, or {@link #NONE} */
-    boolean admit(long prefix, int keys, long nowMs) {
+    boolean admit(long prefix, int keys, int priority, long nowMs) {
         if (prefix == NONE) {
             otherKeys += keys;
             return true;
@@ -62,16 +64,23 @@ final class HotPrefix {
         }
         if (prefix != suspect) {
             otherKeys += keys;
-        } else if (paidUntilMs > nowMs) {
-            liftAtMs = nowMs + MEMORY_MS;
-            return false;
         } else {
+            int cutoff = cutoff(prefix, nowMs);
+            liftAtMs = cutoff > 0 ? nowMs + MEMORY_MS : liftAtMs;
+            if (priority < cutoff) {
+                return false;
+            }
             paidUntilMs = Math.max(paidUntilMs, nowMs - BURST_MS) + keys / keysPerMs;
             suspectKeys += keys;
             queuedKeys += queueNanos.getAsLong() > QUEUED_NANOS ? keys : 0;
         }
         vote(prefix, keys);
         return true;
+    }
+
+    /** The lowest priority that is admitted. It rises as the prefix gets ahead of its rate. */
+    int cutoff(long prefix, long nowMs) {
+        return prefix == NONE || prefix != suspect ? 0 : Priority.cutoff((paidUntilMs - nowMs) / DEBT_MS_PER_HALVING);
     }
 
     private void vote(long prefix, int keys) {

@@ -3,15 +3,17 @@ package dev.tarn.server.read;
 import com.google.common.cache.CacheBuilder;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Quota;
+import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.Map;
 
 /**
  * Each dataset's read quota on this server. A read's size is known only afterwards, so it is charged then, and reads
- * are refused while the dataset is more than a second's worth in debt. Thread-safe.
+ * are refused, ever more of them, once the dataset is over a second's worth in debt. Thread-safe.
  */
 final class Quotas {
     private static final double BURST_MS = 1000;
+    private static final double DEBT_MS_PER_HALVING = 60;
     private static final int MAX_DATASETS = 10_000;
 
     private final Map<Long, Debt> debts = CacheBuilder.newBuilder()
@@ -19,8 +21,9 @@ final class Quotas {
             .<Long, Debt>build()
             .asMap();
 
-    boolean admit(Dataset dataset, Loop clock) {
-        return !isLimited(dataset.getQuota()) || debtOf(dataset).isSmall(clock.nowMs());
+    /** The lowest priority that is admitted. */
+    int cutoff(Dataset dataset, Loop clock) {
+        return isLimited(dataset.getQuota()) ? debtOf(dataset).cutoff(clock.nowMs()) : 0;
     }
 
     void charge(Dataset dataset, int keys, int bytes) {
@@ -58,9 +61,10 @@ final class Quotas {
             this.quota = quota;
         }
 
-        synchronized boolean isSmall(long nowMs) {
+        synchronized int cutoff(long nowMs) {
             paidOffAtMs = Math.max(paidOffAtMs, (double) nowMs);
-            return paidOffAtMs - nowMs < BURST_MS;
+            double excessMs = paidOffAtMs - nowMs - BURST_MS;
+            return excessMs < 0 ? 0 : Math.max(1, Priority.cutoff(excessMs / DEBT_MS_PER_HALVING));
         }
 
         synchronized void add(double costMs) {

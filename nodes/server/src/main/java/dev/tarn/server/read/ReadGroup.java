@@ -1,6 +1,5 @@
 package dev.tarn.server.read;
 
-import dev.tarn.net.Shedder;
 import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.server.replica.Catalog;
@@ -26,7 +25,7 @@ final class ReadGroup {
 
     final LookupBatch lookups = new LookupBatch();
     final EntryCopier copier = new EntryCopier(lookups);
-    final HotPrefix hotPrefix = new HotPrefix(Shedder::queueNanos);
+    final Admission admission;
     final ColdBatch cold = new ColdBatch(lookups);
 
     /** When the first member came. */
@@ -44,7 +43,8 @@ final class ReadGroup {
 
     private int size;
 
-    ReadGroup(Catalog catalog, ExcerptTable excerptTable, MathChoice math) {
+    ReadGroup(Catalog catalog, ExcerptTable excerptTable, MathChoice math, Admission admission) {
+        this.admission = admission;
         this.catalog = catalog;
         this.math = math;
         excerpts = new ExcerptReader(lookups, excerptTable);

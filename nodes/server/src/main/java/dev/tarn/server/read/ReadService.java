@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers batch-gets. Nearly all are answered on the network thread that received them. One that must wait, for a
@@ -60,7 +61,7 @@ public final class ReadService implements GetService {
         waiting = new WaitingReads(catalog, loop);
         MathChoice math = new MathChoice(loop, mayBlock, meters::nanoTime);
         this.mayBlock = mayBlock;
-        newGroup = () -> new ReadGroup(catalog, excerptTable, math);
+        newGroup = () -> new ReadGroup(catalog, excerptTable, math, new Admission(quotas, meters, loop));
         groups = perThread(newGroup);
     }
 
@@ -114,12 +115,7 @@ public final class ReadService implements GetService {
         int firstKey = group.lookups.count();
         try {
             read.parse(request, exchange);
-            if (!quotas.admit(read.dataset(), loop)) {
-                throw shed("The dataset is over its read quota");
-            }
-            if (!group.hotPrefix.admit(read.prefix(), read.keys(), group.startMs)) {
-                throw shed("These keys' prefix is read so often that it holds up other reads, so it is limited");
-            }
+            read.pass(group.admission, group.startMs);
             read.admit(group.startMs);
             if (!setAside(read, group.startNanos)) {
                 return;
@@ -220,10 +216,12 @@ public final class ReadService implements GetService {
         private final long datasetId;
         private final long deadlineMs;
         private final long charge;
+        private final @Nullable LoadReport load;
 
         Aside(BatchRead read) {
             request = read.withdraw();
             exchange = read.exchange();
+            load = read.load;
             datasetId = read.dataset().getId();
             deadlineMs = loop.nowMs() + read.timeoutMs();
             charge = (long) request.readableBytes() + ASIDE_OVERHEAD_BYTES;
@@ -256,6 +254,10 @@ public final class ReadService implements GetService {
             }
             BatchRead read = group.add();
             read.parse(request.duplicate(), exchange);
+            read.load = load;
+            if (load != null) {
+                load.waitedInQueue();
+            }
             read.admit(loop.nowMs());
             group.lookups.locate();
             if (!read.isCold()) {
@@ -271,6 +273,9 @@ public final class ReadService implements GetService {
 
         private void end(ReadGroup group, Runnable done) {
             try {
+                if (load != null) {
+                    load.waitedForDisk();
+                }
                 if (group.cold.diskReads() > 0) {
                     meters.cold.increment();
                     meters.coldKeys.increment(group.cold.diskReads());

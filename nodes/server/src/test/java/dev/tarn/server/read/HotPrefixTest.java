@@ -48,11 +48,11 @@ class HotPrefixTest {
         for (long endMs = nowMs + ms; nowMs < endMs; nowMs++) {
             int admitted = 0;
             for (int i = 0; i < hotPerMs; i++) {
-                admitted += guard.admit(HOT, KEYS, nowMs) ? 1 : 0;
+                admitted += guard.admit(HOT, KEYS, 0, nowMs) ? 1 : 0;
             }
             hot += admitted;
             for (int i = 0; i < othersPerMs; i++) {
-                refused += guard.admit(i % 2 == 0 ? ++lastPrefix : HotPrefix.NONE, KEYS, nowMs) ? 0 : 1;
+                refused += guard.admit(i % 2 == 0 ? ++lastPrefix : HotPrefix.NONE, KEYS, 0, nowMs) ? 0 : 1;
             }
             queueMs = Math.clamp(queueMs + (double) (admitted + othersPerMs) / CAPACITY - 1, 0, 30);
             longest = Math.max(longest, queueMs);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Quota;
+import dev.tarn.protocol.get.Priority;
 import org.junit.jupiter.api.Test;
 
 class QuotasTest {
@@ -13,13 +14,13 @@ class QuotasTest {
 
     @Test
     void aDebtEndsWithTheQuotaThatItWasMadeUnder() {
-        assertThat(quotas.admit(limitedTo(100), loop)).isTrue();
+        assertThat(quotas.cutoff(limitedTo(100), loop)).isZero();
         quotas.charge(limitedTo(100), 1, 1 << 20);
-        assertThat(quotas.admit(limitedTo(100), loop)).isFalse();
+        assertThat(quotas.cutoff(limitedTo(100), loop)).isEqualTo(Priority.CLOSED);
 
-        assertThat(quotas.admit(limitedTo(1 << 20), loop)).isTrue();
+        assertThat(quotas.cutoff(limitedTo(1 << 20), loop)).isZero();
         quotas.charge(limitedTo(1 << 20), 1, 2 << 20);
-        assertThat(quotas.admit(limitedTo(1 << 20), loop)).isFalse();
+        assertThat(quotas.cutoff(limitedTo(1 << 20), loop)).isEqualTo(Priority.CLOSED);
     }
 
     private static Dataset limitedTo(long bytesPerSecond) {
