@@ -38,6 +38,7 @@ import picocli.CommandLine.Parameters;
             GatewayBenchCommand.class,
             MergesBenchCommand.class,
             ControlBenchCommand.class,
+            BulkBenchCommand.class,
             PushSpeedCommand.class,
             PushCostCommand.class,
             CrowdBenchCommand.class,

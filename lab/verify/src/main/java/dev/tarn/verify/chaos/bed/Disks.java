@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.tarn.bench.Tools;
 import dev.tarn.local.LocalNode;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -3,6 +3,7 @@ package dev.tarn.verify.chaos.bed;
 import static dev.tarn.local.Layout.REGIONS;
 import static java.util.stream.Collectors.joining;
 
+import dev.tarn.bench.Tools;
 import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.config.Role;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package dev.tarn.verify.chaos.bed;
 
 import com.google.common.io.Resources;
+import dev.tarn.bench.Tools;
 import dev.tarn.local.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,9 +1,9 @@
 package dev.tarn.verify.chaos.load;
 
 import dev.tarn.bench.ProcStatus;
+import dev.tarn.bench.Tools;
 import dev.tarn.local.LocalNode;
 import dev.tarn.verify.chaos.bed.Testbed;
-import dev.tarn.verify.chaos.bed.Tools;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;

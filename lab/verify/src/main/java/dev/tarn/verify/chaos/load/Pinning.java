@@ -1,9 +1,9 @@
 package dev.tarn.verify.chaos.load;
 
+import dev.tarn.bench.Tools;
 import dev.tarn.bench.peers.Cores;
 import dev.tarn.local.LocalNode;
 import dev.tarn.verify.chaos.Run;
-import dev.tarn.verify.chaos.bed.Tools;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -4,11 +4,11 @@ import static dev.tarn.verify.chaos.load.Heavy.format;
 
 import com.google.common.collect.Iterables;
 import dev.tarn.bench.Load;
+import dev.tarn.bench.Tools;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
 import dev.tarn.local.LocalNode;
 import dev.tarn.verify.chaos.Run;
-import dev.tarn.verify.chaos.bed.Tools;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.DoubleStream;

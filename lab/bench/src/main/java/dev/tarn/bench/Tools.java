@@ -1,4 +1,4 @@
-package dev.tarn.verify.chaos.bed;
+package dev.tarn.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -7,7 +7,7 @@ import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.util.Optional;
 
-/** The programs that some faults need. */
+/** Runs the programs that benchmarks and faults need. */
 public final class Tools {
     private Tools() {}
 
@@ -27,7 +27,7 @@ public final class Tools {
     }
 
     /** Empty if the program is missing or fails. */
-    static Optional<String> tryRun(String... command) {
+    public static Optional<String> tryRun(String... command) {
         try {
             return Optional.of(run(command));
         } catch (TarnException e) {
