@@ -33,9 +33,14 @@ public final class Base implements AutoCloseable {
     /** Past this, appending waits for the disk. */
     private static final long MAX_UNSYNCED_BYTES = 8 * SYNC_EVERY_BYTES;
 
+    /** Of what follows the last resume point, a restart reads this much. Fetching the rest again holds up nothing. */
+    private static final long SCANNED_TAIL_BYTES = 4 << 20;
+
     static final String BLOCKS = "blocks";
     static final String INDEX = "index";
     private static final String INDEX_DRAFT = "index.tmp";
+    private static final String KEY_NOTES = "keys";
+    private static final String RESUME_POINTS = "resume";
 
     private final Path directory;
     private final FrameFile blocks;
@@ -43,19 +48,40 @@ public final class Base implements AutoCloseable {
     private volatile @Nullable Coding coding;
     private volatile boolean closed;
     private volatile long syncedBytes;
-    private volatile Arrivals arrivals;
+    private final RecentBlocks recent = new RecentBlocks();
+    private final ResumePoints points;
+    private final KeyNotes keys;
     private final Residence dataResidence = new Residence(this::files, () -> mapped(SealedBase::data));
     private final Residence indexResidence = new Residence(List::of, () -> mapped(SealedBase::index));
 
-    private Base(Path directory, FrameFile blocks, @Nullable SealedBase sealed) {
+    private Base(Path directory, FrameFile blocks, @Nullable SealedBase sealed, ResumePoints points) {
         this.directory = directory;
         this.blocks = blocks;
         this.sealed = sealed;
-        arrivals = new Arrivals(blocks.size() == 0);
+        this.points = points;
+        keys = new KeyNotes(directory.resolve(KEY_NOTES), points.last().notePosition());
+        if (sealed == null) {
+            scanTail();
+        }
         blocks.appender().resideIn(dataResidence);
     }
 
-    /** Creates a base, or reopens one. If it was not sealed, it resumes after its last whole block. */
+    /** A base without resume points is small, was unsealed, or is an earlier release's. It is read whole. */
+    private void scanTail() {
+        syncedBytes = blocks.size();
+        long limit = syncedBytes == 0 ? Long.MAX_VALUE : syncedBytes + SCANNED_TAIL_BYTES;
+        blocks.recover(
+                _ -> blocks.size() < limit,
+                (frame, position) ->
+                        note(frame, new ArrayRange(frame.bytes(), Frame.HEADER_BYTES, frame.size()), position));
+    }
+
+    private void note(Frame header, ArrayRange payload, long position) {
+        points.add(new ResumePoints.Point(header.from(), position, keys.size()));
+        keys.add(header, payload, position);
+    }
+
+    /** Creates a base, or reopens one. If it was not sealed, it resumes at its last {@link #sync} or later. */
     public static Base open(Path directory) {
         return DamagedBaseException.naming(directory, () -> openFiles(directory));
     }
@@ -71,14 +97,13 @@ public final class Base implements AutoCloseable {
     }
 
     private static Base openFiles(Path directory) {
+        ResumePoints points = new ResumePoints(directory.resolve(RESUME_POINTS));
         if (Disk.openDirectory(directory).contains(directory.resolve(INDEX))) {
             SealedBase sealed = SealedBase.open(directory.resolve(BLOCKS), directory.resolve(INDEX));
-            return new Base(directory, sealed.blocks(), sealed);
+            return new Base(directory, sealed.blocks(), sealed, points);
         }
-        FrameFile blocks = new FrameFile(directory.resolve(BLOCKS), 0);
-        blocks.recover((_, _) -> {});
         Disk.delete(directory.resolve(INDEX_DRAFT));
-        return new Base(directory, blocks, null);
+        return new Base(directory, points.resume(directory.resolve(BLOCKS)), null, points);
     }
 
     /** The first offset of the batch log that is not here. */
@@ -114,13 +139,16 @@ public final class Base implements AutoCloseable {
         FramedBlocks framed = new FramedBlocks(from, feed);
         long position = blocks.size();
         blocks.append(framed.headers, framed.parts);
-        framed.addTo(arrivals, position);
+        for (int i = 0; i < framed.headers.size(); i++) {
+            note(framed.headers.get(i), framed.payloads.get(i), position);
+            position += framed.headers.get(i).size();
+        }
         return true;
     }
 
     /** Lets {@link #read} give out blocks that were just appended as they are, for as long as the collector spares them. */
     public void remember(BaseFeed appended) {
-        appended.getBlocksList().forEach(arrivals::remember);
+        appended.getBlocksList().forEach(recent::remember);
     }
 
     /** About how much {@link #read} has to give from an offset on. */
@@ -130,14 +158,26 @@ public final class Base implements AutoCloseable {
 
     /** Whether enough has been appended to make a {@link #sync} worth while. */
     public boolean needsSync() {
-        return !sealed() && !blocks.appender().isDirect() && blocks.size() - syncedBytes >= SYNC_EVERY_BYTES;
+        // A file that is written behind needs its syncs only for the resume points.
+        boolean rarely = syncedBytes > 0 && blocks.appender().isDirect();
+        return !sealed() && blocks.size() - syncedBytes >= (rarely ? MAX_UNSYNCED_BYTES / 2 : SYNC_EVERY_BYTES);
     }
 
-    /** Takes load off the seal. Appending goes on meanwhile. */
+    /** Takes load off the seal, and off a restart. Appending goes on meanwhile. */
     public void sync() {
         long size = blocks.size();
+        // An append that is under way may still be undone.
+        long written = Math.min(size, blocks.appender().written());
         namingDamage(() -> Disk.sync(blocks.path()));
         syncedBytes = size;
+        namingDamage(() -> savePoints(written));
+    }
+
+    private synchronized void savePoints(long synced) {
+        if (!closed && !sealed()) {
+            keys.flush();
+            points.save(synced, blocks.size());
+        }
     }
 
     /**
@@ -147,10 +187,8 @@ public final class Base implements AutoCloseable {
     public BaseFeed read(long from, int maxBytes) {
         checkOpen();
         Portion portion = new Portion(from, maxBytes);
-        Arrivals known = arrivals;
-        for (OffsetBlock block = known.recent(from);
-                block != null && !portion.full;
-                block = known.recent(portion.to())) {
+
+        for (OffsetBlock block = recent.at(from); block != null && !portion.full; block = recent.at(portion.to())) {
             portion.add(block);
         }
         if (portion.to() < position() && !portion.full) {
@@ -202,17 +240,18 @@ public final class Base implements AutoCloseable {
             ImmutableSet<Long> attempts = ImmutableSet.copyOf(manifest.getAttemptsList());
             BaseIndexer.build(
                     new CountedBlocks(blocks, expected.getEndOffset(), attempts),
-                    arrivals.keys(),
+                    keys,
                     BlockTotals.of(expected),
                     draft);
             Disk.sync(blocks.path());
+            points.delete();
+            keys.delete();
             Disk.publish(draft, directory.resolve(INDEX));
         } finally {
             Disk.delete(draft);
         }
         blocks.appender().finish();
-        arrivals.release();
-        arrivals = new Arrivals(false);
+
         SealedBase opened = SealedBase.open(blocks.path(), directory.resolve(INDEX));
         opened.blocks().appender().resideIn(dataResidence);
         sealed = opened;
@@ -321,7 +360,7 @@ public final class Base implements AutoCloseable {
         SealedBase base = sealed;
         if (!closed) {
             closed = true;
-            arrivals.release();
+
             stopAppending();
             if (base != null) {
                 base.close();

@@ -17,7 +17,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Builds a base's index from the keys of its blocks, and checks them against the manifest. */
@@ -51,8 +50,8 @@ final class BaseIndexer {
         slots = new BaseSlots(table);
     }
 
-    /** @param known those of the first blocks, counted or not. The rest are read from the file */
-    static void build(CountedBlocks blocks, List<BlockKeys> known, BlockTotals expected, Path indexPath) {
+    /** @param known the keys of the first blocks, or of all. The rest are read from the file */
+    static void build(CountedBlocks blocks, KeyNotes known, BlockTotals expected, Path indexPath) {
         FrameFile file = blocks.file();
         if (expected.keys() > BaseSlots.MAX_KEYS || file.size() > BaseSlots.MAX_DATA_BYTES) {
             throw BadPushException.because("A partition is past 2^30 keys or 512 GiB; use more partitions");
@@ -98,45 +97,38 @@ final class BaseIndexer {
         return Math.clamp(stated, 0, blocks.size() / KEY_AT);
     }
 
-    private void fill(CountedBlocks blocks, List<BlockKeys> known) {
+    private void fill(CountedBlocks blocks, KeyNotes known) {
         slots.clear();
-        for (BlockKeys block : known) {
-            if (blocks.counts(block.offset, block.attempt)) {
-                add(block);
-            }
-        }
-        blocks.forEach(
-                known.isEmpty() ? 0 : known.getLast().offset + 1,
-                (block, offset, position) -> add(new BlockKeys(block, offset, position)));
+        blocks.forEach(known.forEach(blocks, this::add), (block, _, position) -> add(BlockKeys.of(block, position)));
         if (!found.equals(expected)) {
             throw BadPushException.because("A partition holds " + found + ", but its manifest says " + expected);
         }
     }
 
     private void add(BlockKeys block) {
-        found = found.plus(block.totals);
+        found = found.plus(block.totals());
         if (found.keys() > expected.keys()) {
             return;
         }
-        long position = block.position;
-        for (int first = 0; first < block.hashes.length; first += BATCH) {
-            position = insertBatch(block, first, Math.min(BATCH, block.hashes.length - first), position);
+        long position = block.position();
+        for (int first = 0; first < block.count(); first += BATCH) {
+            position = insertBatch(block, first, Math.min(BATCH, block.count() - first), position);
         }
     }
 
     /** Looks at all home slots first, so that their cache misses overlap. Returns the position after the batch. */
     private long insertBatch(BlockKeys block, int first, int count, long firstPosition) {
         for (int i = 0; i < count; i++) {
-            homeWasTaken[i] = slots.place(slots.home(block.hashes[first + i])) != 0;
+            homeWasTaken[i] = slots.place(slots.home(block.hash(first + i))) != 0;
         }
         long position = firstPosition;
         for (int i = 0; i < count; i++) {
-            long hash = block.hashes[first + i];
+            long hash = block.hash(first + i);
             if (homeWasTaken[i] || slots.place(slots.home(hash)) != 0) {
                 refuseDuplicate(hash, position);
             }
-            probes += slots.insert(hash, position, block.sizes[first + i]);
-            position += block.sizes[first + i];
+            probes += slots.insert(hash, position, block.size(first + i));
+            position += block.size(first + i);
         }
         if (probes > SPARE_PROBES + PROBES_PER_KEY * found.keys()) {
             throw BadPushException.because("More than 10,000 keys of a partition share a hash, or nearly so");

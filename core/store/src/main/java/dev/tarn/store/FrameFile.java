@@ -39,7 +39,7 @@ final class FrameFile {
         this.to = to;
     }
 
-    /** Takes in what is on disk, showing each frame with its position, and cuts off all from the first damaged one. */
+    /** Takes in the rest of the file, showing each frame with its position, and cuts off all from the first damaged one. */
     void recover(ObjLongConsumer<Frame> visitor) {
         recover(_ -> true, visitor);
     }
@@ -50,8 +50,9 @@ final class FrameFile {
         if (found == 0) {
             return;
         }
-        try (FrameReader reader = new FrameReader(path, 0, found)) {
-            for (Frame frame = reader.nextIfIntact();
+        Frame frame;
+        try (FrameReader reader = new FrameReader(path, size, found)) {
+            for (frame = reader.nextIfIntact();
                     frame != null && frame.from() == to && wanted.test(frame);
                     frame = reader.nextIfIntact()) {
                 visitor.accept(frame, size);
@@ -60,7 +61,9 @@ final class FrameFile {
         }
         appender = new FileAppender(path, size);
         if (size < found) {
-            LOG.warn("{} is torn or damaged at byte {} of {}; resuming from offset {}", path, size, found, to);
+            if (frame == null) {
+                LOG.warn("{} is torn or damaged at byte {} of {}; resuming from offset {}", path, size, found, to);
+            }
             try (FileChannel channel = FileChannel.open(path, WRITE)) {
                 channel.truncate(size).force(true);
             } catch (IOException e) {

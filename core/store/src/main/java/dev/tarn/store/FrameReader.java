@@ -3,6 +3,7 @@ package dev.tarn.store;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.store.io.DirectInput;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,6 +48,11 @@ final class FrameReader implements AutoCloseable {
                 ? new DirectInput(path, start, appender::cachedFrom, appender::written)
                 : buffered(path, start, end, appender::written);
         return new FrameReader(path, start, end, appender::writeUpTo, in);
+    }
+
+    /** For frames that are yet to be written to a file. */
+    static FrameReader of(Path path, byte[] frames) {
+        return new FrameReader(path, 0, frames.length, _ -> {}, new ByteArrayInputStream(frames));
     }
 
     /** It reads ahead no further than the file is written. */

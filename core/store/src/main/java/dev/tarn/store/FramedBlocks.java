@@ -15,11 +15,10 @@ final class FramedBlocks {
 
     final List<Frame> headers = new ArrayList<>();
     final List<ByteBuffer> parts = new ArrayList<>();
-    private final List<ArrayRange> payloads = new ArrayList<>();
-    private final BaseFeed feed;
+    final List<ArrayRange> payloads = new ArrayList<>();
 
     FramedBlocks(long from, BaseFeed feed) {
-        this.feed = feed;
+
         long next = from;
         for (OffsetBlock block : feed.getBlocksList()) {
             if (block.getOffset() < next || block.getOffset() >= feed.getTo()) {
@@ -30,17 +29,6 @@ final class FramedBlocks {
         }
         if (next < feed.getTo()) {
             add(GAP, next, feed.getTo());
-        }
-    }
-
-    /** Once the frames have been appended at a position. */
-    void addTo(Arrivals arrivals, long position) {
-        long next = position;
-        for (int i = 0; i < feed.getBlocksCount(); i++) {
-            if (payloads.get(i).length() > 0) {
-                arrivals.add(feed.getBlocks(i), payloads.get(i), next + Frame.HEADER_BYTES);
-            }
-            next += headers.get(i).size();
         }
     }
 

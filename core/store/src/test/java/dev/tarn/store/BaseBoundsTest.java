@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Manifest;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.batch.Block;
@@ -19,11 +18,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither the number of a base's keys nor their hashes can run a server out of memory or time. */
 class BaseBoundsTest {
@@ -97,7 +99,6 @@ class BaseBoundsTest {
     /** A server's sealed bases wait for the same threads, so it serves nothing meanwhile. */
     @Test
     @EnabledOnOs(OS.LINUX)
-    @KnownBug(value = "H116", failsWith = "the bytes that were read again")
     void anUnfinishedBaseIsResumedWithoutReadingWhatWasSynced() throws IOException {
         int blocks = 64;
         try (Base base = Base.open(dir)) {
@@ -113,6 +114,46 @@ class BaseBoundsTest {
             long read = bytesReadByThisThread() - before;
             assertThat(base.position()).isEqualTo(blocks);
             assertThat(read).as("the bytes that were read again").isLessThan(base.diskBytes() / 4);
+        }
+    }
+
+    @ParameterizedTest
+    @EnabledOnOs(OS.LINUX)
+    @ValueSource(strings = {"", "keys", "resume", "blocks"})
+    void aResumedBaseSealsWholeWhicheverFileLostItsEnd(String shortened) throws IOException {
+        byte[][] blocks = IntStream.range(0, 200)
+                .mapToObj(i -> {
+                    BlockBuilder builder = new BlockBuilder(ATTEMPT);
+                    builder.add(Fixtures.key(i), Fixtures.baseValue(i).getBytes(UTF_8));
+                    builder.add(Fixtures.key(1000 + i), new byte[100_000]);
+                    return builder.finish();
+                })
+                .toArray(byte[][]::new);
+        Path path = dir.resolve("base");
+        for (int synced : new int[] {50, 120}) {
+            try (Base base = Base.open(path)) {
+                append(base, Arrays.copyOfRange(blocks, (int) base.position(), synced));
+                base.sync();
+                append(base, Arrays.copyOfRange(blocks, synced, synced + 70));
+            }
+        }
+        if (!shortened.isEmpty()) {
+            Fixtures.truncate(path.resolve(shortened), Files.size(path.resolve(shortened)) / 2);
+        }
+        try (Base base = Base.open(path);
+                StreamStore stream = StreamStore.open(dir.resolve("stream"), 4096)) {
+            append(base, Arrays.copyOfRange(blocks, (int) base.position(), blocks.length));
+            Manifest manifest = manifest(blocks.length, blocks);
+            long before = bytesReadByThisThread();
+            base.seal(manifest, 0);
+            if (!shortened.equals("keys")) {
+                assertThat(bytesReadByThisThread() - before).isLessThan(base.diskBytes() / 10);
+            }
+            for (int i = 0; i < blocks.length; i++) {
+                assertThat(read(stream, base, Fixtures.key(i))).isEqualTo(Fixtures.baseValue(i));
+                assertThat(base.read(i, 1).getBlocks(0).getOffset()).isEqualTo(i);
+            }
+            assertThat(path.toFile().list()).containsOnly("blocks", "index");
         }
     }
 
