@@ -181,11 +181,13 @@ class BaseTest {
     }
 
     @Test
-    void aReopenedBaseReadsItsBlocksToSealAndBlamesTheDiskForDamage() throws IOException {
+    void aBaseThatLostItsNotesReadsItsBlocksToSealAndBlamesTheDiskForDamage() throws IOException {
         try (Base first = Base.open(dir.resolve("base"))) {
             append(first, block(ATTEMPT, 0, 5));
         }
         Base base = Base.open(dir.resolve("base"));
+        base.sync();
+        Files.delete(dir.resolve("base/keys"));
         flip(dir.resolve("base/blocks"), 70);
         assertFails(ErrorCode.CORRUPT, () -> base.seal(manifest(1, block(ATTEMPT, 0, 5)), 0));
     }

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ColdBatchTest {
     private static final int KEYS = 300;
 
-    private final EntryCache cache = new EntryCache(1 << 30);
+    private final EntryCache cache = new EntryCache();
     private Path dir;
     private StreamStore stream;
     private Base base;

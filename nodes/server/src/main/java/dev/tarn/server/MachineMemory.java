@@ -5,6 +5,7 @@ import dev.tarn.server.space.MemoryKeeper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** The memory of a server's machine or container, less the JVM's own and the kernel's. */
@@ -19,12 +20,18 @@ record MachineMemory(long totalBytes) implements MemoryKeeper.Memory {
         return beside(Runtime.getRuntime().totalMemory());
     }
 
-    /** On a shared machine the cache also leaves alone what other processes have taken. */
+    /**
+     * The cache also gives way to whatever else the kernel charges this process with, and on a shared machine to other
+     * processes.
+     */
     @Override
-    public long forFilesAndCache(long cacheBytes) {
+    public long forFilesAndCache(long cacheBytes, long indexBytes) {
+        Runtime jvm = Runtime.getRuntime();
+        long otherBytes = kernelFigure("/proc/self/status", "RssAnon:").orElse(0) - cacheBytes - jvm.totalMemory();
+        long availableBytes = kernelFigure("/proc/meminfo", "MemAvailable:").orElse(totalBytes);
         return Math.min(
-                beside(Runtime.getRuntime().maxMemory()),
-                availableBytes() + cacheBytes - 2 * totalBytes / RESERVE_DIVISOR);
+                beside(jvm.maxMemory()) - Math.max(indexBytes, otherBytes - JVM_BYTES),
+                availableBytes + cacheBytes - 2 * totalBytes / RESERVE_DIVISOR);
     }
 
     private long beside(long heapBytes) {
@@ -32,16 +39,15 @@ record MachineMemory(long totalBytes) implements MemoryKeeper.Memory {
                 totalBytes / RESERVE_DIVISOR, totalBytes - totalBytes / RESERVE_DIVISOR - JVM_BYTES - heapBytes);
     }
 
-    /** Free, or in the page cache. Only Linux tells. */
-    private long availableBytes() {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/meminfo"))) {
-            return lines.filter(line -> line.startsWith("MemAvailable:"))
+    /** In bytes. Only Linux tells. */
+    private static OptionalLong kernelFigure(String file, String name) {
+        try (Stream<String> lines = Files.lines(Path.of(file))) {
+            return lines.filter(line -> line.startsWith(name))
                     .mapToLong(
                             line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)) << 10)
-                    .findFirst()
-                    .orElse(totalBytes);
+                    .findFirst();
         } catch (IOException _) {
-            return totalBytes;
+            return OptionalLong.empty();
         }
     }
 }

@@ -105,7 +105,7 @@ final class TestServer implements Transport {
                 }
 
                 @Override
-                public long forFilesAndCache(long cacheBytes) {
+                public long forFilesAndCache(long cacheBytes, long indexBytes) {
                     return forFiles() + (64 << 20);
                 }
             });

@@ -1,89 +1,102 @@
 package dev.tarn.store.io;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.util.Objects.requireNonNull;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tarn.store.io.EntryCache.Place;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
 /**
- * A part of an {@link EntryCache} under one lock. Caffeine chooses what stays. Each entry is a chain of small pages, so
- * that no mix of sizes can fragment the memory.
+ * A part of an {@link EntryCache} under one lock, in one block of memory: a {@link FrequencySketch}, the heads of a hash
+ * table's chains, and a ring of entries. An entry is {@code next:4 hash:4 file:4 position:5 size:3} and its bytes, so
+ * entries of any sizes lie side by side without waste.
+ *
+ * <p>A gap moves round the ring, and new entries go into it. To widen it, the entry after it is dropped, or moved to its
+ * other side if its key is read often enough. That bar adjusts itself so that most entries stay.
  */
 final class CacheShard {
-    private static final int PAGE_BYTES = 2048;
+    static final int BYTES = 8 << 20;
 
-    /** So many of the pages are kept free, and no entry may take more. */
-    private static final int SPARE_DIVISOR = 16;
+    private static final int MAX_ENTRY_BYTES = BYTES / 4;
+    private static final int HASH_AT = 4;
+    private static final int FILE_AT = 8;
+    private static final int RANGE_AT = 12;
+    private static final int HEADER_BYTES = 20;
+    private static final int SIZE_BITS = 24;
+    // In place of the position of a chain's next entry.
+    private static final int END = 0;
+    private static final int DEAD = -1;
 
-    private static final int MAX_ENTRY_PAGES = 1024;
+    /** Each has a word of the sketch and the head of a chain. */
+    private static final int BUCKET_BYTES = Long.BYTES + Integer.BYTES;
 
-    /**
-     * Once it is full, it takes one in so many of the keys that it lacks. Most of them would be evicted unread, at the
-     * cost of a copy each, and a popular one soon comes again.
-     */
-    private static final int ADMITTED_ONE_IN = 4;
-
-    private record Entry(Place place, int firstPage) {}
+    private static final int FEWEST_BUCKETS = 4096;
+    private static final double ENTRIES_PER_BUCKET = 1.25;
+    private static final int KEPT_PER_DROPPED = 3;
+    private static final double BAR_STEP = 1.0 / 256;
+    /** A new key must pass the bar by this much, or keys near it would go in and out at the cost of several copies. */
+    private static final int ADMISSION_MARGIN = 1;
+    /** One put gives up once it has moved so many times its own size. */
+    private static final int MOST_MOVED = 8;
+    /** The sketch is halved after so many reads for each entry. */
+    private static final int READS_PER_HALVING = 24;
 
     @SuppressWarnings("MustBeClosedChecker") // It is closed with the shard.
     private final Arena arena = Arena.ofShared();
 
-    private final MemorySegment memory;
-
-    /** For each page, the next in its entry or in the list of free ones. */
-    private final MemorySegment links;
-
-    private final Cache<Long, Entry> entries;
-    private final int sparePages;
-    private int firstFree;
-    private int freePages;
-    private int offers;
+    private final MemorySegment memory = NativeMemory.allocateZeroed(BYTES, arena);
+    private FrequencySketch sketch;
+    private int buckets;
+    private int entries;
+    private int reads;
+    private double bar;
+    private boolean full;
     private boolean closed;
 
-    CacheShard(long bytes, long maxEntries) {
-        freePages = (int) Math.min(Integer.MAX_VALUE, bytes / PAGE_BYTES);
-        memory = NativeMemory.allocateZeroed((long) freePages * PAGE_BYTES, arena);
-        links = arena.allocate(JAVA_INT, freePages);
-        for (int page = 0; page < freePages; page++) {
-            link(page, page + 1);
-        }
-        sparePages = Math.min(MAX_ENTRY_PAGES, freePages / SPARE_DIVISOR);
-        int leastWeight = (int) Math.ceilDiv(freePages, maxEntries);
-        entries = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(freePages - sparePages)
-                .<Long, Entry>weigher((_, entry) -> Math.max(leastWeight, pages(entry.place())))
-                .removalListener((_, entry, _) -> free(requireNonNull(entry)))
-                .build();
+    // Entries lie from the ring's start to the gap's, and from the gap's end to this end.
+    private int gapStart;
+    private int gapEnd;
+    private int end;
+
+    CacheShard() {
+        sketch = empty(FEWEST_BUCKETS);
     }
 
-    long bytes() {
-        return memory.byteSize();
-    }
-
-    synchronized boolean get(long keyHash, Place place, MemorySegment target, long position) {
-        Entry entry = closed ? null : entries.getIfPresent(keyHash);
-        if (entry == null || !entry.place().equals(place)) {
+    synchronized boolean get(int hash, Place place, MemorySegment target, long position) {
+        if (closed || place.size() > MAX_ENTRY_BYTES) {
             return false;
         }
-        copy(entry, target, position, false);
+        count(hash);
+        int entry = intAt(linkTo(hash));
+        if (entry == END || intAt(entry + FILE_AT) != place.file() || rangeAt(entry) != range(place)) {
+            return false;
+        }
+        MemorySegment.copy(memory, (long) entry + HEADER_BYTES, target, position, place.size());
         return true;
     }
 
-    synchronized void put(long keyHash, Place place, MemorySegment source, long position) {
-        int pages = pages(place);
-        if (closed || pages > Math.min(sparePages, freePages) || !admits(keyHash)) {
+    synchronized void put(int hash, Place place, MemorySegment source, long position) {
+        if (closed || place.size() > MAX_ENTRY_BYTES || place.file() > Integer.MAX_VALUE) {
             return;
         }
-        Entry entry = new Entry(place, firstFree);
-        firstFree = next(lastPage(entry));
-        freePages -= pages;
-        copy(entry, source, position, true);
-        entries.put(keyHash, entry);
+        int link = linkTo(hash);
+        if (intAt(link) != END) {
+            unlink(link);
+        } else if (full && sketch.estimate(hash) < bar + ADMISSION_MARGIN) {
+            return;
+        }
+        fitBuckets();
+        if (makeRoom(HEADER_BYTES + place.size())) {
+            setInt(gapStart, intAt(head(hash)));
+            setInt(gapStart + HASH_AT, hash);
+            setInt(gapStart + FILE_AT, (int) place.file());
+            memory.set(JAVA_LONG_UNALIGNED, (long) gapStart + RANGE_AT, range(place));
+            MemorySegment.copy(source, position, memory, (long) gapStart + HEADER_BYTES, place.size());
+            setInt(head(hash), gapStart);
+            gapStart += HEADER_BYTES + place.size();
+            entries++;
+        }
     }
 
     synchronized void close() {
@@ -91,56 +104,116 @@ final class CacheShard {
         arena.close();
     }
 
-    private boolean admits(long keyHash) {
-        return freePages > 2 * sparePages
-                || ++offers % ADMITTED_ONE_IN == 0
-                || entries.asMap().containsKey(keyHash);
+    private void count(int hash) {
+        sketch.add(hash);
+        if (++reads > READS_PER_HALVING * Math.max(entries, FEWEST_BUCKETS / 64)) {
+            sketch.halve();
+            bar /= 2;
+            reads = 0;
+        }
     }
 
-    /** Caffeine calls it during a get or a put, and so under the lock. */
-    private void free(Entry entry) {
-        link(lastPage(entry), firstFree);
-        firstFree = entry.firstPage();
-        freePages += pages(entry.place());
-    }
-
-    /** Copies each run of adjacent pages at once. */
-    private void copy(Entry entry, MemorySegment outside, long position, boolean inward) {
-        int size = entry.place().size();
-        int page = entry.firstPage();
-        for (int done = 0; done < size; page = next(page)) {
-            long start = (long) page * PAGE_BYTES;
-            int length = PAGE_BYTES;
-            for (; done + length < size && next(page) == page + 1; page++) {
-                length += PAGE_BYTES;
-            }
-            length = Math.min(length, size - done);
-            if (inward) {
-                MemorySegment.copy(outside, position + done, memory, start, length);
+    private boolean makeRoom(int bytes) {
+        long movable = (long) MOST_MOVED * bytes;
+        while (gapEnd - gapStart < bytes) {
+            if (gapEnd == BYTES) {
+                end = gapStart;
+                gapStart = ringStart();
+                gapEnd = gapStart;
+                full = true;
+            } else if (gapEnd == end) {
+                gapEnd = BYTES;
+                end = BYTES;
+            } else if (movable <= 0) {
+                return false;
             } else {
-                MemorySegment.copy(memory, start, outside, position + done, length);
+                movable -= passOldest();
             }
-            done += length;
+        }
+        return true;
+    }
+
+    /** Moves the gap past the entry after it, and returns its size if it was kept. */
+    private int passOldest() {
+        int entry = gapEnd;
+        int bytes = HEADER_BYTES + ((int) rangeAt(entry) & ((1 << SIZE_BITS) - 1));
+        int hash = intAt(entry + HASH_AT);
+        gapEnd += bytes;
+        boolean alive = intAt(entry) != DEAD;
+        if (!alive || sketch.estimate(hash) < bar) {
+            if (alive) {
+                unlink(linkTo(hash));
+            }
+            bar = Math.max(0, bar - KEPT_PER_DROPPED * BAR_STEP);
+            return 0;
+        }
+        if (gapStart != entry) {
+            setInt(linkTo(hash), gapStart);
+            MemorySegment.copy(memory, entry, memory, gapStart, bytes);
+        }
+        gapStart += bytes;
+        bar += BAR_STEP;
+        return bytes;
+    }
+
+    /** Starts afresh if the entries have turned out far smaller or larger than the buckets were made for. */
+    private void fitBuckets() {
+        if (entries > 2 * buckets || (full && entries < buckets / 4 && buckets > FEWEST_BUCKETS)) {
+            double entryBytes = (double) (gapStart - ringStart() + end - gapEnd) / Math.max(1, entries);
+            sketch = empty(Math.max(FEWEST_BUCKETS, (int)
+                    (BYTES / (Math.max(HEADER_BYTES, entryBytes) * ENTRIES_PER_BUCKET + BUCKET_BYTES))));
         }
     }
 
-    private int lastPage(Entry entry) {
-        int page = entry.firstPage();
-        for (int left = pages(entry.place()); left > 1; left--) {
-            page = next(page);
+    private FrequencySketch empty(int newBuckets) {
+        buckets = newBuckets;
+        memory.asSlice(0, ringStart()).fill((byte) 0);
+        gapStart = ringStart();
+        gapEnd = BYTES;
+        end = BYTES;
+        entries = 0;
+        bar = 0;
+        full = false;
+        return new FrequencySketch(memory.asSlice(0, (long) buckets * Long.BYTES));
+    }
+
+    /** Where the position of the hash's entry is noted, or {@link #END}. No two entries have one hash. */
+    private int linkTo(int hash) {
+        int link = head(hash);
+        while (intAt(link) != END && intAt(intAt(link) + HASH_AT) != hash) {
+            link = intAt(link);
         }
-        return page;
+        return link;
     }
 
-    private int next(int page) {
-        return links.getAtIndex(JAVA_INT, page);
+    private void unlink(int link) {
+        int entry = intAt(link);
+        setInt(link, intAt(entry));
+        setInt(entry, DEAD);
+        entries--;
     }
 
-    private void link(int page, int next) {
-        links.setAtIndex(JAVA_INT, page, next);
+    private int head(int hash) {
+        return buckets * Long.BYTES + sketch.wordOf(hash) * Integer.BYTES;
     }
 
-    private static int pages(Place place) {
-        return Math.ceilDiv(place.size(), PAGE_BYTES);
+    private int ringStart() {
+        return buckets * BUCKET_BYTES;
+    }
+
+    private static long range(Place place) {
+        return place.position() << SIZE_BITS | place.size();
+    }
+
+    private long rangeAt(int entry) {
+        return memory.get(JAVA_LONG_UNALIGNED, (long) entry + RANGE_AT);
+    }
+
+    private int intAt(int position) {
+        return memory.get(JAVA_INT_UNALIGNED, position);
+    }
+
+    private void setInt(int position, int value) {
+        memory.set(JAVA_INT_UNALIGNED, position, value);
     }
 }

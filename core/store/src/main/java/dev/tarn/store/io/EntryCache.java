@@ -1,8 +1,9 @@
 package dev.tarn.store.io;
 
+import com.google.common.hash.Hashing;
 import java.lang.foreign.MemorySegment;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,18 +12,11 @@ import org.jspecify.annotations.Nullable;
  * files never change in place, so nothing has to be invalidated. Thread-safe.
  */
 public final class EntryCache {
-    private static final int SHARD_BITS = 5;
-    private static final int SHARDS = 1 << SHARD_BITS;
-    private static final long SMALLEST_SHARD_BYTES = 256 << 10;
-
     /** What one call makes anew. The pages are touched then, so that no read waits for the kernel to supply them. */
-    private static final long STEP_BYTES = 1L << 30;
+    private static final int STEP_SHARDS = 32;
 
-    /** Caffeine's node, its key and ours. */
-    private static final int HEAP_BYTES_PER_ENTRY = 200;
-
-    private final AtomicReferenceArray<@Nullable CacheShard> shards = new AtomicReferenceArray<>(SHARDS);
-    private final long entriesPerShard;
+    /** A consistent hash chooses among them, so a change of size loses only its own share of the entries. */
+    private volatile CacheShard[] shards = {};
 
     /**
      * Where an entry lies.
@@ -31,57 +25,44 @@ public final class EntryCache {
      */
     public record Place(long file, long position, int size) {}
 
-    /** It starts without room. */
-    public EntryCache(long heapBytes) {
-        entriesPerShard = Math.max(1, heapBytes / HEAP_BYTES_PER_ENTRY / SHARDS);
-    }
-
     /** Copies the entry to a position in the target, if it is here. */
     public boolean get(long keyHash, Place place, MemorySegment target, long position) {
         CacheShard shard = shardOf(keyHash);
-        return shard != null && shard.get(keyHash, place, target, position);
+        return shard != null && shard.get((int) keyHash, place, target, position);
     }
 
     /** Offers the entry that lies at a position in the source. */
     public void put(long keyHash, Place place, MemorySegment source, long position) {
         CacheShard shard = shardOf(keyHash);
         if (shard != null) {
-            shard.put(keyHash, place, source, position);
+            shard.put((int) keyHash, place, source, position);
         }
     }
 
-    /**
-     * Takes a step toward a size, and blocks. A shard that changes its size starts empty, so a step changes only one that
-     * holds entries, and a small change is left undone.
-     */
+    /** Shrinks to a size at once, or takes a step toward a clearly larger one. Blocks. It starts without room. */
     public synchronized void resize(long bytes) {
-        long wanted = bytes / SHARDS < SMALLEST_SHARD_BYTES ? 0 : bytes / SHARDS;
-        long made = 0;
-        for (int i = 0; i < SHARDS && made < STEP_BYTES; i++) {
-            CacheShard old = shards.get(i);
-            long size = old == null ? 0 : old.bytes();
-            if (size > wanted || size < wanted * 3 / 4) {
-                shards.set(i, null);
-                if (old != null) {
-                    old.close();
-                }
-                if (wanted > 0) {
-                    shards.set(i, new CacheShard(wanted * 15 / 16, entriesPerShard));
-                    made += old == null || size > 2 * wanted ? wanted : STEP_BYTES;
-                }
-            }
+        CacheShard[] old = shards;
+        int wanted = (int) (bytes / CacheShard.BYTES);
+        if (wanted < old.length) {
+            shards = Arrays.copyOf(old, wanted);
+            Arrays.stream(old, wanted, old.length).forEach(CacheShard::close);
+        }
+        // Some room is left, so that a size that wavers changes nothing.
+        int grown = Math.min(old.length + STEP_SHARDS, wanted - Math.min(wanted / 16, 2 + wanted / 128));
+        if (grown > old.length) {
+            shards = Stream.concat(
+                            Arrays.stream(old), Stream.generate(CacheShard::new).limit((long) grown - old.length))
+                    .toArray(CacheShard[]::new);
         }
     }
 
     /** The memory that it has taken. */
     public long bytes() {
-        return IntStream.range(0, SHARDS)
-                .mapToObj(shards::get)
-                .mapToLong(shard -> shard == null ? 0 : shard.bytes())
-                .sum();
+        return (long) shards.length * CacheShard.BYTES;
     }
 
     private @Nullable CacheShard shardOf(long keyHash) {
-        return shards.get((int) (keyHash >>> (Long.SIZE - SHARD_BITS)));
+        CacheShard[] all = shards;
+        return all.length == 0 ? null : all[Hashing.consistentHash(keyHash, all.length)];
     }
 }

@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.store.io.EntryCache.Place;
 import java.lang.foreign.MemorySegment;
 import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class EntryCacheTest {
     private static final int BYTES = 32 << 20;
 
-    private final EntryCache cache = new EntryCache(1 << 30);
+    private final EntryCache cache = new EntryCache();
 
     @AfterEach
     void free() {
@@ -41,28 +43,61 @@ class EntryCacheTest {
     }
 
     @Test
-    void itFollowsItsSizeAndKeepsMostEntriesAtEachStep() {
+    void itFollowsItsSizeAtOnceAndLosesOnlyThatShareOfItsEntries() {
         assertThat(readThrough(1, 1)).isFalse();
         cache.resize(BYTES);
         for (int key = 0; key < 500; key++) {
             readThrough(key, 1);
         }
         cache.resize(BYTES * 3 / 4);
+        assertThat(cache.bytes()).isEqualTo(BYTES * 3 / 4);
         int hits = 0;
         for (int key = 0; key < 500; key++) {
             hits += readThrough(key, 1) ? 1 : 0;
         }
-        assertThat(hits).isGreaterThan(450);
+        assertThat(hits).isGreaterThan(350);
         cache.resize(BYTES / 3);
         assertThat(cache.bytes()).isBetween(BYTES / 4L, BYTES / 3L);
     }
 
+    @Test
+    void aSmallRowCostsAtMost32BytesMore() {
+        cache.resize(BYTES / 4);
+        int rows = BYTES / 4 / (34 + 32);
+        IntStream.range(0, 2 * rows).forEach(i -> readThrough(i % rows, 1, 34));
+        // A few pairs of keys share the 32 bits of hash that are kept, and displace each other.
+        assertThat(IntStream.range(0, rows)
+                        .filter(key -> !readThrough(key, 1, 34))
+                        .count())
+                .isLessThan(20);
+    }
+
+    @Test
+    void itFollowsAChangeOfKeysAndSizes() {
+        cache.resize(BYTES / 4);
+        Random random = new Random(1);
+        int first = 0;
+        for (int size : new int[] {1000, 30, 50_000, 200}) {
+            int rows = BYTES / 8 / (size + 32);
+            int hits = 0;
+            for (int i = -Math.max(20_000, 60 * rows); i < 1000; i++) {
+                hits += readThrough(first + random.nextInt(rows), 1, size) && i >= 0 ? 1 : 0;
+            }
+            assertThat(hits).as("with rows of %d bytes", size).isGreaterThan(900);
+            first += rows;
+        }
+    }
+
     /** Whether it was a hit. */
     private boolean readThrough(int key, long file) {
+        return readThrough(key, file, 1 + new Random(key * 31L + file).nextInt(20_000));
+    }
+
+    private boolean readThrough(int key, long file, int size) {
         Random random = new Random(key * 31L + file);
-        byte[] entry = new byte[1 + random.nextInt(20_000)];
+        byte[] entry = new byte[size];
         random.nextBytes(entry);
-        long hash = key * 0x9E3779B97F4A7C15L;
+        long hash = new SplittableRandom(key).nextLong();
         Place place = new Place(file, key, entry.length);
         byte[] found = new byte[entry.length];
         if (cache.get(hash, place, MemorySegment.ofArray(found), 0)) {

@@ -31,22 +31,20 @@ public final class MemoryKeeper {
     /** Mapped files are checked this often, and loaded again if the kernel has taken pages. */
     private static final long CHECK_MS = 60_000;
 
-    private static final int CACHE_HEAP_DIVISOR = 4;
-
     /** What the heap, the stream indexes and the cache must leave to the files, and the other way round. */
     public interface Memory {
         /** For mapped files and stream indexes. It may count on memory that the heap has not taken yet. */
         long forFiles();
 
-        /** The same for those and the cache, which the kernel can't take back. It has {@code cacheBytes} now. */
-        long forFilesAndCache(long cacheBytes);
+        /** For mapped files and the cache, which the kernel can't take back, beside the stream indexes. */
+        long forFilesAndCache(long cacheBytes, long indexBytes);
     }
 
     private final Resources resources;
     private final Replicas replicas;
     private final Activity activity;
     private final Memory memory;
-    private final EntryCache cache;
+    private final EntryCache cache = new EntryCache();
     private volatile long directBytes;
     private volatile long indexBytes;
 
@@ -59,7 +57,7 @@ public final class MemoryKeeper {
         this.replicas = replicas;
         this.activity = activity;
         this.memory = memory;
-        cache = new EntryCache(resources.machine().heapBytes() / CACHE_HEAP_DIVISOR);
+
         Gauge.builder("tarn.server.cache.bytes", cache::bytes).register(resources.meters());
         Gauge.builder("tarn.server.direct.bytes", () -> directBytes).register(resources.meters());
         Gauge.builder("tarn.server.index.bytes", () -> indexBytes).register(resources.meters());
@@ -94,13 +92,12 @@ public final class MemoryKeeper {
                 .orElse(0L);
         for (HostedBase hosted : replica.bases().all()) {
             long push = hosted.push().getId();
+            boolean served = push == current || push == beneath;
             hosted.store().ifPresent(base -> {
                 if (base.sealed()) {
-                    files.indexes().add(base.indexResidence());
+                    (served ? files.indexes() : files.otherIndexes()).add(base.indexResidence());
                 }
-                (push == current || push == beneath
-                                ? files.current()
-                                : States.running(hosted.push()) ? files.coming() : files.earlier())
+                (served ? files.current() : States.running(hosted.push()) ? files.coming() : files.earlier())
                         .add(base.dataResidence());
             });
         }
@@ -111,7 +108,7 @@ public final class MemoryKeeper {
         MemoryPlan plan = MemoryPlan.of(datasets, memory.forFiles() - indexBytes);
         directBytes = plan.uncachedBytes();
         plan.direct().forEach(files -> files.leaveMemory(cache));
-        long leftBytes = memory.forFilesAndCache(cache.bytes()) - indexBytes - plan.mappedBytes();
+        long leftBytes = memory.forFilesAndCache(cache.bytes(), indexBytes) - plan.pageCacheBytes();
         cache.resize(plan.uncachedBytes() == 0 ? 0 : Math.max(0, leftBytes));
         check(plan, nowMs);
         for (long left = LOAD_STEP_BYTES; left > 0 && !loading.isEmpty(); ) {

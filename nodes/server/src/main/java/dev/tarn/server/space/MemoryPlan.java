@@ -11,17 +11,22 @@ import java.util.List;
  * Which of a server's files are mapped, and which are read directly. Bases' indexes get memory first, then whole
  * datasets from the smallest on, and then the bases of their running pushes. Earlier versions are left to the kernel.
  *
- * @param mappedBytes of those that are to be in memory
+ * @param pageCacheBytes of the mapped files, and of the indexes that don't fit, of which the kernel keeps what it can
  * @param uncachedBytes of the current versions that don't fit, which the cache is for
  */
-record MemoryPlan(List<Residence> mapped, List<Residence> direct, long mappedBytes, long uncachedBytes) {
+record MemoryPlan(List<Residence> mapped, List<Residence> direct, long pageCacheBytes, long uncachedBytes) {
     /** Files that have left memory come back only with this much to spare, so that they don't go to and fro. */
     private static final double RETURN_MARGIN = 1.25;
 
-    /** One dataset's files on this server. */
-    record Files(List<Residence> indexes, List<Residence> current, List<Residence> coming, List<Residence> earlier) {
+    /** One dataset's files on this server. The other indexes are those of versions that are not current. */
+    record Files(
+            List<Residence> indexes,
+            List<Residence> otherIndexes,
+            List<Residence> current,
+            List<Residence> coming,
+            List<Residence> earlier) {
         Files() {
-            this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         }
     }
 
@@ -33,7 +38,13 @@ record MemoryPlan(List<Residence> mapped, List<Residence> direct, long mappedByt
                 .map(Sized::files)
                 .toList();
         Packing packing = new Packing(roomBytes);
-        smallestFirst.forEach(files -> packing.place(files.indexes()));
+        smallestFirst.stream()
+                .flatMap(files -> files.indexes().stream())
+                .forEach(index -> packing.place(List.of(index)));
+        smallestFirst.stream()
+                .flatMap(files -> files.otherIndexes().stream())
+                .forEach(index -> packing.place(List.of(index)));
+        packing.usedBytes += bytes(packing.direct);
         List<Files> fitting = new ArrayList<>();
         long uncachedBytes = 0;
         for (Files files : smallestFirst) {
