@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +28,9 @@ import java.util.stream.Stream;
 public final class Load {
     public static final int WINDOW_SECONDS = 10;
 
+    /** A little over 1%, since the number of reads in a window is random. */
+    private static final double HOPELESS_SHARE = 0.011;
+
     private static final double WRITES_PER_THREAD = 50_000;
 
     private final Workload workload;
@@ -40,7 +44,10 @@ public final class Load {
     private final AtomicInteger writesInFlight = new AtomicInteger();
     private final AtomicLong lastWriteTag = new AtomicLong();
     private final List<Runnable> drivers;
+    private final CountDownLatch givenUp = new CountDownLatch(1);
     private volatile long startNanos;
+    private long p99LimitMicros = Long.MAX_VALUE;
+    private int secondsRun;
 
     /** While reads are further behind than the patience, those that fall due count as failed and are not sent. */
     public Load(Workload workload, Target target, Duration patience) {
@@ -61,6 +68,15 @@ public final class Load {
         drivers = prepareDrivers(new SplittableRandom(workload.seed() + salt));
     }
 
+    /** Makes the run end early, once a window has had so many slow reads that its p99 must pass the limit. */
+    public void giveUpAbove(double p99Ms) {
+        p99LimitMicros = (long) (p99Ms * 1000);
+    }
+
+    public boolean gaveUp() {
+        return givenUp.getCount() == 0;
+    }
+
     /**
      * Warms up, runs, and waits for the last answers.
      *
@@ -78,10 +94,10 @@ public final class Load {
                 .map(task -> Thread.ofPlatform().daemon().name("bench-driver").start(task))
                 .toList();
         sleepUntil(startNanos);
-        for (int i = 0; i < windows.size(); i++) {
+        for (int i = 0; i < windows.size() && !gaveUp(); i++) {
             long serverBefore = target.serverCpuNanos();
             long clientBefore = Cpu.nanosOf(ProcessHandle.current());
-            sleepUntil(nanosAt(i * WINDOW_SECONDS + secondsOf(i)));
+            awaitEnd(windows.get(i));
             windows.get(i).serverCpuNanos = target.serverCpuNanos() - serverBefore;
             windows.get(i).clientCpuNanos = Cpu.nanosOf(ProcessHandle.current()) - clientBefore;
             progress.accept(report(i));
@@ -92,7 +108,23 @@ public final class Load {
         }
         // A wrong answer counts wherever it falls.
         windows.getFirst().wrongReads.add(warmup.wrongReads.sum());
-        return IntStream.range(0, windows.size()).mapToObj(this::report).toList();
+        int begun = Math.ceilDiv(secondsRun, WINDOW_SECONDS);
+        windows.stream()
+                .skip(begun)
+                .forEach(later -> windows.getFirst().wrongReads.add(later.wrongReads.sum()));
+        return IntStream.range(0, begun).mapToObj(this::report).toList();
+    }
+
+    private void awaitEnd(Window window) {
+        int seconds = Math.min(WINDOW_SECONDS, workload.seconds() - secondsRun);
+        for (int second = 0; second < seconds && !gaveUp(); second++) {
+            sleepUntil(nanosAt(++secondsRun));
+            if (p99LimitMicros < Window.WORST_MICROS
+                    && window.readMicros.getCountBetweenValues(p99LimitMicros, Window.WORST_MICROS)
+                            > HOPELESS_SHARE * workload.readsPerSecond() * seconds) {
+                givenUp.countDown();
+            }
+        }
     }
 
     /** The last error of each window that had one, without repeats. */
@@ -104,10 +136,10 @@ public final class Load {
                 .toList();
     }
 
-    /** A task to run alongside, which acts so long after the warm-up. */
+    /** A task to run alongside, which acts so long after the warm-up, or when the run gives up. */
     public <T> FutureTask<T> at(Duration after, Supplier<T> action) {
         return new FutureTask<>(() -> {
-            sleepUntil(startNanos + after.toNanos());
+            boolean _ = Uninterruptibles.awaitUninterruptibly(givenUp, after.minus(elapsed()));
             return action.get();
         });
     }
@@ -171,7 +203,9 @@ public final class Load {
         // A machine that is late for the warm-up skips what it missed.
         long dueNanos =
                 fromSecond < 0 ? Math.clamp(System.nanoTime(), nanosAt(fromSecond), startNanos) : nanosAt(fromSecond);
-        while (perSecond > 0 && (dueNanos += (long) (random.nextExponential() * 1e9 / perSecond)) < endNanos) {
+        while (perSecond > 0
+                && !gaveUp()
+                && (dueNanos += (long) (random.nextExponential() * 1e9 / perSecond)) < endNanos) {
             while (spin && dueNanos - System.nanoTime() > 0) {
                 Thread.onSpinWait();
             }
@@ -268,7 +302,7 @@ public final class Load {
     }
 
     private int secondsOf(int window) {
-        return Math.min(WINDOW_SECONDS, workload.seconds() - window * WINDOW_SECONDS);
+        return Math.min(WINDOW_SECONDS, secondsRun - window * WINDOW_SECONDS);
     }
 
     private WindowReport report(int window) {

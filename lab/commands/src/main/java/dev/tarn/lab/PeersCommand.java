@@ -19,6 +19,9 @@ final class PeersCommand extends Subcommand {
     @Option(names = "--shape", paramLabel = "NAME", split = ",", description = "Default: all that fit the machine.")
     private List<String> names = new ArrayList<>();
 
+    @Option(names = "--quick", description = "Come down from too high a rate, and stop at the first that holds.")
+    private boolean quick;
+
     @Mixin
     private StageOptions options = new StageOptions();
 
@@ -31,7 +34,7 @@ final class PeersCommand extends Subcommand {
         for (Shape shape : shapes) {
             if (shape.fitsThisMachine()) {
                 try (Stage stage = new Stage(shape, options.settings(), this::note)) {
-                    results.addAll(Peers.compare(stage));
+                    results.addAll(Peers.compare(stage, quick));
                 }
             } else {
                 note("Skipping " + shape.name() + ": this machine has too few cores for it");

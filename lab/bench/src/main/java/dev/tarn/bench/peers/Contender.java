@@ -2,6 +2,7 @@ package dev.tarn.bench.peers;
 
 import dev.tarn.bench.Target;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /** One of the stores of a comparison. It stays up, and waits on other cores while it is another's turn. */
 interface Contender extends AutoCloseable {
@@ -12,8 +13,12 @@ interface Contender extends AutoCloseable {
     /** They share the measured cores evenly. */
     List<ProcessHandle> servers();
 
-    /** Replaces every row at this pace, and returns once the new ones are served. */
-    void reload(double rowsPerSecond);
+    /**
+     * Replaces every row, and returns once the new ones are served.
+     *
+     * @param pace waits until so many more rows may be written
+     */
+    void reload(IntConsumer pace);
 
     /** The requests so far that reads have sent to the servers. */
     long readMessages();

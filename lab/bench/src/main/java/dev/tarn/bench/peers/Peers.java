@@ -18,7 +18,8 @@ public final class Peers {
      * One comparison of Tarn with a peer.
      *
      * @param tarn keys a second per server core, at the highest rate that held
-     * @param tarnWithSupport the same with the cores that the log and the region's controller used counted too
+     * @param tarnFailed the lowest rate that did not hold
+     * @param tarnWithSupport the rate that held, with the cores that the log and the region's controller used counted too
      * @param tarnPeak the worst window at that rate
      * @param spoiled whether the host or the load generator set the limit of either store
      */
@@ -26,22 +27,26 @@ public final class Peers {
             String name,
             long tarn,
             long valkey,
+            long tarnFailed,
+            long valkeyFailed,
             long tarnWithSupport,
             WindowReport tarnPeak,
             WindowReport valkeyPeak,
             boolean spoiled) {
         public static final String HEADING =
-                "shape                           Tarn     Valkey ratio  with log and controller"
+                "shape                           Tarn     Valkey ratio  failed: Tarn     Valkey  with log and controller"
                         + "  client ns/key: Tarn Valkey\n";
 
         public String line() {
             return String.format(
                     Locale.ROOT,
-                    "%-25s %,10d %,10d %5.2f %,24d %20d %6d%s",
+                    "%-25s %,10d %,10d %5.2f %,13d %,10d %,24d %20d %6d%s",
                     name,
                     tarn,
                     valkey,
                     (double) tarn / valkey,
+                    tarnFailed,
+                    valkeyFailed,
                     tarnWithSupport,
                     tarnPeak.clientNanosPerKey(),
                     valkeyPeak.clientNanosPerKey(),
@@ -53,13 +58,15 @@ public final class Peers {
 
     private Peers() {}
 
-    public static List<Result> compare(Stage stage) throws IOException, InterruptedException {
+    public static List<Result> compare(Stage stage, boolean quick) throws IOException, InterruptedException {
         Shape shape = stage.shape();
         List<Entry> entries = new ArrayList<>();
-        entries.add(enter(stage, Store.TARN, shape));
-        entries.add(enter(stage, shape.has(Shape.Trait.AGAINST_ITSELF) ? Store.TARN : Store.VALKEY, shape));
+        // The peer keeps its second tries, so that haste never favours Tarn.
+        RateSearch.Effort effort = quick ? RateSearch.Effort.QUICK : RateSearch.Effort.FULL;
+        entries.add(enter(stage, Store.TARN, shape, quick ? RateSearch.Effort.HASTY : effort));
+        entries.add(enter(stage, shape.has(Shape.Trait.AGAINST_ITSELF) ? Store.TARN : Store.VALKEY, shape, effort));
         if (shape.has(Shape.Trait.SCORES)) {
-            entries.add(enter(stage, Store.VALKEY, shape.embeddingsAlone()));
+            entries.add(enter(stage, Store.VALKEY, shape.embeddingsAlone(), effort));
         }
         stage.clearReadersCores();
         while (entries.stream().anyMatch(entry -> !entry.search.done())) {
@@ -71,8 +78,10 @@ public final class Peers {
                 .toList();
     }
 
-    private static Entry enter(Stage stage, Store store, Shape layout) throws IOException, InterruptedException {
-        return new Entry(layout, new RateSearch(startRate(layout, stage.cores()), stage.start(store, layout)::run));
+    private static Entry enter(Stage stage, Store store, Shape layout, RateSearch.Effort effort)
+            throws IOException, InterruptedException {
+        return new Entry(
+                layout, new RateSearch(startRate(layout, stage.cores()), effort, stage.start(store, layout)::run));
     }
 
     private static Result result(RateSearch tarn, Entry peer) {
@@ -84,6 +93,8 @@ public final class Peers {
                 peer.shape.name(),
                 keysPerSecond / shape.servers(),
                 theirs.keysPerSecond() / shape.servers(),
+                Math.round(tarn.lowestFailed() / shape.readsPerSecond(1)),
+                Math.round(peer.search.lowestFailed() / shape.readsPerSecond(1)),
                 Math.round(keysPerSecond / (shape.servers() + ours.supportCores())),
                 ours.worst(),
                 theirs,

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Finds the highest rate that holds, one trial at a time, so that two stores can take turns. It warms the store up,
  * comes near with short trials, and ends with whole ones, which alone count. A rate has failed once it has failed twice,
  * or has plainly overloaded the store; a void trial is no failure, unless they keep coming.
+ *
+ * <p>A trial that fails ends early, so those that hold take most of the time. A quick search therefore comes down from
+ * the lowest rate that failed a short trial, and ends at the first whole trial that holds.
  */
 final class RateSearch {
     private static final double PRECISION = 1.06;
@@ -33,6 +36,14 @@ final class RateSearch {
         }
     }
 
+    enum Effort {
+        FULL,
+        QUICK,
+        /** Quick, and one failure of a whole trial is enough. That can only lower the result. */
+        HASTY
+    }
+
+    private final Effort effort;
     private final BiFunction<Double, Length, Trial> trials;
     private final double startRate;
     private Length length = Length.WARMUP;
@@ -47,6 +58,11 @@ final class RateSearch {
 
     /** Starts from a rate, in reads a second, that any store should hold. */
     RateSearch(double startRate, BiFunction<Double, Length, Trial> trials) {
+        this(startRate, Effort.FULL, trials);
+    }
+
+    RateSearch(double startRate, Effort effort, BiFunction<Double, Length, Trial> trials) {
+        this.effort = effort;
         this.trials = trials;
         this.startRate = startRate;
         // Gently, since a server's compiler shares its one core.
@@ -54,7 +70,7 @@ final class RateSearch {
     }
 
     boolean done() {
-        return length == Length.WHOLE && isNarrow();
+        return effort == Effort.FULL ? length == Length.WHOLE && isNarrow() : best != null;
     }
 
     /** The whole trial at the highest rate that held. */
@@ -63,6 +79,11 @@ final class RateSearch {
             runNext();
         }
         return best;
+    }
+
+    /** In reads a second. */
+    double lowestFailed() {
+        return lowestFailed;
     }
 
     /** Whether the next higher rate gave only void trials, so that the store may be faster than its peak says. */
@@ -81,7 +102,8 @@ final class RateSearch {
             best = length == Length.WHOLE ? trial : null;
             chooseRate();
         } else {
-            failures += trial.isVoid() ? 0 : trial.isOverloaded() ? FAILURES : 1;
+            boolean decides = trial.isOverloaded() || (effort == Effort.HASTY && length == Length.WHOLE);
+            failures += trial.isVoid() ? 0 : decides ? FAILURES : 1;
             if (++tries == VOIDS || failures >= FAILURES) {
                 lowestFailed = rate;
                 limitedByVoids = failures == 0;
@@ -97,7 +119,10 @@ final class RateSearch {
     private void chooseRate() {
         tries = 0;
         failures = 0;
-        if (length == Length.SHORT && isNarrow()) {
+        if (effort != Effort.FULL && (length == Length.WHOLE || isNarrow())) {
+            length = Length.WHOLE;
+            rate = lowestFailed / PRECISION;
+        } else if (length == Length.SHORT && isNarrow()) {
             length = Length.WHOLE;
             step = WHOLE_STEP;
             rate = highestHeld / PRECISION;

@@ -117,7 +117,7 @@ public final class Stage implements AutoCloseable {
                 ? ValkeyProgram.find()
                 : settings.valkey().toAbsolutePath();
         valkey.start(program, cores.servers(), dir, this::nextPeerPort);
-        valkey.reload(Double.POSITIVE_INFINITY);
+        valkey.reload(_ -> {});
         return valkey;
     }
 

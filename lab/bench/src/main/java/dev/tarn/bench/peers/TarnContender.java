@@ -1,6 +1,5 @@
 package dev.tarn.bench.peers;
 
-import com.google.common.util.concurrent.RateLimiter;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Cpu;
 import dev.tarn.bench.Target;
@@ -10,6 +9,7 @@ import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.config.SecurityConfig;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tarn with three regions of log, read through the Java client. */
@@ -72,14 +72,13 @@ final class TarnContender implements Contender {
     }
 
     @Override
-    public void reload(double rowsPerSecond) {
-        RateLimiter pace = RateLimiter.create(rowsPerSecond / ROWS_PER_PERMIT);
+    public void reload(IntConsumer pace) {
         long tag = ++pushes;
         tarn.push(
                 corpus.keys(),
                 number -> {
                     if (number % ROWS_PER_PERMIT == 0) {
-                        pace.acquire();
+                        pace.accept(ROWS_PER_PERMIT);
                     }
                     return corpus.value(number, tag);
                 },

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  *
  * @param stolen the share of the servers' and the readers' CPU time that the host kept
  * @param supportCores what the log and the controller used meanwhile
- * @param complete whether a reload, if any, ended within the run, and only the counted servers answered
+ * @param complete whether the run went to its end, a reload ended within it, and only the counted servers answered
  * @param reloadSeconds until the new rows were served; 0 without a reload
  */
 record Trial(
@@ -23,7 +23,7 @@ record Trial(
         boolean complete,
         double reloadSeconds,
         Usage usage) {
-    private static final double P99_LIMIT_MS = 5;
+    static final double P99_LIMIT_MS = 5;
     private static final double MOST_STOLEN = 0.005;
 
     /** Of a run about which only its windows are known. */

@@ -1,5 +1,6 @@
 package dev.tarn.bench.peers;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.tarn.bench.Load;
 import dev.tarn.bench.Target;
 import dev.tarn.bench.WindowReport;
@@ -21,6 +22,8 @@ final class Trials {
 
     /** That is 50,000 rows a second in the main job. */
     private static final int RELOAD_SECONDS = 20;
+
+    private static final int RELOAD_RUN_SECONDS = RELOAD_SECONDS + Load.WINDOW_SECONDS;
     /** A run goes on for this long after a swap, since the clearing up is part of it. */
     private static final Duration AFTER_RELOAD = Duration.ofSeconds(3);
 
@@ -51,38 +54,43 @@ final class Trials {
         leaveCores();
     }
 
-    /** A whole trial is one window or, with a reload, as many as that takes. */
+    /** A whole trial is one window or, with a reload, as many as that takes. It ends once it can't hold. */
     Trial run(double readsPerSecond, RateSearch.Length length) {
-        return length == RateSearch.Length.WHOLE && shape.has(Shape.Trait.RELOADS)
-                ? throughReload(readsPerSecond)
-                : quiet(readsPerSecond, length.seconds);
+        boolean reloads = length == RateSearch.Length.WHOLE && shape.has(Shape.Trait.RELOADS);
+        return length == RateSearch.Length.WARMUP
+                ? warmUp(readsPerSecond)
+                : onServersCores(
+                        workload.at(readsPerSecond, reloads ? RELOAD_RUN_SECONDS : length.seconds), reloads, true);
     }
 
-    /** Of the other stores, only the client has code to compile. */
     void warmUpOnce(double readsPerSecond) {
         if (!warm) {
             warm = true;
-            WARM_UP_SHARES.forEach(
-                    share -> quiet(share * readsPerSecond, store instanceof TarnContender ? TARN_WARM_UP_SECONDS : 1));
+            WARM_UP_SHARES.forEach(share -> warmUp(share * readsPerSecond));
         }
     }
 
+    /** Of the other stores, only the client has code to compile. */
+    private Trial warmUp(double readsPerSecond) {
+        return quiet(readsPerSecond, store instanceof TarnContender ? TARN_WARM_UP_SECONDS : 1);
+    }
+
     Trial quiet(double readsPerSecond, int seconds) {
-        return onServersCores(workload.at(readsPerSecond, seconds), false);
+        return onServersCores(workload.at(readsPerSecond, seconds), false, false);
     }
 
     Trial throughReload(double readsPerSecond) {
-        return onServersCores(workload.at(readsPerSecond, RELOAD_SECONDS + Load.WINDOW_SECONDS), true);
+        return onServersCores(workload.at(readsPerSecond, RELOAD_RUN_SECONDS), true, false);
     }
 
     String describe(Trial trial) {
         return store.name() + " " + trial.line(shape.servers());
     }
 
-    private Trial onServersCores(Workload run, boolean reloads) {
+    private Trial onServersCores(Workload run, boolean reloads, boolean mayGiveUp) {
         takeCores();
         try {
-            Trial trial = measure(run, reloads);
+            Trial trial = measure(run, reloads, mayGiveUp);
             progress.accept(describe(trial));
             trial.requireRightAnswers();
             return trial;
@@ -105,18 +113,15 @@ final class Trials {
         }
     }
 
-    private Trial measure(Workload run, boolean reloads) {
+    private Trial measure(Workload run, boolean reloads, boolean mayGiveUp) {
         Load load = prepare(run);
+        if (mayGiveUp) {
+            load.giveUpAbove(Trial.P99_LIMIT_MS);
+        }
         Duration length = Duration.ofSeconds(run.seconds());
         FutureTask<CpuSample> first = load.at(Duration.ZERO, () -> CpuSample.take(store.servers()));
         FutureTask<CpuSample> last = load.at(length.minus(LAST_SAMPLE_LEAD), () -> CpuSample.take(store.servers()));
-        FutureTask<Duration> reload = load.at(Duration.ZERO, () -> {
-            if (!reloads) {
-                return Duration.ZERO;
-            }
-            store.reload((double) workload.keys() / RELOAD_SECONDS);
-            return load.elapsed();
-        });
+        FutureTask<Duration> reload = load.at(Duration.ZERO, () -> reloads ? reloadBeside(load) : Duration.ZERO);
         List<Integer> cpus = Stream.concat(cores.servers().stream(), cores.readers().stream())
                 .toList();
         long messagesBefore = store.readMessages();
@@ -134,15 +139,27 @@ final class Trials {
                 windows,
                 (Linux.stolenSeconds(cpus) - stolenBefore) * 1e9 / nanos / cpus.size(),
                 (store.supportCpuNanos() - supportBefore) / nanos,
-                (!reloads || resultOf(reload).plus(AFTER_RELOAD).compareTo(length) <= 0)
+                !load.gaveUp()
+                        && (!reloads || resultOf(reload).plus(AFTER_RELOAD).compareTo(length) <= 0)
                         && store.keysReadElsewhere() - elsewhereBefore <= keys * MOST_READ_ELSEWHERE,
                 resultOf(reload).toMillis() / 1000.0,
                 Usage.between(
                         resultOf(first),
                         resultOf(last),
                         cores,
-                        (double) keys / run.seconds(),
+                        run.readsPerSecond() * shape.batchKeys(),
                         (double) (store.readMessages() - messagesBefore) / load.readsSent()));
+    }
+
+    /** Returns how long that took. Once the run has given up, the rest goes at full speed. */
+    private Duration reloadBeside(Load load) {
+        RateLimiter pace = RateLimiter.create((double) workload.keys() / RELOAD_SECONDS);
+        store.reload(rows -> {
+            if (!load.gaveUp()) {
+                pace.acquire(rows);
+            }
+        });
+        return load.elapsed();
     }
 
     private static <T> T resultOf(Future<T> ended) {

@@ -13,7 +13,7 @@ public final class ValkeyLoad {
         try (ValkeyTarget target = new ValkeyTarget(0, corpus, 0, ValkeySetup.PLAIN)) {
             target.start(server, Cores.allowed().reversed().subList(0, 1), dir, Stage::freePort);
             long before = target.serverCpuNanos();
-            target.reload(Double.POSITIVE_INFINITY);
+            target.reload(_ -> {});
             return target.serverCpuNanos() - before;
         }
     }

@@ -3,7 +3,6 @@ package dev.tarn.bench.peers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.RateLimiter;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Cpu;
 import dev.tarn.bench.Target;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,11 +105,10 @@ final class ValkeyTarget implements Target, Contender {
 
     /** Valkey has no versions, so the rows are the same each time: a reader would otherwise see two pushes at once. */
     @Override
-    public void reload(double rowsPerSecond) {
-        RateLimiter pace = RateLimiter.create(rowsPerSecond / KEYS_PER_MSET);
+    public void reload(IntConsumer pace) {
         Queue<CompletableFuture<?>> pipeline = new ArrayDeque<>();
         for (int first = 0; first < corpus.keys(); first += KEYS_PER_MSET) {
-            pace.acquire();
+            pace.accept(KEYS_PER_MSET);
             ListMultimap<Integer, byte[]> byShard = ArrayListMultimap.create();
             for (int number = first; number < Math.min(first + KEYS_PER_MSET, corpus.keys()); number++) {
                 byte[] key = Corpus.key(number);
