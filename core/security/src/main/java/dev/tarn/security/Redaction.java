@@ -74,7 +74,7 @@ public record Redaction(Caller caller, LongFunction<@Nullable String> datasetNam
     }
 
     private @Nullable String datasetOf(Message message) {
-        if (message instanceof Dataset dataset) {
+        if (message instanceof Dataset dataset && dataset.hasSpec()) {
             return dataset.getSpec().getName();
         }
         FieldDescriptor name = message.getDescriptorForType().findFieldByName("dataset");

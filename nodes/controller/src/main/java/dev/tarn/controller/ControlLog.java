@@ -13,6 +13,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Ruling;
 import dev.tarn.protocol.control.Snapshots;
 import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.control.States;
@@ -54,6 +55,7 @@ final class ControlLog {
     private final Founding founding;
     private final Resumption resumption;
     private final StateFeed feed;
+    private final Rulings rulings;
     private final CompletableFuture<String> refusal;
     private final TreeMap<Long, TarnException> rejections = new TreeMap<>();
 
@@ -77,6 +79,9 @@ final class ControlLog {
     private volatile boolean loaded;
     private volatile boolean stopped;
 
+    /** A record that has been read back, and why the fold turned it down, if it did. */
+    record Saved(long nextOffset, @Nullable TarnException rejection) {}
+
     ControlLog(Loop loop, Log log, LogAdmin admin, Founding founding) {
         this.loop = loop;
         this.log = log;
@@ -85,6 +90,7 @@ final class ControlLog {
         this.resumption = new Resumption(loop, log, founding.witnesses());
         this.refusal = founding.refusal();
         this.feed = new StateFeed(loop, ControlFold.EMPTY);
+        this.rulings = new Rulings(loop, this);
     }
 
     StateFeed feed() {
@@ -194,8 +200,23 @@ final class ControlLog {
         }
     }
 
-    /** Completes on the loop with the state's offset after the record, or fails with the fold's rejection. */
+    /** Completes on the loop with the state's offset after the record or its result, or fails with the rules' refusal. */
     CompletableFuture<Long> append(ControlRecord record) {
+        return Ruling.isNeeded(state(), record)
+                ? rulings.decide(record)
+                : save(record).thenCompose(saved -> {
+                    if (saved.rejection() == null) {
+                        return CompletableFuture.completedFuture(saved.nextOffset());
+                    }
+                    // The format may have been raised while it was on its way.
+                    return Ruling.isNeeded(state(), record)
+                            ? rulings.decide(record)
+                            : CompletableFuture.failedFuture(saved.rejection());
+                });
+    }
+
+    /** Appends the record as it is, and completes on the loop. */
+    CompletableFuture<Saved> save(ControlRecord record) {
         long sentMs = loop.nowMs();
         long read = state().getNextOffset();
         return log.append(topic, 0, record.toByteArray())
@@ -244,17 +265,13 @@ final class ControlLog {
         return appended.thenCompose(_ -> admin.trim(Topic.CONTROL, List.of(previous)));
     }
 
-    private long outcome(long offset, long sentMs, boolean folded) {
+    private Saved outcome(long offset, long sentMs, boolean folded) {
         if (!folded || lost != null || offset < outcomesKnownFrom) {
             throw new TarnException(
                     ErrorCode.OUTCOME_UNKNOWN, "The controller couldn't read back the change that it saved");
         }
         feed.freshness().advanceTo(sentMs);
-        TarnException rejection = rejections.get(offset);
-        if (rejection != null) {
-            throw rejection;
-        }
-        return offset + 1;
+        return new Saved(offset + 1, rejections.get(offset));
     }
 
     private void read(Topic found, long start, long end) {
@@ -383,7 +400,13 @@ final class ControlLog {
     }
 
     private void fold(long offset, ControlRecord record) {
-        TarnException rejection = feed.append(offset, record).rejection();
+        // Only controllers read the log, so no node ever runs a later release's rules on such a record.
+        boolean late = Ruling.isNeeded(state(), record);
+        ControlFold.Outcome outcome =
+                feed.append(offset, late ? record.toBuilder().clearChange().build() : record);
+        TarnException rejection = late
+                ? new TarnException(ErrorCode.UNAVAILABLE, "The cluster has gone on to a newer format")
+                : outcome.rejection();
         if (rejection != null) {
             rejections.put(offset, rejection);
             if (rejections.size() > REJECTIONS_KEPT) {

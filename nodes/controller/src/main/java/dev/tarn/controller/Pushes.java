@@ -14,6 +14,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.KeptVersions;
 import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.protocol.control.PushState;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.SchemaJoin;
@@ -59,9 +60,7 @@ final class Pushes {
                     writing.put(push.getId(), checkTouched(dataset, push, nowMs));
                 } else if (push.getStage() == Push.Stage.SEALED && PushSchemas.outdated(dataset, push)) {
                     joinSchemas(dataset, push);
-                } else if (push.getStage() == Push.Stage.SEALED
-                        && !push.getHeld()
-                        && States.readyToActivate(state, push)) {
+                } else if (PushState.of(push) == PushState.LOADING && States.readyToActivate(state, push)) {
                     Activate.Builder activate = Activate.newBuilder()
                             .setDataset(dataset.getSpec().getName())
                             .setPushId(push.getId());

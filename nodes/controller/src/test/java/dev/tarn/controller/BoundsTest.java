@@ -25,6 +25,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Ruling;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
 import java.util.Collections;
@@ -205,6 +206,11 @@ class BoundsTest {
         Command.Builder create = create(1).setDataset("raw-" + id).setDatasetId(id);
         create.getCreateDatasetBuilder().setSchema(schema);
         cluster.join(cluster.admin.append(
-                Topic.CONTROL, 0, ControlFold.record(create.build()).toByteArray()));
+                Topic.CONTROL,
+                0,
+                new Ruling(cluster.state())
+                        .add(ControlFold.record(create.build()))
+                        .record()
+                        .toByteArray()));
     }
 }

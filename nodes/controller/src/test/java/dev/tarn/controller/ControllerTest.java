@@ -33,6 +33,7 @@ import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -55,6 +56,21 @@ class ControllerTest {
                 .setCreateDataset(CreateDataset.newBuilder()
                         .setSpec(DatasetSpec.newBuilder().addKeyColumns("id"))));
         loop.runUntil(500, () -> States.served(cluster.state(), DATASET_ID, offset));
+    }
+
+    @Test
+    void commandsThatRaceThroughAllControllersEachCountOnce() {
+        long before = cluster.dataset().getRenewals();
+        List<CompletableFuture<Reply>> replies = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            cluster.controllers
+                    .keySet()
+                    .forEach(name ->
+                            replies.add(cluster.send(name, command().setRenewRevision(Nothing.getDefaultInstance()))));
+        }
+        cluster.loop.runUntil(2_000, () -> replies.stream().allMatch(CompletableFuture::isDone));
+        replies.forEach(cluster::join);
+        assertThat(cluster.dataset().getRenewals()).isEqualTo(before + 600);
     }
 
     @Test

@@ -17,6 +17,7 @@ import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.protocol.control.Ruling;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
@@ -291,8 +292,13 @@ class PushSchemasTest {
         Command seal = seal(2, false)
                 .setSeen(Lineage.position(cluster.state()).toBuilder().clearKnownFormat())
                 .build();
-        cluster.join(
-                cluster.admin.append(Topic.CONTROL, 0, ControlFold.record(seal).toByteArray()));
+        cluster.join(cluster.admin.append(
+                Topic.CONTROL,
+                0,
+                new Ruling(cluster.state())
+                        .add(ControlFold.record(seal))
+                        .record()
+                        .toByteArray()));
         cluster.loop.runFor(5_000);
         assertThat(shown()).containsExactly("n", "new");
     }

@@ -7,6 +7,8 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.PushKind;
+import dev.tarn.protocol.control.PushState;
 import dev.tarn.protocol.control.States;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -64,6 +66,7 @@ public final class DatasetRows {
             if (push.getStage() != Push.Stage.ACTIVATED) {
                 ObjectNode row = JSON.objectNode()
                         .put("push", pushId(push.getId()))
+                        .put("kind", PushKind.of(push).name().toLowerCase(Locale.ROOT))
                         .put("stage", stage(push))
                         .put("failure", push.hasFailure() ? push.getFailure().getMessage() : null);
                 pushes.add(withSize(row, dataset, push));
@@ -77,10 +80,11 @@ public final class DatasetRows {
     }
 
     static String stage(Push push) {
-        if (push.getHeld() && States.running(push)) {
-            return push.getCanaryRegion().isEmpty() ? "held" : "canary";
-        }
-        return push.getStage().name().toLowerCase(Locale.ROOT);
+        return switch (PushState.of(push)) {
+            case HELD -> "held";
+            case ON_TRIAL -> "canary";
+            default -> push.getStage().name().toLowerCase(Locale.ROOT);
+        };
     }
 
     private static String time(long epochMs) {

@@ -19,6 +19,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Ruling;
 import dev.tarn.records.Schemas;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
@@ -130,7 +131,13 @@ class SchemasIT {
                 .setAddSchema("{not a schema")
                 .build();
         await(client.log()
-                .append(Topic.CONTROL, 0, ControlFold.record(unchecked).toByteArray()));
+                .append(
+                        Topic.CONTROL,
+                        0,
+                        new Ruling(client.admin().state())
+                                .add(ControlFold.record(unchecked))
+                                .record()
+                                .toByteArray()));
         await(client.admin()
                 .awaitState(
                         state -> state.getDatasetsOrThrow("broken").getSchemasCount() == 2, Duration.ofSeconds(30)));

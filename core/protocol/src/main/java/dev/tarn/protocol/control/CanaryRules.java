@@ -29,7 +29,7 @@ final class CanaryRules {
         if (!push.getCanaryRegion().isEmpty()) {
             throw Rejections.conflict("Region " + push.getCanaryRegion() + " is trying the push already");
         }
-        if (push.getStage() != Push.Stage.SEALED || !push.getHeld()) {
+        if (PushState.of(push) != PushState.HELD) {
             throw Rejections.conflict("Only a push that is held can be tried in one region");
         }
         PushRules.replace(dataset, push.toBuilder().setHeld(false).setCanaryRegion(trial.getRegion()));

@@ -14,7 +14,10 @@ import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.protocol.migrate.OldPushes;
 import org.jspecify.annotations.Nullable;
 
-/** The control state as a pure function of the control log. Every node runs it, and all get the same result. */
+/**
+ * The control state as a pure function of the control log. Every node runs it, and all get the same result. Before format 4 the log
+ * held commands, whose rules are run here. Since then a controller runs them, in a {@link Ruling}, and the log holds the results.
+ */
 public final class ControlFold {
     /** The newest format of control records. Only the record that starts a format, and later snapshots, bear it. */
     public static final int FORMAT = 4;
@@ -60,6 +63,7 @@ public final class ControlFold {
         ClusterState.Builder next = past(state, offset, record);
         try {
             switch (record.getChangeCase()) {
+                case RESULT -> Results.apply(next, offset, record.getResult());
                 case COMMAND -> command(next, offset, record.getCommand());
                 case DECISION -> decision(next, offset, record.getDecision());
                 case CLAIM_REGION -> RegionRules.claim(next, offset, record.getClaimRegion());
@@ -149,7 +153,7 @@ public final class ControlFold {
         Formats.refuseNewer("The control state", format, FIRST_FORMAT);
     }
 
-    private static void command(ClusterState.Builder state, long offset, Command command) {
+    static void command(ClusterState.Builder state, long offset, Command command) {
         if (States.upgraded(state) && !Preconditions.admit(state, offset, command)) {
             return;
         }
@@ -223,7 +227,7 @@ public final class ControlFold {
         return VersionRules.stamped(state, dataset, offset).build();
     }
 
-    private static void decision(ClusterState.Builder state, long offset, Decision decision) {
+    static void decision(ClusterState.Builder state, long offset, Decision decision) {
         String region = decision.getRegion();
         RegionRules.checkTerm(state, region, decision.getTerm());
         switch (decision.getActionCase()) {
@@ -243,6 +247,7 @@ public final class ControlFold {
     private static boolean notable(ClusterState before, ClusterState after, ControlRecord record) {
         if (!record.getDecision().hasHeartbeat()) {
             return record.hasCommand()
+                    || record.hasResult()
                     || (record.hasDecision() && !record.getDecision().hasMoveHorizon())
                     || record.hasClaimRegion()
                     || record.hasFound()

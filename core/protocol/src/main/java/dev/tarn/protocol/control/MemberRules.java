@@ -64,7 +64,7 @@ final class MemberRules {
         }
     }
 
-    private static void retire(ClusterState.Builder state, String region) {
+    static void retire(ClusterState.Builder state, String region) {
         state.removeRegions(region);
         Servers.removeIf(state, server -> server.getRegion().equals(region));
         for (Dataset dataset : List.copyOf(state.getDatasetsMap().values())) {

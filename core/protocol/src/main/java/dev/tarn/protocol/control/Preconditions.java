@@ -35,12 +35,21 @@ final class Preconditions {
             throw Rejections.conflict("Another command may have changed " + target.get()
                     + " since this one was sent, so it was not carried out. Look at the state, and send it again");
         }
-        state.addChanges(
-                Change.newBuilder().setTarget(target.get()).setOffset(offset).setCommandId(command.getId()));
+        note(
+                state,
+                Change.newBuilder()
+                        .setTarget(target.get())
+                        .setOffset(offset)
+                        .setCommandId(command.getId())
+                        .build());
+        return true;
+    }
+
+    static void note(ClusterState.Builder state, Change change) {
+        state.addChanges(change);
         if (state.getChangesCount() > CHANGES_KEPT) {
             state.removeChanges(0);
         }
-        return true;
     }
 
     private static boolean changedSince(ClusterState.Builder state, String target, long seenOffset) {

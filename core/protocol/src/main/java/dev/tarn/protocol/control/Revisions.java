@@ -46,7 +46,7 @@ public final class Revisions {
         return from != null && !mayHaveBeenDeleted(state, name, from);
     }
 
-    private static boolean mayHaveBeenDeleted(ClusterStateOrBuilder state, String name, long from) {
+    static boolean mayHaveBeenDeleted(ClusterStateOrBuilder state, String name, long from) {
         boolean forgotten = state.getDeletionsCount() == DELETIONS_KEPT
                 && state.getDeletions(0).getOffset() > from;
         return forgotten

@@ -183,12 +183,13 @@ public final class StateFeed {
         ControlFold.Outcome outcome = fold.apply(state, offset, record);
         if (offset >= state.getNextOffset()) {
             state = outcome.state();
-            if (record.hasCommand() || record.getDecision().hasActivate()) {
+            boolean outdated = record.hasResult() && outcome.rejection() != null;
+            if (record.hasCommand() || record.getDecision().hasActivate() || (record.hasResult() && !outdated)) {
                 awaitedOffset = offset + 1;
             }
             remember(
                     offset,
-                    record.hasSnapshot() || record.hasSnapshotPart()
+                    record.hasSnapshot() || record.hasSnapshotPart() || outdated
                             ? record.toBuilder().clearChange().build()
                             : record);
             if (outcome.notable()) {

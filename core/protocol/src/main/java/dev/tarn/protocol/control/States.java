@@ -167,7 +167,7 @@ public final class States {
     }
 
     public static Optional<Dataset> dataset(ClusterStateOrBuilder state, String name) {
-        return Optional.ofNullable(state.getDatasetsMap().get(name));
+        return Optional.ofNullable(state.getDatasetsOrDefault(name, null));
     }
 
     public static Optional<Dataset> dataset(ClusterStateOrBuilder state, long id) {
@@ -221,7 +221,7 @@ public final class States {
             versions.add(dataset.getCanary());
         }
         dataset.getPushesList().stream()
-                .filter(push -> push.getHeld() && running(push))
+                .filter(push -> PushState.of(push).awaitsUser())
                 .forEach(push -> versions.add(Version.newBuilder()
                         .setNumber(previewNumber(push.getId()))
                         .setPushId(push.getId())

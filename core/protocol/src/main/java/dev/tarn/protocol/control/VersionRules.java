@@ -30,8 +30,7 @@ final class VersionRules {
         if (push.getStage() == Push.Stage.ACTIVATED) {
             return;
         }
-        if (push.getStage() != Push.Stage.SEALED
-                || push.getHeld()
+        if (PushState.of(push) != PushState.LOADING
                 || PushSchemas.outdated(dataset, push)
                 || !States.readyToActivate(state, push)) {
             throw Rejections.conflict("The push is not ready to be activated");

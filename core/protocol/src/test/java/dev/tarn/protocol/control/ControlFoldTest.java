@@ -3,6 +3,7 @@ package dev.tarn.protocol.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.UnknownFieldSet;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.Activate;
 import dev.tarn.proto.BeginPush;
@@ -403,6 +404,106 @@ class ControlFoldTest {
         assertThat(versions).isGreaterThan(1000);
     }
 
+    @Test
+    void aResultLeavesTheStateThatItsRequestsRulesWould() throws Exception {
+        long versions = 0;
+        for (int seed = 0; seed < 40; seed++) {
+            startInNewestFormat();
+            Random random = new Random(seed);
+            for (int step = 0; step < 400; step++) {
+                ControlRecord request = randomRecord(random, step);
+                ControlFold.Outcome direct = ControlFold.apply(state, state.getNextOffset(), request);
+                if (Ruling.isNeeded(state, request) && direct.rejection() == null) {
+                    fold(ControlRecord.parseFrom(
+                            new Ruling(state).add(request).record().toByteString()));
+                    assertThat(unrevised(state)).isEqualTo(unrevised(direct.state()));
+                } else {
+                    state = direct.state();
+                }
+            }
+            versions += current().getNumber();
+        }
+        assertThat(versions).isGreaterThan(200);
+    }
+
+    @Test
+    void aResultCountsOnlyWhileWhatItRestsOnIsUnchanged() {
+        startInNewestFormat();
+        ControlRecord first = result(begin(1, 100, 10));
+        ControlRecord rival = result(begin(2, 100, 10));
+        ControlRecord other = result(create("other", 8));
+        ControlRecord twin = result(create("other", 9));
+        ControlRecord abandoned = result(create("third", 10));
+        ControlRecord east = result(
+                command().setDrainRegion(SetDrained.newBuilder().setName("east").setDrained(true)));
+        ControlRecord west = result(
+                command().setDrainRegion(SetDrained.newBuilder().setName("west").setDrained(true)));
+        heartbeat("east", 5L);
+        fold(decision("east", Decision.newBuilder().setRetireId(10)));
+        List.of(first, other, east).forEach(this::fold);
+        assertThat(state.getRegionsOrThrow("east").getDrained()).isTrue();
+        assertThat(state.getRegionsOrThrow("east").getProgress().getReadyPushesList())
+                .containsExactly(5L);
+        run(create("other", 8).setDeleteDataset(NOTHING));
+        for (ControlRecord late : List.of(first, rival, twin, west)) {
+            assertThatThrownBy(() -> fold(late)).hasMessageContaining("keeps changing");
+        }
+        assertThatThrownBy(() -> fold(abandoned)).hasMessageContaining("used before");
+    }
+
+    @Test
+    void aResultFromALostEndOrADeposedControllerIsRejected() {
+        startInNewestFormat();
+        ControlRecord inTerm = result(begin(1, 100, 10).setTermRegion("east").setTerm(1));
+        fold(claim("central", 2, REGIONS));
+        ClusterState kept = state;
+        fold(claim("west", 2, REGIONS));
+        ControlRecord lost = result(begin(1, 100, 10));
+        state = kept;
+        heartbeat("east");
+        fold(claim("east", 2, REGIONS));
+        assertThatThrownBy(() -> fold(lost)).hasMessageContaining("keeps changing");
+        assertThatThrownBy(() -> fold(inTerm)).hasMessageContaining("is over");
+    }
+
+    @Test
+    void aLaterReleasesFieldIsAppliedWithoutBeingKnown() {
+        startInNewestFormat();
+        for (long value : List.of(1L, 2L)) {
+            ControlRecord.Builder record = result(command().setOpenStream(NOTHING)).toBuilder();
+            var changed = record.getResultBuilder().getDatasetsBuilder(0);
+            changed.getEditBuilder().addReplaced(9999);
+            changed.getValuesBuilder()
+                    .setUnknownFields(UnknownFieldSet.newBuilder()
+                            .mergeVarintField(9999, (int) value)
+                            .build());
+            fold(record.build());
+            assertThat(dataset().getUnknownFields().getField(9999).getVarintList())
+                    .containsExactly(value);
+        }
+    }
+
+    private void startInNewestFormat() {
+        start();
+        Found.Builder found = Found.newBuilder().setLogId(1);
+        found.getMembersBuilder().addAllServingRegions(REGIONS);
+        fold(ControlFold.record(found.build()));
+    }
+
+    private ControlRecord result(Command.Builder command) {
+        return new Ruling(state).add(ControlFold.record(command.build())).record();
+    }
+
+    private static ClusterState unrevised(ClusterState state) {
+        return state.toBuilder()
+                .putDatasets(
+                        "people",
+                        state.getDatasetsOrThrow("people").toBuilder()
+                                .clearUnchangedFrom()
+                                .build())
+                .build();
+    }
+
     private ControlRecord randomRecord(Random random, int step) {
         List<Long> running = dataset().getPushesList().stream()
                 .filter(States::running)
@@ -534,7 +635,9 @@ class ControlFoldTest {
         fold(ControlFold.record(command.build()));
     }
 
-    private void fold(ControlRecord record) {
+    private void fold(ControlRecord request) {
+        ControlRecord record =
+                Ruling.isNeeded(state, request) ? new Ruling(state).add(request).record() : request;
         ControlFold.Outcome outcome = ControlFold.apply(state, state.getNextOffset(), record);
         state = outcome.state();
         if (outcome.rejection() != null) {

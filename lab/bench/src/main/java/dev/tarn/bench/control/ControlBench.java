@@ -81,7 +81,7 @@ public final class ControlBench implements AutoCloseable {
         this.progress = progress;
         plane = new Plane(dir, layout, servers);
         log = new KafkaLog(plane.config(), REGION);
-        datasets = new Datasets(log, partitions);
+        datasets = new Datasets(log, plane::state, partitions);
         client = new WatchedClient(plane.config(), REGION, log);
         fleet = new Fleet(plane.config(), servers, plane::holdings);
     }

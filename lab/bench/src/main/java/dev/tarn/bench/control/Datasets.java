@@ -4,6 +4,7 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
@@ -12,10 +13,10 @@ import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Ruling;
 import java.util.Collections;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -31,21 +32,22 @@ final class Datasets {
     private static final long FIRST_PUSH_ID = 1_000;
 
     private final Log log;
+    private final Supplier<ClusterState> state;
     private final int partitions;
     private final SplittableRandom random = new SplittableRandom(1);
     private long pushId = FIRST_PUSH_ID;
 
-    Datasets(Log log, int partitions) {
+    Datasets(Log log, Supplier<ClusterState> state, int partitions) {
+        this.state = state;
         this.log = log;
         this.partitions = partitions;
     }
 
     /** Returns the offset from which on the state holds the commands, as the other methods do. */
     long append(Stream<Command.Builder> commands) {
-        List<CompletableFuture<Long>> appends = commands.map(command -> log.append(
-                        Topic.CONTROL, 0, ControlFold.record(command.build()).toByteArray()))
-                .toList();
-        return appends.stream().mapToLong(TarnClient::await).max().orElseThrow() + 1;
+        Ruling ruling = new Ruling(state.get());
+        commands.forEach(command -> ruling.add(ControlFold.record(command.build())));
+        return TarnClient.await(log.append(Topic.CONTROL, 0, ruling.record().toByteArray())) + 1;
     }
 
     long createLarge() {
