@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -23,10 +24,13 @@ final class BaseSlots {
     private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private final MemorySegment memory;
+    private final long address;
     private final long count;
 
     BaseSlots(MemorySegment memory) {
+        checkArgument(memory.isNative() && memory.byteSize() >= SLOT_BYTES);
         this.memory = memory;
+        this.address = memory.address();
         this.count = memory.byteSize() / SLOT_BYTES;
     }
 
@@ -55,15 +59,27 @@ final class BaseSlots {
         return slot + 1 == count ? 0 : slot + 1;
     }
 
+    long address(long slot) {
+        return address + slot * SLOT_BYTES;
+    }
+
+    /** Of a slot that {@link #find} has returned, and on the same terms. */
+    long foundPlace(long slot) {
+        return Pins.MEMORY.get(WORD, address(slot));
+    }
+
     long place(long slot) {
         return memory.get(WORD, slot * SLOT_BYTES);
     }
 
-    /** The first slot from {@code start} on that may hold the key, else NONE or DAMAGED. */
+    /**
+     * The first slot from {@code start} on that may hold the key, else NONE or DAMAGED. It reads by bare address, so the
+     * caller either owns the memory, or has seen it open under its {@linkplain Pins pin}.
+     */
     long find(long hash, long start) {
         for (long slot = start; ; slot = next(slot)) {
-            long place = place(slot);
-            long guard = guard(slot);
+            long place = foundPlace(slot);
+            long guard = Pins.MEMORY.get(WORD, address(slot) + Long.BYTES);
             if (guard != guard(slot, place, guard)) {
                 return DAMAGED;
             }

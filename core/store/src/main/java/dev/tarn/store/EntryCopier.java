@@ -1,5 +1,7 @@
 package dev.tarn.store;
 
+import java.nio.ByteOrder;
+import java.lang.foreign.ValueLayout;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import dev.tarn.protocol.batch.EntryLayout;
@@ -15,26 +17,16 @@ public final class EntryCopier {
     /** For {@link #copy}: no value's first byte is special. */
     public static final int NO_MARK = -1;
 
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
     private final LookupBatch batch;
-    private final byte[] header = new byte[EntryLayout.STREAM.headerBytes()];
+    private final byte[] firstBytes = new byte[Long.BYTES];
     // By key. The size is 0 if the entry was not copied.
     private int[] sizes = {};
-    private int[] headerSizes = {};
 
     public EntryCopier(LookupBatch batch) {
         this.batch = batch;
-    }
-
-    /** Decides which of the located batch's entries can be copied. */
-    public void choose() {
-        chooseAll();
-        try {
-            leaveOutOtherThanPuts();
-            Mapping.raisePendingFault();
-        } catch (IllegalStateException | InternalError _) {
-            Arenas.clearInterrupt();
-            Arrays.fill(sizes, 0, batch.count(), 0);
-        }
     }
 
     /**
@@ -44,16 +36,29 @@ public final class EntryCopier {
      * @param mark values that start with this unsigned byte are left out
      */
     public int copy(int first, int end, MemorySegment target, int mark) {
+        if (sizes.length < end) {
+            sizes = new int[batch.count()];
+        }
+        int pin = Pins.pin();
         try {
-            leaveOutMarked(first, end, mark);
-            int copied = copyChosen(first, end, target);
+            int copied = 0;
+            for (int key = first; key < end; key++) {
+                Probe probe = batch.probe(key);
+                int size = probe.atEntry() && isPlain(probe, mark) ? probe.size : 0;
+                if (size > 0) {
+                    MemorySegment.copy(Pins.MEMORY, probe.address(), target, copied, size);
+                }
+                sizes[key] = size;
+                copied += size;
+            }
             Mapping.raisePendingFault();
             return copied;
         } catch (IllegalStateException | InternalError _) {
-            Arenas.clearInterrupt();
             // A file was closed or cut short. What the target held before might pass for the missing entry.
             Arrays.fill(sizes, first, end, 0);
             return 0;
+        } finally {
+            Pins.unpin(pin);
         }
     }
 
@@ -64,49 +69,26 @@ public final class EntryCopier {
 
     /** Of a copied entry. It tells the two {@link EntryLayout}s apart. */
     public int headerBytes(int key) {
-        return headerSizes[key];
+        return batch.probe(key).headerBytes;
     }
 
-    private void chooseAll() {
-        int count = batch.count();
-        if (sizes.length < count) {
-            sizes = new int[count];
-            headerSizes = new int[count];
+    private boolean isPlain(Probe probe, int mark) {
+        long entry = probe.address();
+        int valueStart = probe.headerBytes + probe.keyLength;
+        // The index may already describe the key's next entry, so the entry's own header decides.
+        if (probe.stop == Stop.STREAM_ENTRY && !isPut(probe, entry)) {
+            return false;
         }
-        for (int key = 0; key < count; key++) {
-            sizes[key] = batch.locatedBytes(key);
-            headerSizes[key] = EntryLayout.BASE.headerBytes();
-        }
+        return valueStart >= probe.size
+                || (Byte.toUnsignedInt(Pins.MEMORY.get(JAVA_BYTE, entry + valueStart)) != mark
+                        && !isCheckpointDelta(probe, valueStart));
     }
 
-    /** The index may already describe the key's next entry, so the entry's own header decides. */
-    private void leaveOutOtherThanPuts() {
-        for (int i = 0; i < batch.streamKeys(); i++) {
-            int key = batch.streamKey(i);
-            Probe probe = batch.probe(key);
-            if (probe.stop == Stop.STREAM_ENTRY) {
-                probe.mapping().copy(probe.position, header, 0, header.length);
-                boolean plain = EntryLayout.isPut(header, 0)
-                        && EntryLayout.streamOffset(header, 0) >= probe.cut()
-                        && EntryLayout.STREAM.statedSize(header, 0, probe.size) == probe.size;
-                sizes[key] = plain ? probe.size : 0;
-                headerSizes[key] = header.length;
-            }
-        }
-    }
-
-    private void leaveOutMarked(int first, int end, int mark) {
-        for (int key = first; key < end; key++) {
-            Probe probe = batch.probe(key);
-            int valueStart = headerSizes[key] + probe.keyLength;
-            if (valueStart < sizes[key] && (hasMark(probe, valueStart, mark) || isCheckpointDelta(probe, valueStart))) {
-                sizes[key] = 0;
-            }
-        }
-    }
-
-    private static boolean hasMark(Probe probe, int valueStart, int mark) {
-        return mark != NO_MARK && probe.mapping().memory().get(JAVA_BYTE, probe.position + valueStart) == (byte) mark;
+    private static boolean isPut(Probe probe, long entry) {
+        long statedSize = (long) probe.headerBytes + probe.keyLength + Pins.MEMORY.get(INT, entry + EntryLayout.VALUE_LENGTH);
+        return Pins.MEMORY.get(JAVA_BYTE, entry + EntryLayout.KIND_AT) == EntryLayout.PUT
+                && Pins.MEMORY.get(LONG, entry + EntryLayout.OFFSET_AT) >= probe.cut()
+                && statedSize == probe.size;
     }
 
     private boolean isCheckpointDelta(Probe probe, int valueStart) {
@@ -115,20 +97,7 @@ public final class EntryCopier {
             return false;
         }
         int length = Math.min(Long.BYTES, probe.size - valueStart);
-        probe.mapping().copy(probe.position + valueStart, header, 0, length);
-        return checkpoint.isMarked(header, 0, length);
-    }
-
-    private int copyChosen(int first, int end, MemorySegment target) {
-        int copied = 0;
-        for (int key = first; key < end; key++) {
-            int size = sizes[key];
-            if (size > 0) {
-                Probe probe = batch.probe(key);
-                MemorySegment.copy(probe.mapping().memory(), probe.position, target, copied, size);
-                copied += size;
-            }
-        }
-        return copied;
+        MemorySegment.copy(Pins.MEMORY, JAVA_BYTE, probe.address() + valueStart, firstBytes, 0, length);
+        return checkpoint.isMarked(firstBytes, 0, length);
     }
 }

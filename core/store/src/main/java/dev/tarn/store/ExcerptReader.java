@@ -59,12 +59,18 @@ public final class ExcerptReader {
                 remembered[2 * key] = 0;
             }
         }
-        if (keys > 1) {
-            prefetcher.begin();
+        int pin = Pins.pin();
+        try {
+            prefetcher.begin(0);
             for (int key = 0; key < Math.min(keys, LookupBatch.TOUCH_KEYS); key++) {
                 prefetch(key);
             }
-            prefetcher.finish();
+            prefetcher.load();
+            Mapping.raisePendingFault();
+        } catch (IllegalStateException | InternalError _) {
+            // A file was closed or cut short. The key that is affected fails again when it is read.
+        } finally {
+            Pins.unpin(pin);
         }
     }
 
@@ -155,13 +161,11 @@ public final class ExcerptReader {
         Probe probe = batch.probe(key);
         long place = remembered[2 * key];
         if (isKnown(key)) {
-            prefetcher.add(probe.mapping(), probe.position, headBytes(place));
-            prefetcher.add(
-                    probe.mapping(),
-                    probe.position + rangeStart(place),
-                    Math.min(rangeBytes(place), LookupBatch.TOUCH_BYTES));
+            prefetcher.addRange(probe.address(), Math.min(headBytes(place), probe.size));
+            prefetcher.addRange(
+                    probe.address() + rangeStart(place), Math.min(rangeBytes(place), LookupBatch.TOUCH_BYTES));
         } else if (probe.atEntry()) {
-            prefetcher.add(probe.mapping(), probe.position, Math.min(probe.size, LookupBatch.TOUCH_BYTES));
+            prefetcher.addRange(probe.address(), Math.min(probe.size, LookupBatch.TOUCH_BYTES));
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tarn.store;
 
+import java.lang.ref.Reference;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -26,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class IndexTable implements AutoCloseable {
     static final int NONE = -1;
     static final int LOCATION_BITS = 47;
+    static final int SLOT_BYTES = 3 * Long.BYTES;
 
     private static final VarHandle WORD = JAVA_LONG.varHandle();
     private static final int GROUP = Long.BYTES;
-    private static final int SLOT_BYTES = 3 * Long.BYTES;
     private static final int OFFSET_AT = Long.BYTES;
     private static final int PLACE_AT = 2 * Long.BYTES;
     private static final int SIZE_LOW_BITS = 16;
@@ -58,6 +60,9 @@ final class IndexTable implements AutoCloseable {
     /** The tags, then the slots. */
     private final MemorySegment memory;
 
+    /** 0 once it is closed. Taking a pin makes a change visible. */
+    private long address;
+
     /** Other threads may see an older count. */
     private int keys;
 
@@ -76,6 +81,7 @@ final class IndexTable implements AutoCloseable {
             close();
             throw new TarnException(ErrorCode.UNAVAILABLE, "There is no memory for an index of " + bytes + " bytes", e);
         }
+        address = memory.address();
     }
 
     /** Tables fill at one pace. So each grows by a step of its own, or all would be copied in the same second. */
@@ -103,12 +109,7 @@ final class IndexTable implements AutoCloseable {
         return groups > groupsFor(keys + (depth == 0 ? 0 : keys / 128));
     }
 
-    /** Pulls the key's first tags into the cache. */
-    long touchTags(long hash) {
-        return tags(home(hash));
-    }
-
-    /** The same for its tags and for the slots of their group, where it will most likely go. */
+    /** Pulls the key's tags into the cache, and the slots of their group, where it will most likely go. */
     long touchGroup(long hash) {
         int first = home(hash) * GROUP;
         long slots = slots() + (long) first * SLOT_BYTES;
@@ -119,19 +120,64 @@ final class IndexTable implements AutoCloseable {
                 + memory.get(JAVA_BYTE, slots + GROUP * SLOT_BYTES - 1);
     }
 
-    /** The first slot that may hold the key, from the tags alone, or NONE. */
-    int candidate(long hash, int check) {
+    /** Where a search for the hash starts. This and the other methods with addresses need a {@linkplain Pins pin}. */
+    long tagsAddress(long hash) {
+        return Pins.requireOpen(address) + (long) home(hash) * GROUP;
+    }
+
+    /** Of the first slot that may hold the key, from the tags alone, or 0. */
+    long candidateAddress(long hash, int check) {
+        long start = Pins.requireOpen(address);
+        long wanted = tag(check) * ONES;
         for (int group = home(hash); ; group = next(group)) {
-            long tags = tags(group);
-            long matches = zeroBytes(tags ^ tag(check) * ONES);
-            if (matches != 0 || zeroBytes(tags) != 0) {
-                return matches == 0 ? NONE : slot(group, matches);
+            long tags = wordAt(start + (long) group * GROUP);
+            long matches = zeroBytes(tags ^ wanted);
+            if ((matches | zeroBytes(tags)) != 0) {
+                // Arithmetic, since the processor would guess wrong for every other key.
+                return (start + slotPosition(slot(group, matches))) & ((matches | -matches) >> (Long.SIZE - 1));
             }
         }
     }
 
-    long touchSlot(int slot) {
-        return word(slot, 0) + word(slot, PLACE_AT);
+    /** Of the key's slot, or 0. */
+    long findAddress(long hash, int check) {
+        long start = Pins.requireOpen(address);
+        int slot = find(hash, check);
+        return slot == NONE ? 0 : start + slotPosition(slot);
+    }
+
+    static boolean holds(long slotAddress, long hash, int check) {
+        return wordAt(slotAddress) == hash && bits(placeWordAt(slotAddress), CHECK_BITS) == checkBits(check);
+    }
+
+    static long offsetWordAt(long slotAddress) {
+        return wordAt(slotAddress + OFFSET_AT);
+    }
+
+    static long placeWordAt(long slotAddress) {
+        return wordAt(slotAddress + PLACE_AT);
+    }
+
+    static long offsetIn(long offsetWord) {
+        return offsetWord >>> SIZE_LOW_BITS;
+    }
+
+    static long locationIn(long placeWord) {
+        return placeWord >>> LOCATION_SHIFT;
+    }
+
+    static int sizeIn(long offsetWord, long placeWord) {
+        return (int) (bits(placeWord, LOCATION_SHIFT) >>> CHECK_BITS << SIZE_LOW_BITS | bits(offsetWord, SIZE_LOW_BITS));
+    }
+
+    private static long wordAt(long address) {
+        long word = Pins.MEMORY.get(JAVA_LONG_UNALIGNED, address);
+        VarHandle.acquireFence();
+        return word;
+    }
+
+    private long slotPosition(int slot) {
+        return slots() + (long) slot * SLOT_BYTES;
     }
 
     /** The key's slot, or NONE. */
@@ -161,16 +207,15 @@ final class IndexTable implements AutoCloseable {
     }
 
     long offset(int slot) {
-        return word(slot, OFFSET_AT) >>> SIZE_LOW_BITS;
+        return offsetIn(word(slot, OFFSET_AT));
     }
 
     long location(int slot) {
-        return word(slot, PLACE_AT) >>> LOCATION_SHIFT;
+        return locationIn(word(slot, PLACE_AT));
     }
 
     int size(int slot) {
-        long high = bits(word(slot, PLACE_AT), LOCATION_SHIFT) >>> CHECK_BITS;
-        return (int) (high << SIZE_LOW_BITS | bits(word(slot, OFFSET_AT), SIZE_LOW_BITS));
+        return sizeIn(word(slot, OFFSET_AT), word(slot, PLACE_AT));
     }
 
     void insert(long hash, int check, int size, long offset, long location) {
@@ -215,9 +260,12 @@ final class IndexTable implements AutoCloseable {
 
     @Override
     public void close() {
+        address = 0;
+        Pins.awaitReaders();
         if (arena != null) {
             arena.close();
         }
+        Reference.reachabilityFence(memory);
     }
 
     private void insert(long hash, long tag, long offsetWord, long placeWord) {
@@ -282,10 +330,10 @@ final class IndexTable implements AutoCloseable {
     }
 
     private long word(int slot, int at) {
-        return (long) WORD.getAcquire(memory, slots() + (long) slot * SLOT_BYTES + at);
+        return (long) WORD.getAcquire(memory, slotPosition(slot) + at);
     }
 
     private void setWord(int slot, int at, long value) {
-        WORD.setRelease(memory, slots() + (long) slot * SLOT_BYTES + at, value);
+        WORD.setRelease(memory, slotPosition(slot) + at, value);
     }
 }

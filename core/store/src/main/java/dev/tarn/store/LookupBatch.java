@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import java.util.function.Consumer;
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.store.Probe.Stop;
@@ -50,10 +51,6 @@ public final class LookupBatch {
     private int valueStart;
     private int valueLength;
     private long streamOffset;
-
-    /** Keeps the compiler from dropping the loads that stand in for prefetches. */
-    @SuppressWarnings("UnusedVariable")
-    private long touched;
 
     public void clear() {
         removeFrom(0);
@@ -122,11 +119,9 @@ public final class LookupBatch {
 
     /** Finds where each key's entry lies, from the indexes alone. */
     public void locate() {
-        search();
-    }
-
-    private void search() {
+        int pin = Pins.pin();
         try {
+            fetchHomes();
             sortByTags();
             searchStream();
             searchBase();
@@ -139,32 +134,37 @@ public final class LookupBatch {
                 forStream[i] = i;
                 start(probes[i]);
             }
+        } finally {
+            Pins.unpin(pin);
         }
+    }
+
+    private void fetchHomes() {
+        prefetcher.begin(3 * count);
+        for (int i = 0; i < count; i++) {
+            probes[i].listHomes(prefetcher);
+        }
+        prefetcher.load();
     }
 
     /** The later loops then each treat all their keys alike, which the processor can foresee. */
     private void sortByTags() {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += probes[i].touchStreamTags();
-        }
-        touched = sum;
         int inStream = 0;
         for (int i = 0; i < count; i++) {
             forStream[inStream] = i;
             forBase[i - inStream] = i;
-            inStream += probes[i].streamHint();
+            inStream += probes[i].checkTags();
         }
         streamKeys = inStream;
         baseKeys = count - inStream;
     }
 
     private void searchStream() {
-        long sum = 0;
+        prefetcher.begin(2 * streamKeys);
         for (int i = 0; i < streamKeys; i++) {
-            sum += probes[forStream[i]].touchStreamSlot();
+            probes[forStream[i]].listStreamSlot(prefetcher);
         }
-        touched = sum;
+        prefetcher.load();
         for (int i = 0; i < streamKeys; i++) {
             if (!probes[forStream[i]].startInStream()) {
                 forBase[baseKeys++] = forStream[i];
@@ -173,13 +173,6 @@ public final class LookupBatch {
     }
 
     private void searchBase() {
-        if (baseKeys > 1) {
-            prefetcher.begin();
-            for (int i = 0; i < baseKeys; i++) {
-                probes[forBase[i]].prefetchBaseSlot(prefetcher);
-            }
-            prefetcher.finish();
-        }
         for (int i = 0; i < baseKeys; i++) {
             probes[forBase[i]].startInBase();
         }
@@ -190,12 +183,19 @@ public final class LookupBatch {
      * between them costs more than it saves the copy. Waits for the disk if an entry is cold.
      */
     public void touch() {
-        if (count > 1) {
-            prefetcher.begin();
-            for (int i = 0; i < Math.min(count, TOUCH_KEYS); i++) {
-                probes[i].prefetchEntryEnds(prefetcher);
+        int pin = Pins.pin();
+        try {
+            int keys = Math.min(count, TOUCH_KEYS);
+            prefetcher.begin(2 * keys);
+            for (int i = 0; i < keys; i++) {
+                probes[i].listEntryEnds(prefetcher);
             }
-            prefetcher.finish();
+            prefetcher.load();
+            Mapping.raisePendingFault();
+        } catch (IllegalStateException | InternalError _) {
+            // A file was closed or cut short. The key that is affected fails again when it is read.
+        } finally {
+            Pins.unpin(pin);
         }
     }
 
@@ -224,13 +224,11 @@ public final class LookupBatch {
         while (probe.atEntry()) {
             try {
                 Result result = probe.stop == Stop.STREAM_ENTRY ? readStreamEntry(probe) : readBaseEntry(probe);
-                if (result == null) {
-                    probe.resume();
-                }
                 Mapping.raisePendingFault();
                 if (result != null) {
                     return result;
                 }
+                walk(probe, Probe::resume);
             } catch (IllegalStateException _) {
                 Arenas.clearInterrupt();
                 retryIfMoved(probe);
@@ -299,8 +297,7 @@ public final class LookupBatch {
     private static void start(Probe probe) {
         while (true) {
             try {
-                probe.start();
-                Mapping.raisePendingFault();
+                walk(probe, Probe::start);
                 return;
             } catch (IllegalStateException _) {
                 Arenas.clearInterrupt();
@@ -312,6 +309,16 @@ public final class LookupBatch {
                 probe.end(Stop.CORRUPT);
                 return;
             }
+        }
+    }
+
+    private static void walk(Probe probe, Consumer<Probe> step) {
+        int pin = Pins.pin();
+        try {
+            step.accept(probe);
+            Mapping.raisePendingFault();
+        } finally {
+            Pins.unpin(pin);
         }
     }
 

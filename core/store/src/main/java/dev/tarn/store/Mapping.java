@@ -33,6 +33,8 @@ final class Mapping implements AutoCloseable {
     private final MemorySegment memory;
     private final @Nullable Backing backing;
     private volatile boolean closed;
+    /** 0 once it is closed, and if it is empty. Taking a pin makes a change visible. */
+    private long address;
 
     /** @param frames null for an index */
     private record Backing(
@@ -45,6 +47,7 @@ final class Mapping implements AutoCloseable {
     Mapping(MemorySegment buffer) {
         id = 0;
         memory = buffer;
+        address = buffer.isNative() ? buffer.address() : 0;
         backing = null;
     }
 
@@ -65,6 +68,7 @@ final class Mapping implements AutoCloseable {
             Arena arena = Arenas.create();
             backing = new Backing(path, arena, new DirectFile(path), frames);
             memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, capacity, arena);
+            address = memory.address();
             // The JDK extends the file to the mapping's size.
             channel.truncate(size);
         } catch (IOException e) {
@@ -88,11 +92,9 @@ final class Mapping implements AutoCloseable {
         return memory;
     }
 
-    /** For a {@link Prefetcher}: 0 if the mapping is closed or doesn't hold the range. */
-    long addressIfOpen(long position, int length) {
-        return closed || position < 0 || length <= 0 || position > memory.byteSize() - length
-                ? 0
-                : memory.address() + position;
+    /** For a thread that holds a {@linkplain Pins pin}, and that keeps within the mapping by itself. */
+    long address() {
+        return Pins.requireOpen(address);
     }
 
     void copy(long position, byte[] target, int start, int length) {
@@ -156,7 +158,8 @@ final class Mapping implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        Prefetcher.awaitLists();
+        address = 0;
+        Pins.awaitReaders();
         backing().direct().close();
         backing().arena().close();
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One key's walk through the indexes: those of the deltas and the stream, then the checkpoint's, then the pushed base's.
- * It stops at each entry that may be the key's.
+ * It stops at each entry that may be the key's. Its thread holds a {@linkplain Pins pin} during each step.
  */
 final class Probe {
     enum Stop {
@@ -21,12 +21,15 @@ final class Probe {
         CLOSED
     }
 
+    private static final int IN_STREAM = -1;
+
     int keyStart;
     int keyLength;
     Stop stop = Stop.CLOSED;
     // The entry at which the walk has stopped. The size is 0 if there is none, and only a hint for a stream entry.
     long position;
     int size;
+    int headerBytes;
     /** The bytes of the entry's file that may be read. */
     long fileBytes;
 
@@ -35,12 +38,12 @@ final class Probe {
     private @Nullable Source source;
     private @Nullable Mapping mapping;
     private long indexHash;
-    private @Nullable IndexTable indexTable;
     private long shownBelow;
     private long heldPosition;
-    /** Of the base that the walk is in. */
-    private @Nullable SealedBase base;
+    /** The number of the base that the walk is in, among its source's. */
+    private int layer;
 
+    /** In a base its number, and in the stream's index its address. */
     private long slot;
 
     void set(byte[] keyBytes, int keyStart, int keyLength, long hash, Source source) {
@@ -49,6 +52,7 @@ final class Probe {
         this.keyLength = keyLength;
         this.hash = hash;
         this.source = source;
+        layer = IN_STREAM;
         shownBelow = Long.MAX_VALUE;
         heldPosition = LookupBatch.NOT_HELD;
     }
@@ -62,9 +66,7 @@ final class Probe {
     void release() {
         keyBytes = null;
         source = null;
-        base = null;
         mapping = null;
-        indexTable = null;
     }
 
     byte[] keyBytes() {
@@ -81,16 +83,15 @@ final class Probe {
 
     /** Null unless the walk is in a checkpoint. */
     @Nullable
-    @SuppressWarnings("ReferenceEquality")
     Checkpoint checkpoint() {
-        return base != null && base == source().first ? source().checkpoint : null;
+        Checkpoint checkpoint = source().checkpoint;
+        return checkpoint != null && layer == 0 ? checkpoint : null;
     }
 
     /** Null unless the walk is in a checkpoint or a pushed base. */
     @Nullable
     Base base() {
-        Checkpoint checkpoint = checkpoint();
-        return base == null ? null : checkpoint != null ? checkpoint.rows() : source().pushed;
+        return layer == IN_STREAM ? null : source().bases[layer];
     }
 
     long cut() {
@@ -106,56 +107,58 @@ final class Probe {
         return Objects.requireNonNull(mapping);
     }
 
-    /** The first step of a walk. It pulls the key's tags in the stream's index into the cache. */
-    long touchStreamTags() {
+    /** The first step of a walk. It lists what the hash alone locates: the key's tags in the stream, and its base's slot. */
+    void listHomes(Prefetcher prefetcher) {
         Source from = source();
         indexHash = from.indexHash(keyBytes(), keyStart, keyLength);
-        return from.index.tableOf(indexHash).touchTags(indexHash);
+        prefetcher.add(from.index.tableOf(indexHash).tagsAddress(indexHash));
+        if (from.bottom != null && heldPosition != 0) {
+            BaseSlots slots = from.bottom.openSlots();
+            long home = slots.home(hash);
+            prefetcher.add(slots.address(home));
+            // A search often runs into the next cache line, and a miss there would overlap with nothing.
+            prefetcher.add(slots.address(Math.min(home + 2, slots.count() - 1)));
+        }
     }
 
-    /** 1 if the stream or the deltas may have the key, else 0. */
-    int streamHint() {
+    /** The second step, under the same pin as the rest. Returns 1 if the stream or the deltas may have the key, else 0. */
+    int checkTags() {
         Source from = source();
-        indexTable = from.index.tableOf(indexHash);
-        slot = indexTable.candidate(indexHash, (int) hash);
-        return slot != IndexTable.NONE || !from.plain ? 1 : 0;
+        slot = from.index.tableOf(indexHash).candidateAddress(indexHash, (int) hash);
+        return from.plain ? Long.signum(slot) : 1;
     }
 
-    /** Pulls the key's likely slot in the stream's index into the cache. */
-    long touchStreamSlot() {
-        return Objects.requireNonNull(indexTable).touchSlot((int) Math.max(0, slot));
-    }
-
-    void prefetchBaseSlot(Prefetcher prefetcher) {
-        if (heldPosition != 0) {
-            prefetchSlot(source().first, prefetcher);
-            prefetchSlot(source().second, prefetcher);
+    void listStreamSlot(Prefetcher prefetcher) {
+        if (slot != 0) {
+            prefetcher.add(slot);
+            prefetcher.add(slot + IndexTable.SLOT_BYTES - 1);
         }
     }
 
-    private void prefetchSlot(@Nullable SealedBase in, Prefetcher prefetcher) {
-        if (in != null) {
-            prefetcher.addEnds(in.index(), in.slotPosition(in.slots().home(hash)), BaseSlots.SLOT_BYTES * 2);
-        }
-    }
-
-    void prefetchEntryEnds(Prefetcher prefetcher) {
+    void listEntryEnds(Prefetcher prefetcher) {
         if (atEntry()) {
-            prefetcher.addEnds(mapping(), position, Math.min(size, LookupBatch.TOUCH_BYTES));
+            long first = address();
+            prefetcher.add(first);
+            prefetcher.add(first + Math.min(size, LookupBatch.TOUCH_BYTES) - 1);
         }
+    }
+
+    /** Of the entry, whose {@link #size} lies within its mapping. Throws IllegalStateException if that is closed. */
+    long address() {
+        return mapping().address() + position;
     }
 
     /** Walks from the start, on the stream's current index. */
     void start() {
+        layer = IN_STREAM;
         indexHash = source().indexHash(keyBytes(), keyStart, keyLength);
-        if (!startInStream()) {
+        if (checkTags() == 0 || !startInStream()) {
             startInBase();
         }
     }
 
-    /** The first half of a walk. If false, {@link #startInBase} must follow. */
+    /** The first half of a walk, for a key that the tags let through. If false, {@link #startInBase} must follow. */
     boolean startInStream() {
-        base = null;
         return source().plain ? searchStream() : searchLayers();
     }
 
@@ -166,7 +169,7 @@ final class Probe {
         } else if (heldPosition == 0 && source().checkpoint == null) {
             end(Stop.UNCHANGED);
         } else {
-            enter(mayNamePart() ? source().second : source().first);
+            enter(mayNamePart() ? 1 : 0);
         }
     }
 
@@ -178,7 +181,7 @@ final class Probe {
 
     /** Whether a walk that met a closed index or mapping may get through if it starts again. */
     boolean mayHaveMoved() {
-        return base == null && source().isReadable();
+        return layer == IN_STREAM && source().isReadable();
     }
 
     /** Of the key, by a seed that only its replica knows. */
@@ -195,7 +198,7 @@ final class Probe {
 
     /** Goes on after a base's entry that was another key's. */
     void resume() {
-        SealedBase in = Objects.requireNonNull(base);
+        SealedBase in = Objects.requireNonNull(source().sealed[layer]);
         searchBase(in, in.slots().next(slot));
     }
 
@@ -211,16 +214,26 @@ final class Probe {
 
     /** Whether the stream settles where the walk stops. */
     private boolean searchStream() {
-        IndexTable index = source().index.tableOf(indexHash);
-        int found = index.find(indexHash, (int) hash);
-        long offset = found == IndexTable.NONE ? -1 : index.offset(found);
-        StreamTable table = source().stream.table();
+        StreamTable table = source().table;
+        if (!IndexTable.holds(slot, indexHash, (int) hash)) {
+            slot = source().index.tableOf(indexHash).findAddress(indexHash, (int) hash);
+            if (slot == 0) {
+                return false;
+            }
+        }
+        long offsetWord = IndexTable.offsetWordAt(slot);
+        long placeWord = IndexTable.placeWordAt(slot);
+        long offset = IndexTable.offsetIn(offsetWord);
+        long location = IndexTable.locationIn(placeWord);
+        int sizeHint = IndexTable.sizeIn(offsetWord, placeWord);
         // Compaction may have dropped what was overwritten.
         Earlier earlier = offset >= shownBelow ? table.overwrites.before(offset, shownBelow) : null;
         if (earlier != null && (earlier.offset() < cut() || table.segment(earlier.location()) != null)) {
-            return stopAt(table, earlier.offset(), earlier.location(), earlier.size());
+            offset = earlier.offset();
+            location = earlier.location();
+            sizeHint = earlier.size();
         }
-        return offset >= cut() && stopAt(table, offset, index.location(found), index.size(found));
+        return stopAt(table, offset, location, sizeHint);
     }
 
     /**
@@ -228,7 +241,7 @@ final class Probe {
      * as it is, so the later of the two counts.
      */
     private boolean searchLayers() {
-        StreamTable table = source().stream.table();
+        StreamTable table = source().table;
         KeyIndex.Slot written = table.view().get(indexHash, (int) hash);
         StreamStore deltas = source().deltas;
         if (deltas != null) {
@@ -266,6 +279,7 @@ final class Probe {
             return;
         }
         stop = Stop.STREAM_ENTRY;
+        headerBytes = StreamLayout.ENTRY.headerBytes();
         mapping = segment.mapping();
         fileBytes = segment.file.size();
         position = Segment.position(location);
@@ -275,27 +289,29 @@ final class Probe {
         }
     }
 
-    private void enter(@Nullable SealedBase next) {
-        base = next;
+    private void enter(int nextLayer) {
+        SealedBase next = source().sealed[nextLayer];
         if (next == null) {
             end(Stop.ABSENT);
         } else {
+            layer = nextLayer;
             searchBase(next, next.slots().home(hash));
         }
     }
 
     private void searchBase(SealedBase in, long from) {
-        slot = in.slots().find(hash, from);
+        slot = in.openSlots().find(hash, from);
         if (slot == BaseSlots.NONE) {
-            enter(checkpoint() == null ? null : source().second);
+            enter(layer + 1);
             return;
         }
         if (slot < 0) {
             end(Stop.CORRUPT);
             return;
         }
-        long place = in.slots().place(slot);
+        long place = in.slots().foundPlace(slot);
         stop = Stop.BASE_ENTRY;
+        headerBytes = EntryLayout.BASE.headerBytes();
         mapping = in.data();
         fileBytes = in.data().memory().byteSize();
         position = BaseSlots.position(place);

@@ -69,9 +69,10 @@ record SealedBase(
         return new SealedBase(blocks, endOffset, ATTEMPTS.intern(attempts.build()), data, index, slots);
     }
 
-    /** Where a slot lies in the index file, which the slots end. */
-    long slotPosition(long slot) {
-        return index.memory().byteSize() - (slots.count() - slot) * BaseSlots.SLOT_BYTES;
+    /** For a thread that holds a {@linkplain Pins pin}. Throws IllegalStateException once the base is closed. */
+    BaseSlots openSlots() {
+        long _ = index.address();
+        return slots;
     }
 
     @Override

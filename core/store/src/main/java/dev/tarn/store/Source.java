@@ -1,12 +1,17 @@
 package dev.tarn.store;
 
+import com.google.common.collect.ObjectArrays;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One replica at one version, as a {@link LookupBatch} reads it. Make it after noting the stream's position. */
+/**
+ * One replica at one version, as a {@link LookupBatch} reads it. Any thread may use it. Make it, or check that it
+ * {@linkplain #isCurrent is current}, after noting the stream's position.
+ */
 public final class Source {
     final StreamStore stream;
+    final StreamTable table;
     final StreamIndex index;
     /** Whether that index alone says what the stream has: there are no deltas, and it is no snapshot. */
     final boolean plain;
@@ -14,12 +19,15 @@ public final class Source {
     final @Nullable StreamStore deltas;
 
     final @Nullable Checkpoint checkpoint;
-    final @Nullable Base pushed;
     final long cut;
-    // The bases to search, in this order.
-    final @Nullable SealedBase first;
-    final @Nullable SealedBase second;
+    /** In the order of the search. The checkpoint's rows come first. */
+    final Base[] bases;
+    /** Of the same bases, and then a null. */
+    final @Nullable SealedBase[] sealed;
+    /** The last of them, which has most of the keys. */
+    final @Nullable SealedBase bottom;
 
+    private final @Nullable StreamStore possibleDeltas;
     private final IndexHasher hasher;
     private final boolean qualified;
     private final long qualifier;
@@ -53,32 +61,44 @@ public final class Source {
         this.cut = cut;
         this.qualifier = qualifier.orElse(0);
         qualified = qualifier.isPresent();
-        pushed = base;
-        index = stream.table().index();
-        plain = this.deltas == null && !stream.table().isSnapshot();
-        hasher = stream.table().hasher;
-        SealedBase rows = base == null ? null : base.readable();
-        first = checkpoint == null ? rows : checkpoint.rows().readable();
-        second = checkpoint == null ? null : rows;
-        baseUnsealed = (base != null && rows == null) || (checkpoint != null && first == null);
+        possibleDeltas = deltas;
+        table = stream.table();
+        index = table.index();
+        plain = this.deltas == null && !table.isSnapshot();
+        hasher = table.hasher;
+        Base[] pushed = base == null ? new Base[0] : new Base[] {base};
+        bases = checkpoint == null ? pushed : ObjectArrays.concat(checkpoint.rows(), pushed);
+        sealed = new SealedBase[bases.length + 1];
+        boolean unsealed = false;
+        for (int layer = 0; layer < bases.length; layer++) {
+            sealed[layer] = bases[layer].readable();
+            unsealed |= sealed[layer] == null;
+        }
+        baseUnsealed = unsealed;
+        bottom = sealed[Math.max(0, bases.length - 1)];
+    }
+
+    /** Whether one that was made now would be the same. */
+    public boolean isCurrent() {
+        return !baseUnsealed && (possibleDeltas == null || (possibleDeltas.keys() == 0) == (deltas == null));
     }
 
     /** Whether some of its files are not in memory. A look-up then needs a {@link ColdBatch}, or waits for the disk. */
     public boolean isCold() {
-        return stream.residence().isCold()
-                || (deltas != null && deltas.residence().isCold())
-                || anyBaseIsCold(Base::dataResidence)
-                || hasColdIndex();
+        boolean cold = stream.residence().isCold() || (deltas != null && deltas.residence().isCold());
+        for (Base base : bases) {
+            cold |= base.dataResidence().isCold();
+        }
+        return cold || hasColdIndex();
     }
 
     /** Whether even locating a key may wait for the disk. */
     public boolean hasColdIndex() {
-        return anyBaseIsCold(Base::indexResidence);
-    }
-
-    private boolean anyBaseIsCold(Function<Base, Residence> part) {
-        return (pushed != null && part.apply(pushed).isCold())
-                || (checkpoint != null && part.apply(checkpoint.rows()).isCold());
+        boolean cold = false;
+        for (Base base : bases) {
+            cold |= base.indexResidence().isCold();
+        }
+        return cold;
     }
 
     long indexHash(byte[] bytes, int start, int length) {

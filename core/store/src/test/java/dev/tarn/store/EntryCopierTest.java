@@ -48,7 +48,6 @@ class EntryCopierTest {
     private static List<String> copy(LookupBatch batch, int mark) {
         EntryCopier copier = new EntryCopier(batch);
         byte[] target = new byte[(int) batch.locatedBytes(0, batch.count())];
-        copier.choose();
         int copied = copier.copy(0, batch.count(), MemorySegment.ofArray(target), mark);
         List<String> values = new ArrayList<>();
         int at = 0;

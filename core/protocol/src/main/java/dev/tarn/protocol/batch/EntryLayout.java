@@ -16,12 +16,12 @@ public record EntryLayout(int headerBytes, int maxValueBytes) {
     /** A stream store's entries have {@code kind:1 offset:8}. An update's is larger than its record. */
     public static final EntryLayout STREAM = new EntryLayout(19, 3 * Limits.VALUE_BYTES);
 
+    public static final int VALUE_LENGTH = 6;
     public static final int KIND_AT = 10;
     public static final int OFFSET_AT = 11;
     public static final byte PUT = 0;
 
     private static final int KEY_LENGTH = 4;
-    private static final int VALUE_LENGTH = 6;
 
     /** Of a stream entry. */
     public static boolean isPut(byte[] bytes, int entry) {

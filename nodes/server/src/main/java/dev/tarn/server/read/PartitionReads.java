@@ -84,7 +84,7 @@ final class PartitionReads {
             refusal = Outcome.NO_VERSION;
             return null;
         }
-        Source source = version.layers().source();
+        Source source = version.source();
         // An earlier write could have expired by now, though a later one renewed it in time.
         long shownBelow = dataset.expires() ? Long.MAX_VALUE : Math.max(shown.position(), state.completeAt());
         Held opened = new Held(partition, replica, version, state, shownBelow, shown.freshAsOfMs(), source);

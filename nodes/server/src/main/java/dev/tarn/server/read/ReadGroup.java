@@ -85,7 +85,6 @@ final class ReadGroup {
     void prepareEntries() {
         if (size > 0 && !get(0).hasView()) {
             lookups.touch();
-            copier.choose();
         }
     }
 
