@@ -59,16 +59,12 @@ public final class RpcServer implements AutoCloseable {
             ClusterConfig cluster, String listen, int port, Services services, int threads, Capacity capacity) {
         Tls tls = Tls.of(cluster);
         EventLoopGroup eventLoops = Sockets.eventLoops("tarn-listener", threads);
-        ChannelFuture bound = new ServerBootstrap()
-                .group(eventLoops)
-                .channel(Sockets.serverChannel())
-                .option(ChannelOption.SO_REUSEADDR, true)
+        ChannelFuture bound = Sockets.listener(eventLoops)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_REPLIES)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        Sockets.preferCubic(channel);
                         Services allowed = tls == null ? services : services.behind(tls, channel);
                         channel.pipeline().addLast(new ServedConnection(cluster.id(), allowed, channel, capacity));
                     }

@@ -1,5 +1,9 @@
 package dev.tarn.net;
 
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
@@ -39,16 +43,31 @@ public final class Sockets {
         return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
     }
 
+    /** For a port that may have been in use a moment ago. Its connections inherit Cubic. */
+    public static ServerBootstrap listener(EventLoopGroup eventLoops) {
+        return new ServerBootstrap()
+                .group(eventLoops)
+                .channel(serverChannel())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel listener) {
+                        preferCubic(listener);
+                    }
+                });
+    }
+
     public static Class<? extends ServerSocketChannel> serverChannel() {
         return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
     }
 
     /**
      * BBR paces a connection's packets with timers, which holds large replies back and costs the sender's core. Where the
-     * system doesn't allow Cubic, its own choice stays.
+     * system doesn't allow Cubic, its own choice stays. Call it before the channel listens or connects: a connection that
+     * has begun under BBR stays paced.
      */
     public static void preferCubic(Channel channel) {
-        if (channel instanceof EpollSocketChannel) {
+        if (channel instanceof UnixChannel) {
             try {
                 channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(CUBIC));
             } catch (ChannelException refused) {

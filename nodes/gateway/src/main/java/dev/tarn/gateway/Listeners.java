@@ -69,15 +69,11 @@ final class Listeners implements AutoCloseable {
     }
 
     private int listen(InetSocketAddress address, Consumer<SocketChannel> accept) {
-        ChannelFuture bound = new ServerBootstrap()
-                .group(eventLoops)
-                .channel(Sockets.serverChannel())
-                .option(ChannelOption.SO_REUSEADDR, true)
+        ChannelFuture bound = Sockets.listener(eventLoops)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        Sockets.preferCubic(channel);
                         if (tls != null) {
                             tls.acceptAnyone(channel);
                         }
