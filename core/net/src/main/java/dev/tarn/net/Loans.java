@@ -24,10 +24,16 @@ final class Loans {
     /** Bounds what a caller holds once it has stopped reading. */
     private static final int MAX_OPEN = 8;
 
+    /** A caller that pauses this long returns each receipt in a message of its own, which costs both ends more than a copy. */
+    private static final long QUIET_NANOS = 20_000_000;
+
+    private static final long BUSY_NANOS = 2_000_000;
+
     private final Lender lender;
     private final Queue<Loan> open = new ArrayDeque<>();
     private int lastReturned = Frames.FIRST_RECEIPT;
     private boolean offered;
+    private boolean quiet;
 
     /** Replies in a loan's memory, until they outgrow it. */
     static final class Lendable extends UnpooledDirectByteBuf {
@@ -57,10 +63,15 @@ final class Loans {
         }
     }
 
+    /** Call it when bytes arrive, with the time since the last ones. */
+    void heardAfter(long pauseNanos) {
+        quiet = pauseNanos > BUSY_NANOS && (quiet || (pauseNanos > QUIET_NANOS && !open.isEmpty()));
+    }
+
     /** A buffer that must be passed to {@link #send}; null if the replies are to be copied. */
     @Nullable
     Lendable allocate(ChannelHandlerContext context, int bytes) {
-        Loan loan = offered && bytes >= MIN_BYTES && open.size() < MAX_OPEN
+        Loan loan = offered && !quiet && bytes >= MIN_BYTES && open.size() < MAX_OPEN
                 ? lender.lend(bytes + Frames.HEADER_BYTES)
                 : null;
         return loan == null ? null : new Lendable(context.alloc(), loan, loan.memory());

@@ -61,6 +61,7 @@ final class ServedConnection extends Frames.Reader {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
         arrivalNanos = System.nanoTime();
+        loans.heardAfter(arrivalNanos - lastUsedNanos);
         super.channelRead(context, bytes);
     }
 

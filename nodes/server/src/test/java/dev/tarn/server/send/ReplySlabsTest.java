@@ -1,5 +1,7 @@
 package dev.tarn.server.send;
 
+import java.util.stream.IntStream;
+import java.io.BufferedOutputStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -76,9 +78,7 @@ class ReplySlabsTest {
     void aCallerThatPausesStillGetsItsOwnBytes() throws IOException {
         try (Caller paused = new Caller(true)) {
             // More than the socket holds, so that some are lent, one in part, and the rest copied.
-            for (int i = 0; i < 20; i++) {
-                paused.ask(400_000 + i);
-            }
+            paused.ask(IntStream.range(400_000, 400_020).toArray());
             await().until(() -> served.get() >= 5);
             useEverySlab();
 
@@ -92,9 +92,8 @@ class ReplySlabsTest {
     @Test
     void aReplyThatIsStillOnItsWayOutlivesItsConnection() throws IOException {
         try (Caller late = new Caller(true)) {
-            late.ask(50_000);
-            // It needs another slab, so only the loan still holds the first.
-            late.ask(500_000);
+            // The second needs another slab, so only the loan still holds the first.
+            late.ask(50_000, 500_000);
             await().until(() -> served.get() == 2);
             late.socket.shutdownOutput();
             useEverySlab();
@@ -112,6 +111,18 @@ class ReplySlabsTest {
             }
             assertThat(old.receipts).isZero();
             assertThat(slabs.freeSlabs()).isEqualTo(SLABS);
+        }
+    }
+
+    @Test
+    void aQuietCallerIsLentNothingMore() throws IOException, InterruptedException {
+        try (Caller quiet = new Caller(true)) {
+            for (int size = 50_000; size < 50_005; size++) {
+                quiet.ask(size);
+                assertThat(quiet.nextValue()).isEqualTo(valueOf(size));
+                Thread.sleep(30);
+            }
+            assertThat(quiet.receipts).isEqualTo(1);
         }
     }
 
@@ -151,7 +162,7 @@ class ReplySlabsTest {
     private final class Caller implements AutoCloseable {
         final Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port());
         final DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-        final DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+        final DataOutputStream out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
         int receipts;
 
         Caller(boolean offersReceipts) throws IOException {
@@ -170,10 +181,14 @@ class ReplySlabsTest {
             out.writeInt(id);
         }
 
-        void ask(int size) throws IOException {
-            begin(2 * Long.BYTES, GET, size);
-            out.writeLong(1);
-            out.writeLong(size);
+        /** In one write, so that the server sees no pause between them. */
+        void ask(int... sizes) throws IOException {
+            for (int size : sizes) {
+                begin(2 * Long.BYTES, GET, size);
+                out.writeLong(1);
+                out.writeLong(size);
+            }
+            out.flush();
         }
 
         byte[] nextValue() throws IOException {
