@@ -6,7 +6,6 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.runtime.CallHandler;
 import dev.tarn.security.CallRules;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;

@@ -1,6 +1,7 @@
 package dev.tarn.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;

@@ -1,12 +1,12 @@
 package dev.tarn.store;
 
-import java.nio.ByteOrder;
-import java.lang.foreign.ValueLayout;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.store.Probe.Stop;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -85,7 +85,8 @@ public final class EntryCopier {
     }
 
     private static boolean isPut(Probe probe, long entry) {
-        long statedSize = (long) probe.headerBytes + probe.keyLength + Pins.MEMORY.get(INT, entry + EntryLayout.VALUE_LENGTH);
+        long statedSize =
+                (long) probe.headerBytes + probe.keyLength + Pins.MEMORY.get(INT, entry + EntryLayout.VALUE_LENGTH);
         return Pins.MEMORY.get(JAVA_BYTE, entry + EntryLayout.KIND_AT) == EntryLayout.PUT
                 && Pins.MEMORY.get(LONG, entry + EntryLayout.OFFSET_AT) >= probe.cut()
                 && statedSize == probe.size;

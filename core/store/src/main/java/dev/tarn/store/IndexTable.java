@@ -1,9 +1,8 @@
 package dev.tarn.store;
 
-import java.lang.ref.Reference;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -11,6 +10,7 @@ import dev.tarn.store.io.NativeMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.lang.ref.Reference;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -167,7 +167,8 @@ final class IndexTable implements AutoCloseable {
     }
 
     static int sizeIn(long offsetWord, long placeWord) {
-        return (int) (bits(placeWord, LOCATION_SHIFT) >>> CHECK_BITS << SIZE_LOW_BITS | bits(offsetWord, SIZE_LOW_BITS));
+        return (int)
+                (bits(placeWord, LOCATION_SHIFT) >>> CHECK_BITS << SIZE_LOW_BITS | bits(offsetWord, SIZE_LOW_BITS));
     }
 
     private static long wordAt(long address) {

@@ -1,10 +1,10 @@
 package dev.tarn.store;
 
-import java.util.function.Consumer;
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.store.Probe.Stop;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,6 @@ package dev.tarn.store;
 
 import com.google.common.collect.ObjectArrays;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +84,8 @@ public final class Source {
 
     /** Whether some of its files are not in memory. A look-up then needs a {@link ColdBatch}, or waits for the disk. */
     public boolean isCold() {
-        boolean cold = stream.residence().isCold() || (deltas != null && deltas.residence().isCold());
+        boolean cold = stream.residence().isCold()
+                || (deltas != null && deltas.residence().isCold());
         for (Base base : bases) {
             cold |= base.dataResidence().isCold();
         }

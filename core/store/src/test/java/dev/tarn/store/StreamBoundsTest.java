@@ -207,18 +207,18 @@ class StreamBoundsTest {
             store.apply(chunk.finish(keys.size(), 1, LogClock.at(1)));
 
             StreamTable table = store.table();
-            long skippedSlots = 0;
+            long skippedBytes = 0;
             for (int i = 0; i < keys.size(); i++) {
                 byte[] key = keys.get(i);
                 assertThat(store.offsetOf(key)).isEqualTo(i);
                 long hash = table.hasher.ofKey(key, 0, key.length);
                 int check = (int) KeyHash.of(key);
-                skippedSlots += Math.max(
+                skippedBytes += Math.max(
                         0,
-                        table.index().tableOf(hash).find(hash, check)
-                                - table.index().tableOf(hash).candidate(hash, check));
+                        table.index().tableOf(hash).findAddress(hash, check)
+                                - table.index().tableOf(hash).candidateAddress(hash, check));
             }
-            assertThat(skippedSlots / keys.size()).isLessThan(16);
+            assertThat(skippedBytes / IndexTable.SLOT_BYTES / keys.size()).isLessThan(16);
         }
     }
 

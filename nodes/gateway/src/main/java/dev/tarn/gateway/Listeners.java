@@ -5,7 +5,6 @@ import dev.tarn.net.Tls;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;

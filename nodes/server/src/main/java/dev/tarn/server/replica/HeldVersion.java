@@ -1,9 +1,9 @@
 package dev.tarn.server.replica;
 
-import org.jspecify.annotations.Nullable;
-import dev.tarn.store.Source;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.server.delta.Layers;
+import dev.tarn.store.Source;
+import org.jspecify.annotations.Nullable;
 
 /** A version whose bases a replica holds whole, and whose deltas keep up with its stream. */
 public final class HeldVersion {
