@@ -22,7 +22,8 @@ final class LadderCommand extends Subcommand {
     @Parameters(
             paramLabel = "STEP",
             arity = "1..*",
-            description = "Keys a second per server core, such as 400k, 400k:5s, 400k:push or valkey:400k.")
+            description = "Keys a second per server core, such as 400k, 400k:5s, 400k:push or 400k:push:profile."
+                    + " Put valkey:, memcached: or bare: first for another store.")
     private List<String> steps = new ArrayList<>();
 
     @Option(names = "--shape", paramLabel = "NAME", description = "Default: small, which fits four cores.")
@@ -41,7 +42,7 @@ final class LadderCommand extends Subcommand {
     private StageOptions options = new StageOptions();
 
     @Override
-    protected void run() throws IOException, InterruptedException {
+    protected void run() throws IOException {
         Ladder ladder = checkUsage(() -> new Ladder(steps));
         try (Stage stage = new Stage(checkUsage(this::shape), options.settings(), this::note)) {
             List<String> trials = ladder.run(stage);

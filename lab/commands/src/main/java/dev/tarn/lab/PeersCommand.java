@@ -22,11 +22,14 @@ final class PeersCommand extends Subcommand {
     @Option(names = "--quick", description = "Come down from too high a rate, and stop at the first that holds.")
     private boolean quick;
 
+    @Option(names = "--memcached", description = "Measure memcached too. It must be on the PATH.")
+    private boolean memcached;
+
     @Mixin
     private StageOptions options = new StageOptions();
 
     @Override
-    protected void run() throws IOException, InterruptedException {
+    protected void run() throws IOException {
         List<Shape> shapes = names.isEmpty()
                 ? Shape.ALL
                 : checkUsage(() -> names.stream().map(Shape::named).toList());
@@ -34,7 +37,7 @@ final class PeersCommand extends Subcommand {
         for (Shape shape : shapes) {
             if (shape.fitsThisMachine()) {
                 try (Stage stage = new Stage(shape, options.settings(), this::note)) {
-                    results.addAll(Peers.compare(stage, quick));
+                    results.addAll(Peers.compare(stage, quick, memcached));
                 }
             } else {
                 note("Skipping " + shape.name() + ": this machine has too few cores for it");

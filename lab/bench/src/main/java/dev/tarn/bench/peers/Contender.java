@@ -20,6 +20,10 @@ interface Contender extends AutoCloseable {
      */
     void reload(IntConsumer pace);
 
+    default boolean runsOnJvm() {
+        return false;
+    }
+
     /** The requests so far that reads have sent to the servers. */
     long readMessages();
 

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 public record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
     private static final String ALLOWED = "Cpus_allowed_list:";
     private static final int MAX_SUPPORT = 6;
-    private static final int BACKGROUND_SHARE = 10;
+    private static final int BACKGROUND_SHARE = 7;
     /** Of so few CPUs for the load, the readers can spare none. */
     private static final int FEW = 3;
 

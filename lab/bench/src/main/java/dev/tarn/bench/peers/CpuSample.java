@@ -1,14 +1,9 @@
 package dev.tarn.bench.peers;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /**
  * The CPU time that has been used up to one moment. Taking it costs the servers nothing.
@@ -36,25 +31,14 @@ record CpuSample(
         return NOT_OF_THE_GROUP.matcher(threadName.strip()).replaceAll("").replace(' ', '-');
     }
 
-    private static Map<String, Long> threadNanos(List<ProcessHandle> processes) {
-        Map<String, Long> sums = new HashMap<>();
-        for (ProcessHandle process : processes) {
-            try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
-                threads.forEach(thread -> add(thread, sums));
-            } catch (IOException e) {
-                throw new UncheckedIOException("A server has ended", e);
-            }
-        }
-        return sums;
+    static boolean isCompiler(String group) {
+        return group.equals("C1") || group.equals("C2");
     }
 
-    private static void add(Path thread, Map<String, Long> sums) {
-        try {
-            String times = Files.readString(thread.resolve("schedstat"));
-            long nanos = Long.parseLong(times.substring(0, times.indexOf(' ')));
-            sums.merge(groupOf(Files.readString(thread.resolve("comm"))), nanos, Long::sum);
-        } catch (IOException _) {
-            // The thread has ended. Its time still counts in the total of its process.
-        }
+    private static Map<String, Long> threadNanos(List<ProcessHandle> processes) {
+        return processes.stream()
+                .flatMap(process -> Linux.threadsOf(process).stream())
+                .collect(Collectors.groupingBy(
+                        thread -> groupOf(thread.name()), Collectors.summingLong(Linux.Task::cpuNanos)));
     }
 }

@@ -18,7 +18,7 @@ public final class Ladder {
     }
 
     /** Returns a description of each step's trial. */
-    public List<String> run(Stage stage) throws IOException, InterruptedException {
+    public List<String> run(Stage stage) throws IOException {
         Map<Store, Trials> stores = new EnumMap<>(Store.class);
         for (Store store : steps.stream().map(Step::store).distinct().sorted().toList()) {
             stores.put(store, stage.start(store, stage.shape()));
@@ -26,11 +26,7 @@ public final class Ladder {
         stage.clearReadersCores();
         List<String> results = new ArrayList<>();
         for (Step step : steps) {
-            Trials trials = requireNonNull(stores.get(step.store()));
-            double rate = stage.shape().readsPerSecond(step.keysPerSecond());
-            trials.warmUpOnce(rate);
-            Trial trial = step.push() ? trials.throughReload(rate) : trials.quiet(rate, step.seconds());
-            results.add(trials.describe(trial) + "\n" + trial.usage().threadLines());
+            results.add(requireNonNull(stores.get(step.store())).run(step, stage.scratch()));
         }
         return results;
     }

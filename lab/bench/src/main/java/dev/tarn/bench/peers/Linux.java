@@ -34,15 +34,43 @@ final class Linux {
 
     private Linux() {}
 
+    record Task(int id, String name, long cpuNanos) {}
+
+    static List<Task> threadsOf(ProcessHandle process) {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
+            return threads.flatMap(Linux::taskAt).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Process " + process.pid() + " has ended", e);
+        }
+    }
+
+    /** Empty if the thread has ended. */
+    private static Stream<Task> taskAt(Path dir) {
+        try {
+            String times = Files.readString(dir.resolve("schedstat"));
+            return Stream.of(new Task(
+                    Integer.parseInt("" + dir.getFileName()),
+                    Files.readString(dir.resolve("comm")),
+                    Long.parseLong(times.substring(0, times.indexOf(' ')))));
+        } catch (IOException _) {
+            return Stream.empty();
+        }
+    }
+
     /** Threads that it starts later inherit this. */
     static void pinThisThread(List<Integer> cpus) {
+        if (!pinThread(0, cpus)) {
+            throw new IllegalStateException("Can't pin a thread to CPUs " + cpus);
+        }
+    }
+
+    /** False if refused, as when the thread has ended. */
+    static boolean pinThread(int id, List<Integer> cpus) {
         BitSet mask = new BitSet();
         cpus.forEach(mask::set);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment words = arena.allocateFrom(JAVA_LONG, mask.toLongArray());
-            if (call("sched_setaffinity", 0, words.byteSize(), words.address(), 0, 0) != 0) {
-                throw new IllegalStateException("Can't pin a thread to CPUs " + cpus);
-            }
+            return call("sched_setaffinity", id, words.byteSize(), words.address(), 0, 0) == 0;
         }
     }
 

@@ -5,12 +5,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
-/** Measures Tarn and Valkey in turns, on the same cores, with the same data and the same driver. */
+/** Measures Tarn and its peers in turns, on the same cores, with the same data and the same driver. */
 public final class Peers {
     /** A rough cost of a read, from which the search starts at a rate well under any store's peak. */
     private static final double MESSAGE_NANOS = 30_000;
 
+    private static final double LONE_MESSAGE_NANOS = 150_000;
     private static final double KEY_NANOS = 1200;
     private static final double BYTE_NANOS = 0.7;
 
@@ -18,6 +20,7 @@ public final class Peers {
      * One comparison of Tarn with a peer.
      *
      * @param tarn keys a second per server core, at the highest rate that held
+     * @param memcached null if it was not run
      * @param tarnFailed the lowest rate that did not hold
      * @param tarnWithSupport the rate that held, with the cores that the log and the region's controller used counted too
      * @param tarnPeak the worst window at that rate
@@ -27,6 +30,7 @@ public final class Peers {
             String name,
             long tarn,
             long valkey,
+            @Nullable Long memcached,
             long tarnFailed,
             long valkeyFailed,
             long tarnWithSupport,
@@ -40,7 +44,7 @@ public final class Peers {
         public String line() {
             return String.format(
                     Locale.ROOT,
-                    "%-25s %,10d %,10d %5.2f %,13d %,10d %,24d %20d %6d%s",
+                    "%-25s %,10d %,10d %5.2f %,13d %,10d %,24d %20d %6d%s%s",
                     name,
                     tarn,
                     valkey,
@@ -50,6 +54,10 @@ public final class Peers {
                     tarnWithSupport,
                     tarnPeak.clientNanosPerKey(),
                     valkeyPeak.clientNanosPerKey(),
+                    memcached == null
+                            ? ""
+                            : String.format(
+                                    Locale.ROOT, "  memcached %,d, ratio %.2f", memcached, (double) tarn / memcached),
                     spoiled ? "  void: the host or the generator set a limit" : "");
         }
     }
@@ -58,33 +66,37 @@ public final class Peers {
 
     private Peers() {}
 
-    public static List<Result> compare(Stage stage, boolean quick) throws IOException, InterruptedException {
+    public static List<Result> compare(Stage stage, boolean quick, boolean withMemcached) throws IOException {
         Shape shape = stage.shape();
         List<Entry> entries = new ArrayList<>();
-        // The peer keeps its second tries, so that haste never favours Tarn.
+        // Only Tarn does without second tries, since a peer that fails by chance would flatter it.
         RateSearch.Effort effort = quick ? RateSearch.Effort.QUICK : RateSearch.Effort.FULL;
         entries.add(enter(stage, Store.TARN, shape, quick ? RateSearch.Effort.HASTY : effort));
         entries.add(enter(stage, shape.has(Shape.Trait.AGAINST_ITSELF) ? Store.TARN : Store.VALKEY, shape, effort));
         if (shape.has(Shape.Trait.SCORES)) {
             entries.add(enter(stage, Store.VALKEY, shape.embeddingsAlone(), effort));
         }
+        List<Entry> valkeys = List.copyOf(entries.subList(1, entries.size()));
+        if (withMemcached) {
+            entries.add(enter(stage, Store.MEMCACHED, shape, effort));
+        }
         stage.clearReadersCores();
         while (entries.stream().anyMatch(entry -> !entry.search.done())) {
             entries.stream().map(Entry::search).filter(search -> !search.done()).forEach(RateSearch::runNext);
         }
-        return entries.stream()
-                .skip(1)
-                .map(peer -> result(entries.getFirst().search, peer))
+        Long memcached =
+                withMemcached ? entries.getLast().search.peak().worst().keysPerSecond() / shape.servers() : null;
+        return valkeys.stream()
+                .map(peer -> result(entries.getFirst().search, peer, peer.shape.equals(shape) ? memcached : null))
                 .toList();
     }
 
-    private static Entry enter(Stage stage, Store store, Shape layout, RateSearch.Effort effort)
-            throws IOException, InterruptedException {
+    private static Entry enter(Stage stage, Store store, Shape layout, RateSearch.Effort effort) throws IOException {
         return new Entry(
                 layout, new RateSearch(startRate(layout, stage.cores()), effort, stage.start(store, layout)::run));
     }
 
-    private static Result result(RateSearch tarn, Entry peer) {
+    private static Result result(RateSearch tarn, Entry peer, @Nullable Long memcached) {
         Shape shape = peer.shape;
         Trial ours = tarn.peak();
         WindowReport theirs = peer.search.peak().worst();
@@ -93,6 +105,7 @@ public final class Peers {
                 peer.shape.name(),
                 keysPerSecond / shape.servers(),
                 theirs.keysPerSecond() / shape.servers(),
+                memcached,
                 Math.round(tarn.lowestFailed() / shape.readsPerSecond(1)),
                 Math.round(peer.search.lowestFailed() / shape.readsPerSecond(1)),
                 Math.round(keysPerSecond / (shape.servers() + ours.supportCores())),
@@ -102,7 +115,9 @@ public final class Peers {
     }
 
     private static double startRate(Shape layout, Cores cores) {
-        double readNanos = MESSAGE_NANOS * Math.ceilDiv(layout.servers(), ValkeyTarget.COPIES)
+        double readNanos = (layout.has(Shape.Trait.FAN_OUT) ? LONE_MESSAGE_NANOS : MESSAGE_NANOS)
+                        * layout.servers()
+                        / PeerTarget.copiesOn(layout.servers())
                 + layout.batchKeys() * (KEY_NANOS + layout.valueBytes() * BYTE_NANOS);
         return Math.min(layout.servers(), cores.readers().size() / 2.0) * 1e9 / readNanos;
     }

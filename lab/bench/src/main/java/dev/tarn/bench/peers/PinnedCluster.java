@@ -2,6 +2,7 @@ package dev.tarn.bench.peers;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.Closer;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.client.TarnClient;
 import dev.tarn.local.Layout;
@@ -25,7 +26,10 @@ import java.util.stream.Stream;
 /** A cluster whose first region has the servers that are measured, each on cores of its own. The others have one. */
 final class PinnedCluster implements AutoCloseable {
     static final String REGION = Layout.REGIONS.getFirst();
+    /** The nodes of a crowded cluster, or of one with a single region, otherwise run without the optimising compiler. */
+    private static final NodeOptions FULL_SPEED = new NodeOptions(List.of(), List.of("env", "-u", "TARN_CROWDED"));
 
+    private final Closer clientParts = Closer.create();
     private final Cores cores;
     private final LocalCluster cluster;
     private final List<LocalNode> measured;
@@ -48,7 +52,7 @@ final class PinnedCluster implements AutoCloseable {
         cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(cores.others()))));
         int servers = measured.size();
         for (int i = 0; i < servers; i++) {
-            measured.get(i).setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(cores.ofServer(i, servers))));
+            measured.get(i).setOptions(FULL_SPEED.pinnedTo(Cores.list(cores.ofServer(i, servers))));
         }
     }
 
@@ -79,10 +83,12 @@ final class PinnedCluster implements AutoCloseable {
     }
 
     /** Each client has one network thread, as each of Valkey's has. */
-    TarnTarget startWithClients(int clients) {
+    TarnTarget startWithClients(int clients, int connectionsOfEach) {
         ClusterConfig config = start();
         return new TarnTarget(
-                () -> TarnClient.connect(config, REGION, 1),
+                () -> connectionsOfEach == 1
+                        ? TarnClient.connect(config, REGION, 1)
+                        : ManyConnections.connect(config, REGION, connectionsOfEach, clientParts),
                 () -> new KafkaLog(config, REGION),
                 "peers",
                 clients,
@@ -117,8 +123,10 @@ final class PinnedCluster implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        cluster.kill(cluster.nodes());
+    public void close() throws IOException {
+        try (clientParts) {
+            cluster.kill(cluster.nodes());
+        }
     }
 
     private static boolean isMeasured(NodeConfig node) {

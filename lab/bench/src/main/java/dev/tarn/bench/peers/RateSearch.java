@@ -23,6 +23,11 @@ final class RateSearch {
     private static final double WHOLE_STEP = 1.12;
     private static final double LOWEST_SHARE = 0.1;
 
+    /** A host that keeps this share of the cores' time in so many trials running leaves a quick search nothing to find. */
+    private static final double HOPELESSLY_STOLEN = 0.05;
+
+    private static final int HOPELESS_TRIALS = 4;
+
     enum Length {
         /** Long enough for a compiler that shares a server's one core. */
         WARMUP(8),
@@ -53,6 +58,7 @@ final class RateSearch {
     private double lowestFailed = Double.POSITIVE_INFINITY;
     private int tries;
     private int failures;
+    private int robbedInARow;
     private boolean limitedByVoids;
     private @Nullable Trial best;
 
@@ -94,6 +100,7 @@ final class RateSearch {
     void runNext() {
         Trial trial = trials.apply(rate, length);
         trial.requireRightAnswers();
+        requireQuietHost(trial);
         if (length == Length.WARMUP) {
             length = rate < startRate ? Length.WARMUP : Length.SHORT;
             rate *= length == Length.WARMUP ? 2 : 1;
@@ -109,6 +116,18 @@ final class RateSearch {
                 limitedByVoids = failures == 0;
                 chooseRate();
             }
+        }
+    }
+
+    private void requireQuietHost(Trial trial) {
+        robbedInARow =
+                length != Length.WARMUP && trial.isVoid() && trial.stolen() > HOPELESSLY_STOLEN ? robbedInARow + 1 : 0;
+        if (effort != Effort.FULL && robbedInARow == HOPELESS_TRIALS) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "The host keeps " + Math.round(100 * trial.stolen())
+                            + "% of this machine's CPU time, so tails say nothing."
+                            + " Try later, or compare CPU time with tarn bench ladder");
         }
     }
 

@@ -23,11 +23,15 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
             new Shape("cluster-100x1KB", 12, 100, 1024, 1_000_000, Set.of()),
             new Shape("1x1KB", 1, 1, 1024, 1_000_000, Set.of()),
             new Shape("10x15KB", 1, 10, 15 * 1024, 100_000, Set.of()),
+            fanOut("fan-out-1x15KB", 1, Trait.TLS),
+            fanOut("fan-out-2x15KB", 2, Trait.TLS),
             new Shape("score-100x15KB", 1, 100, 15 * 1024, 100_000, Set.of(Trait.SCORES)));
 
     /** These run only when they are named. */
     private static final List<Shape> OTHERS = List.of(
             mainJob("no-push"),
+            fanOut("fan-out-1x15KB-plain", 1),
+            fanOut("fan-out-2x15KB-plain", 2),
             mainJob("self-check", Trait.AGAINST_ITSELF),
             // A leader and a follower of each partition, on four cores in all.
             new Shape("small", 2, 50, 1024, 200_000, Set.of(Trait.RELOADS, Trait.ONE_REGION)),
@@ -37,6 +41,10 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
 
     private static final int SESSION_READS = 100;
     private static final int WRITES_PER_SECOND = 1000;
+    /** One server's share of 150,000 updates a second, with three copies on 1,500 servers. */
+    private static final int FAN_OUT_WRITES_PER_SECOND = 300;
+
+    private static final int FAN_OUT_CONNECTIONS = 2048;
 
     public enum Trait {
         /** Every row is replaced during the run: by a push and a swap in Tarn, and by writes in Valkey. */
@@ -50,6 +58,8 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
         ONE_PROCESS,
         /** Tarn has one region, so that its log fits on one core. */
         ONE_REGION,
+        /** The server is one of a large region, so each of thousands of connections seldom asks it for anything. */
+        FAN_OUT,
         /** Zipf 0.8 in place of 0.99. */
         LESS_SKEW,
         /** Tarn's servers score an embedding in each value, while Valkey's return the values. */
@@ -60,6 +70,16 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
 
     private static Shape mainJob(String name, Trait... traits) {
         return new Shape(name, 6, 100, 1024, 1_000_000, Set.of(traits));
+    }
+
+    private static Shape fanOut(String name, int batchKeys, Trait... traits) {
+        return new Shape(
+                name,
+                1,
+                batchKeys,
+                15 * 1024,
+                100_000,
+                Sets.union(Set.of(Trait.FAN_OUT, Trait.LESS_SKEW), Set.of(traits)));
     }
 
     public static Shape named(String name) {
@@ -96,6 +116,11 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
         return keysPerSecondAndCore * servers / batchKeys;
     }
 
+    /** How many connections each of so many clients has to a server. */
+    int connectionsOfEach(int clients) {
+        return has(Trait.FAN_OUT) ? Math.ceilDiv(FAN_OUT_CONNECTIONS, clients) : 1;
+    }
+
     boolean has(Trait trait) {
         return traits.contains(trait);
     }
@@ -117,7 +142,7 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
                 0,
                 SESSION_READS,
                 0,
-                WRITES_PER_SECOND,
+                has(Trait.FAN_OUT) ? FAN_OUT_WRITES_PER_SECOND : WRITES_PER_SECOND,
                 0,
                 1,
                 List.of(),

@@ -9,6 +9,7 @@ import dev.tarn.bench.Workload;
 import dev.tarn.local.Layout;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.SecurityConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -70,14 +71,18 @@ public final class Stage implements AutoCloseable {
         return shape;
     }
 
+    Path scratch() {
+        return dir;
+    }
+
     Cores cores() {
         return cores;
     }
 
     /** The layout is the stage's shape, or one with other values. */
-    Trials start(Store store, Shape layout) throws IOException, InterruptedException {
+    Trials start(Store store, Shape layout) throws IOException {
         Workload workload = layout.workload(settings.seed());
-        Contender contender = store == Store.TARN ? startTarn(workload) : startPeer(workload);
+        Contender contender = store == Store.TARN ? startTarn(workload) : startPeer(peer(store, workload), workload);
         progress.accept(contender.name() + " is filled");
         return new Trials(contender, layout, workload, cores, progress);
     }
@@ -103,22 +108,37 @@ public final class Stage implements AutoCloseable {
         return started;
     }
 
-    private Contender startPeer(Workload workload) throws IOException, InterruptedException {
+    private Peer peer(Store store, Workload workload) throws IOException {
+        return switch (store) {
+            case VALKEY ->
+                new Valkey(
+                        settings.valkey() == null
+                                ? ValkeyProgram.find()
+                                : settings.valkey().toAbsolutePath(),
+                        workload.valueBytes().max(),
+                        shape.has(Shape.Trait.TRACKING) ? TRACKED_BYTES : 0,
+                        certificate());
+            case MEMCACHED -> new Memcached(Memcached.find(), workload, certificate());
+            case BARE -> BareSender.compile(workload, dir);
+            case TARN -> throw new IllegalArgumentException("Tarn is no peer");
+        };
+    }
+
+    private @Nullable PeerCertificate certificate() {
         if (shape.has(Shape.Trait.TLS) && tarn == null) {
             throw new TarnException(
                     ErrorCode.INVALID, "With TLS the other stores use Tarn's certificate, so add a step for Tarn");
         }
-        ValkeySetup setup = new ValkeySetup(
-                shape.has(Shape.Trait.TRACKING) ? TRACKED_BYTES : 0, tarn == null ? null : tarn.certificate());
-        ValkeyTarget valkey = new ValkeyTarget(
-                clients(), new Corpus(workload), workload.valueBytes().max(), setup);
-        parts.register(valkey::close);
-        Path program = settings.valkey() == null
-                ? ValkeyProgram.find()
-                : settings.valkey().toAbsolutePath();
-        valkey.start(program, cores.servers(), dir, this::nextPeerPort);
-        valkey.reload(_ -> {});
-        return valkey;
+        SecurityConfig server = tarn == null ? null : tarn.certificate();
+        return server == null ? null : PeerCertificate.of(server);
+    }
+
+    private Contender startPeer(Peer peer, Workload workload) throws IOException {
+        PeerTarget target = new PeerTarget(peer, new Corpus(workload), clients(), shape.connectionsOfEach(clients()));
+        parts.register(target::close);
+        target.start(cores.servers(), dir, this::nextPeerPort);
+        target.reload(_ -> {});
+        return target;
     }
 
     private int nextPeerPort() {

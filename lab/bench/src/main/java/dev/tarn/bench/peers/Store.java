@@ -5,7 +5,9 @@ import java.util.Locale;
 /** The stores that can be measured. */
 enum Store {
     TARN,
-    VALKEY;
+    VALKEY,
+    MEMCACHED,
+    BARE;
 
     @Override
     public String toString() {

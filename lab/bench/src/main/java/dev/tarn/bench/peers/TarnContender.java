@@ -27,7 +27,7 @@ final class TarnContender implements Contender {
         TarnTarget.holdValues(shape.has(Shape.Trait.CLIENT_DEFAULTS));
         corpus = new Corpus(workload);
         this.cluster = cluster;
-        tarn = cluster.startWithClients(clients);
+        tarn = cluster.startWithClients(clients, shape.connectionsOfEach(clients));
         progress.accept("Tarn is up");
         if (shape.has(Shape.Trait.SCORES)) {
             target = new ScoreTarget(tarn, workload);
@@ -83,6 +83,11 @@ final class TarnContender implements Contender {
                     return corpus.value(number, tag);
                 },
                 false);
+    }
+
+    @Override
+    public boolean runsOnJvm() {
+        return true;
     }
 
     @Override

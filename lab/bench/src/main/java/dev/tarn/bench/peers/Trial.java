@@ -56,7 +56,8 @@ record Trial(
 
     /** Whether its failure says nothing about the store, as the host or the generator was to blame. */
     boolean isVoid() {
-        return !held() && (stolen > MOST_STOLEN || worst().lateP99Ms() >= P99_LIMIT_MS / 2);
+        return !held()
+                && (stolen > MOST_STOLEN || usage.readersWereSaturated() || worst().lateP99Ms() >= P99_LIMIT_MS / 2);
     }
 
     String line(int servers) {

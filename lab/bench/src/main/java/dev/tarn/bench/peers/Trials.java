@@ -6,6 +6,8 @@ import dev.tarn.bench.Target;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
 import dev.tarn.protocol.TarnException;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,14 +25,14 @@ final class Trials {
     /** That is 50,000 rows a second in the main job. */
     private static final int RELOAD_SECONDS = 20;
 
-    private static final int RELOAD_RUN_SECONDS = RELOAD_SECONDS + Load.WINDOW_SECONDS;
+    static final int RELOAD_RUN_SECONDS = RELOAD_SECONDS + Load.WINDOW_SECONDS;
     /** A run goes on for this long after a swap, since the clearing up is part of it. */
     private static final Duration AFTER_RELOAD = Duration.ofSeconds(3);
 
     /** Gently, since a server's compiler shares its one core, and gets only the time that reads leave. */
     private static final List<Double> WARM_UP_SHARES = List.of(0.125, 0.25, 0.5, 0.75);
 
-    private static final int TARN_WARM_UP_SECONDS = 5;
+    private static final int JVM_WARM_UP_SECONDS = 5;
     /** The drivers' threads end with the run, and take their CPU time with them. */
     private static final Duration LAST_SAMPLE_LEAD = Duration.ofMillis(200);
 
@@ -43,6 +45,9 @@ final class Trials {
     private final Target target;
     private final Consumer<String> progress;
     private boolean warm;
+
+    /** @param observer runs on a thread of its own, from the start of the first window */
+    private record Plan(Workload load, boolean reloads, boolean mayGiveUp, Runnable observer) {}
 
     Trials(Contender store, Shape shape, Workload workload, Cores cores, Consumer<String> progress) {
         this.store = store;
@@ -57,40 +62,61 @@ final class Trials {
     /** A whole trial is one window or, with a reload, as many as that takes. It ends once it can't hold. */
     Trial run(double readsPerSecond, RateSearch.Length length) {
         boolean reloads = length == RateSearch.Length.WHOLE && shape.has(Shape.Trait.RELOADS);
-        return length == RateSearch.Length.WARMUP
-                ? warmUp(readsPerSecond)
-                : onServersCores(
-                        workload.at(readsPerSecond, reloads ? RELOAD_RUN_SECONDS : length.seconds), reloads, true);
+        if (length == RateSearch.Length.WARMUP) {
+            return warmUp(readsPerSecond);
+        }
+        return onServersCores(new Plan(
+                workload.at(readsPerSecond, reloads ? RELOAD_RUN_SECONDS : length.seconds), reloads, true, () -> {}));
     }
 
-    void warmUpOnce(double readsPerSecond) {
+    /** Runs the step to its end, and describes it. The store's first step follows a warm-up. */
+    String run(Step step, Path scratch) throws IOException {
+        double readsPerSecond = shape.readsPerSecond(step.keysPerSecond());
         if (!warm) {
             warm = true;
             WARM_UP_SHARES.forEach(share -> warmUp(share * readsPerSecond));
         }
+        Workload load = workload.at(readsPerSecond, step.seconds());
+        if (!step.profile()) {
+            return describeFully(onServersCores(new Plan(load, step.push(), false, () -> {})));
+        }
+        try (Profile profile = new Profile(scratch.resolve("perf.data"), cores.servers())) {
+            Trial trial = onServersCores(new Plan(load, step.push(), false, profile::begin));
+            List<ProcessHandle> jvms = store.runsOnJvm() ? store.servers() : List.of();
+            return describeFully(trial) + "\n"
+                    + profile.describe(jvms, step.seconds(), readsPerSecond * shape.batchKeys());
+        }
     }
 
-    /** Of the other stores, only the client has code to compile. */
+    private String describeFully(Trial trial) {
+        return describe(trial) + "\n" + trial.usage().threadLines();
+    }
+
+    /** The generator's compilers may use the readers' cores meanwhile. On their own few, they would need minutes. */
     private Trial warmUp(double readsPerSecond) {
-        return quiet(readsPerSecond, store instanceof TarnContender ? TARN_WARM_UP_SECONDS : 1);
+        pinCompilers(cores.load());
+        try {
+            return onServersCores(new Plan(
+                    workload.at(readsPerSecond, store.runsOnJvm() ? JVM_WARM_UP_SECONDS : 1), false, false, () -> {}));
+        } finally {
+            pinCompilers(cores.background());
+        }
     }
 
-    Trial quiet(double readsPerSecond, int seconds) {
-        return onServersCores(workload.at(readsPerSecond, seconds), false, false);
+    private static void pinCompilers(List<Integer> cpus) {
+        Linux.threadsOf(ProcessHandle.current()).stream()
+                .filter(thread -> CpuSample.isCompiler(CpuSample.groupOf(thread.name())))
+                .forEach(thread -> Linux.pinThread(thread.id(), cpus));
     }
 
-    Trial throughReload(double readsPerSecond) {
-        return onServersCores(workload.at(readsPerSecond, RELOAD_RUN_SECONDS), true, false);
-    }
-
-    String describe(Trial trial) {
+    private String describe(Trial trial) {
         return store.name() + " " + trial.line(shape.servers());
     }
 
-    private Trial onServersCores(Workload run, boolean reloads, boolean mayGiveUp) {
+    private Trial onServersCores(Plan plan) {
         takeCores();
         try {
-            Trial trial = measure(run, reloads, mayGiveUp);
+            Trial trial = measure(plan);
             progress.accept(describe(trial));
             trial.requireRightAnswers();
             return trial;
@@ -113,15 +139,21 @@ final class Trials {
         }
     }
 
-    private Trial measure(Workload run, boolean reloads, boolean mayGiveUp) {
+    private Trial measure(Plan plan) {
+        Workload run = plan.load;
+        boolean reloads = plan.reloads;
         Load load = prepare(run);
-        if (mayGiveUp) {
+        if (plan.mayGiveUp) {
             load.giveUpAbove(Trial.P99_LIMIT_MS);
         }
         Duration length = Duration.ofSeconds(run.seconds());
         FutureTask<CpuSample> first = load.at(Duration.ZERO, () -> CpuSample.take(store.servers()));
         FutureTask<CpuSample> last = load.at(length.minus(LAST_SAMPLE_LEAD), () -> CpuSample.take(store.servers()));
         FutureTask<Duration> reload = load.at(Duration.ZERO, () -> reloads ? reloadBeside(load) : Duration.ZERO);
+        FutureTask<Boolean> observer = load.at(Duration.ZERO, () -> {
+            plan.observer.run();
+            return true;
+        });
         List<Integer> cpus = Stream.concat(cores.servers().stream(), cores.readers().stream())
                 .toList();
         long messagesBefore = store.readMessages();
@@ -130,9 +162,10 @@ final class Trials {
         double stolenBefore = Linux.stolenSeconds(cpus);
         long startNanos = System.nanoTime();
 
-        List<WindowReport> windows = load.run(List.of(first, last, reload), _ -> {});
+        List<WindowReport> windows = load.run(List.of(first, last, reload, observer), _ -> {});
 
         double nanos = System.nanoTime() - startNanos;
+        resultOf(observer);
         load.errors().forEach(progress);
         long keys = windows.stream().mapToLong(WindowReport::reads).sum() * shape.batchKeys();
         return new Trial(

@@ -22,6 +22,8 @@ record Usage(
     static final Usage UNKNOWN = new Usage(0, Map.of(), Map.of(), Map.of());
 
     private static final double LEAST_SHARE_SHOWN = 0.003;
+    private static final int CLIENT_THREADS_SHOWN = 5;
+    private static final double SATURATED = 0.9;
 
     static Usage between(CpuSample first, CpuSample last, Cores cores, double keysPerSecond, double messagesPerRead) {
         double seconds = (last.atNanos() - first.atNanos()) / 1e9;
@@ -54,6 +56,10 @@ record Usage(
         return grown;
     }
 
+    boolean readersWereSaturated() {
+        return busy.getOrDefault("readers", 0.0) > SATURATED;
+    }
+
     /** Empty if nothing is known. */
     String summary() {
         return busy.isEmpty()
@@ -67,15 +73,17 @@ record Usage(
     }
 
     String threadLines() {
-        return "  server: " + largestFirst(serverThreads) + "\n  client: " + largestFirst(clientThreads);
+        return "  server: " + largestFirst(serverThreads, serverThreads.size()) + "\n  client: "
+                + largestFirst(clientThreads, CLIENT_THREADS_SHOWN);
     }
 
-    static String largestFirst(Map<String, Double> costs) {
+    static String largestFirst(Map<String, Double> costs, int most) {
         double least = LEAST_SHARE_SHOWN
                 * costs.values().stream().mapToDouble(cost -> Math.max(0, cost)).sum();
         return costs.entrySet().stream()
                 .filter(cost -> cost.getValue() >= least)
                 .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+                .limit(most)
                 .map(cost -> cost.getKey() + " " + Math.round(cost.getValue()))
                 .collect(Collectors.joining(", "));
     }

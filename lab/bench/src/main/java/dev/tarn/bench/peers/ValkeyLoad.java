@@ -10,8 +10,9 @@ public final class ValkeyLoad {
 
     /** The CPU time that one empty instance, without persistence, uses for the pipelined MSETs. */
     public static long cpuNanos(Path server, Corpus corpus, Path dir) throws IOException {
-        try (ValkeyTarget target = new ValkeyTarget(0, corpus, 0, ValkeySetup.PLAIN)) {
-            target.start(server, Cores.allowed().reversed().subList(0, 1), dir, Stage::freePort);
+        Valkey valkey = new Valkey(server, corpus.value(0, 1).length, 0, null);
+        try (PeerTarget target = new PeerTarget(valkey, corpus, 0, 1)) {
+            target.start(Cores.allowed().reversed().subList(0, 1), dir, Stage::freePort);
             long before = target.serverCpuNanos();
             target.reload(_ -> {});
             return target.serverCpuNanos() - before;

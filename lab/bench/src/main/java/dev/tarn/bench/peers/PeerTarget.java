@@ -16,6 +16,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
@@ -32,15 +35,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tuned Valkey: one instance per core, sharded by the client, with as many copies of a shard as Tarn keeps. That is its
- * best case, since a cluster's hash slots would split an MGET further.
+ * A peer with one server on each core, sharded by the client, with as many copies of a shard as Tarn keeps. That is its
+ * best case, since the hash slots of a Valkey cluster would split a read further.
  */
-final class ValkeyTarget implements Target, Contender {
-    static final int COPIES = 3;
-
-    private static final String ALLOCATOR = "thp:always,metadata_thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1";
+final class PeerTarget implements Target, Contender {
+    private static final int TARN_COPIES = 3;
     private static final int LOAD_PIPELINE = 32;
-    private static final int KEYS_PER_MSET = 100;
+    private static final int KEYS_PER_SET = 100;
 
     private final List<Process> processes = new ArrayList<>();
     private final List<Integer> ports = new ArrayList<>();
@@ -49,48 +50,61 @@ final class ValkeyTarget implements Target, Contender {
     private final EventLoopGroup loops;
     private final int readers;
     private final Corpus corpus;
-    private final int valueBytes;
-    private final ValkeySetup setup;
+    private final int connections;
+    private final Peer peer;
     private final Thread killer = new Thread(() -> processes.forEach(Process::destroyForcibly));
 
-    ValkeyTarget(int readers, Corpus corpus, int valueBytes, ValkeySetup setup) {
-        this.setup = setup;
+    /** @param connections from each reader to each server */
+    PeerTarget(Peer peer, Corpus corpus, int readers, int connections) {
+        this.peer = peer;
         this.corpus = corpus;
-        this.valueBytes = valueBytes;
-        loops = Sockets.eventLoops("valkey-client", readers + 1);
+        this.connections = connections;
+        loops = Sockets.eventLoops("peer-client", readers + 1);
         Runtime.getRuntime().addShutdownHook(killer);
         this.readers = readers;
     }
 
-    void start(Path server, List<Integer> cpus, Path dir, IntSupplier freePorts) throws IOException {
+    /** Servers that don't divide into Tarn's number of copies all hold everything, since a smaller group would set the limit. */
+    static int copiesOn(int servers) {
+        return servers % TARN_COPIES == 0 ? TARN_COPIES : servers;
+    }
+
+    void start(List<Integer> cpus, Path dir, IntSupplier freePorts) throws IOException {
         for (int cpu : cpus) {
             int port = freePorts.getAsInt();
-            int copy = ports.size() % COPIES;
-            String source = copy == 0 ? "" : "replicaof 127.0.0.1 " + ports.get(ports.size() - copy);
-            Path settings = Files.writeString(dir.resolve("valkey-" + port + ".conf"), setup.settings(port) + source);
-            Path log = dir.resolve("valkey-" + port + ".log");
-            ProcessBuilder builder = new ProcessBuilder("taskset", "-c", "" + cpu, "" + server, "" + settings)
+            int copy = ports.size() % copiesOn(cpus.size());
+            Path log = dir.resolve(port + ".log");
+            ProcessBuilder builder = peer.server(port, copy == 0 ? port : ports.get(ports.size() - copy), dir)
                     .directory(dir.toFile())
                     .redirectErrorStream(true)
                     .redirectOutput(log.toFile());
-            // Huge pages, under the names that Valkey's own jemalloc and a system one read.
-            builder.environment().put("JE_MALLOC_CONF", ALLOCATOR);
-            builder.environment().put("MALLOC_CONF", ALLOCATOR);
+            builder.command().addAll(0, List.of("taskset", "-c", "" + cpu));
             processes.add(builder.start());
             ports.add(port);
-            String ready = copy == 0 ? "Ready to accept" : "Finished with success";
-            if (!Poll.until(Duration.ofSeconds(10), () -> textOf(log).contains(ready))) {
-                throw new TarnException(ErrorCode.UNAVAILABLE, "Valkey did not start: " + textOf(log));
+            if (!Poll.until(
+                    Duration.ofSeconds(10), () -> textOf(log).contains(peer.readyText(copy == 0)) && listens(port))) {
+                throw new TarnException(ErrorCode.UNAVAILABLE, name() + " did not start: " + textOf(log));
             }
             // As Tarn's servers ask for, and likewise only where it is allowed.
             Linux.setCongestionControl(processes.getLast().toHandle(), "cubic");
         }
-        Stream.generate(() -> new Client(loops.next())).limit(readers + 1L).forEach(clients::add);
+        Stream.generate(() -> new Client(loops.next(), connections))
+                .limit(readers)
+                .forEach(clients::add);
+        clients.add(new Client(loops.next(), 1));
+    }
+
+    private static boolean listens(int port) {
+        try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     @Override
     public String name() {
-        return setup.cacheBytes() > 0 ? "cached" : "Valkey";
+        return peer.name();
     }
 
     @Override
@@ -103,29 +117,30 @@ final class ValkeyTarget implements Target, Contender {
         return processes.stream().map(Process::toHandle).toList();
     }
 
-    /** Valkey has no versions, so the rows are the same each time: a reader would otherwise see two pushes at once. */
+    /** A peer has no versions, so the rows are the same each time: a reader would otherwise see two pushes at once. */
     @Override
     public void reload(IntConsumer pace) {
         Queue<CompletableFuture<?>> pipeline = new ArrayDeque<>();
-        for (int first = 0; first < corpus.keys(); first += KEYS_PER_MSET) {
-            pace.accept(KEYS_PER_MSET);
+        for (int first = 0; first < corpus.keys(); first += KEYS_PER_SET) {
+            pace.accept(KEYS_PER_SET);
             ListMultimap<Integer, byte[]> byShard = ArrayListMultimap.create();
-            for (int number = first; number < Math.min(first + KEYS_PER_MSET, corpus.keys()); number++) {
+            for (int number = first; number < Math.min(first + KEYS_PER_SET, corpus.keys()); number++) {
                 byte[] key = Corpus.key(number);
                 byShard.putAll(shardOf(key), List.of(key, corpus.value(number, 1)));
             }
             for (int shard : byShard.keySet()) {
-                pipeline.add(primary(shard).mset(byShard.get(shard)));
+                pipeline.add(set(shard, byShard.get(shard)));
             }
             while (pipeline.size() > LOAD_PIPELINE) {
                 pipeline.remove().join();
             }
         }
         pipeline.forEach(CompletableFuture::join);
-        for (int shard = 0; shard < shards(); shard++) {
-            primary(shard)
-                    .awaitReplicas(Math.min(COPIES, ports.size() - shard * COPIES) - 1)
-                    .join();
+        if (peer.replicates()) {
+            clients.getLast()
+                    .shards
+                    .forEach(copies ->
+                            copies.getFirst().awaitReplicas(copies.size() - 1).join());
         }
     }
 
@@ -134,12 +149,16 @@ final class ValkeyTarget implements Target, Contender {
         return readMessages.sum();
     }
 
-    private ValkeyConnection primary(int shard) {
-        return clients.getLast().shards.get(shard).getFirst();
+    private CompletableFuture<?> set(int shard, List<byte[]> keysAndValues) {
+        List<PeerConnection> copies = clients.getLast().shards.get(shard);
+        return CompletableFuture.allOf(copies.stream()
+                .limit(peer.replicates() ? 1 : copies.size())
+                .map(copy -> copy.set(keysAndValues))
+                .toArray(CompletableFuture[]::new));
     }
 
     private int shards() {
-        return Math.ceilDiv(ports.size(), COPIES);
+        return ports.size() / copiesOn(ports.size());
     }
 
     @Override
@@ -149,7 +168,7 @@ final class ValkeyTarget implements Target, Contender {
 
     @Override
     public CompletableFuture<?> write(byte[] key, byte[] value) {
-        return primary(shardOf(key)).mset(List.of(key, value));
+        return set(shardOf(key), List.of(key, value));
     }
 
     @Override
@@ -178,27 +197,40 @@ final class ValkeyTarget implements Target, Contender {
 
     private final class Client implements Reader {
         /** The copies of each, the primary first. */
-        private final List<List<ValkeyConnection>> shards;
+        private final List<List<PeerConnection>> shards;
+
+        /** Those connections, and as many more sets of them as this client stands for other clients. */
+        private final List<List<List<PeerConnection>>> sets;
 
         private final @Nullable TrackedValues tracked;
         private int turn;
 
-        Client(EventLoop loop) {
-            tracked = setup.cacheBytes() > 0 ? new TrackedValues(setup.cacheBytes()) : null;
-            SslContext tls = setup.clientTls();
-            shards = Lists.partition(
-                    ports.stream()
-                            .map(port -> new ValkeyConnection(loop, port, valueBytes, tls, tracked))
-                            .toList(),
-                    COPIES);
+        Client(EventLoop loop, int connections) {
+            tracked = peer.cacheBytes() > 0 ? new TrackedValues(peer.cacheBytes()) : null;
+            PeerCertificate certificate = peer.certificate();
+            SslContext tls = certificate == null ? null : certificate.forClient();
+            sets = Stream.generate(() -> connectToAll(loop, tls))
+                    .limit(connections)
+                    .toList();
+            shards = sets.getFirst();
+        }
+
+        private List<List<PeerConnection>> connectToAll(EventLoop loop, @Nullable SslContext tls) {
+            List<PeerConnection> all = new ArrayList<>();
+            for (int port : ports) {
+                all.add(peer.connection(tracked));
+                all.getLast().connect(loop, port, tls);
+            }
+            return Lists.partition(all, copiesOn(all.size()));
         }
 
         /** The copy that owes this client the least; idle ones take turns. */
-        private ValkeyConnection copyOf(int shard) {
-            List<ValkeyConnection> copies = shards.get(shard);
-            ValkeyConnection best = copies.get(turn % copies.size());
+        private PeerConnection copyOf(int shard) {
+            List<PeerConnection> copies =
+                    sets.get(ThreadLocalRandom.current().nextInt(sets.size())).get(shard);
+            PeerConnection best = copies.get(turn % copies.size());
             for (int i = 1; i < copies.size(); i++) {
-                ValkeyConnection other = copies.get((turn + i) % copies.size());
+                PeerConnection other = copies.get((turn + i) % copies.size());
                 best = other.unanswered() < best.unanswered() ? other : best;
             }
             readMessages.increment();
@@ -207,13 +239,13 @@ final class ValkeyTarget implements Target, Contender {
 
         @Override
         public CompletableFuture<Answer> read(List<byte[]> keys) {
-            turn = (turn + 1) % COPIES;
+            turn = (turn + 1) % copiesOn(ports.size());
             CompletableFuture<byte[][]> values = tracked == null ? fetch(keys) : tracked.read(keys, this::fetch);
             return values.thenApply(found -> new Answer(Arrays.asList(found), 1, 0));
         }
 
         private CompletableFuture<byte[][]> fetch(List<byte[]> keys) {
-            return shards.size() == 1 ? copyOf(0).mget(keys) : scatter(keys);
+            return shards.size() == 1 ? copyOf(0).get(keys) : scatter(keys);
         }
 
         private CompletableFuture<byte[][]> scatter(List<byte[]> keys) {
@@ -229,7 +261,7 @@ final class ValkeyTarget implements Target, Contender {
                 replies.add(
                         parts.get(shard).isEmpty()
                                 ? CompletableFuture.completedFuture(new byte[0][])
-                                : copyOf(shard).mget(parts.get(shard)));
+                                : copyOf(shard).get(parts.get(shard)));
             }
             return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
                     .thenApply(_ -> {
