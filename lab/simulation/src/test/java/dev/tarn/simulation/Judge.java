@@ -44,12 +44,13 @@ final class Judge {
     }
 
     void served(long number, Version version) {
-        numbers.put(number, List.of(version));
+        mayServe(number, List.of(version));
     }
 
-    /** After a command whose outcome is unknown, any later number may be any of these. */
-    void mayServe(List<Version> versions) {
-        numbers.put(numbers.lastKey() + 1, versions);
+    /** After a command whose outcome is unknown, any number from this one on may be any of these. */
+    void mayServe(long from, List<Version> versions) {
+        numbers.tailMap(from).clear();
+        numbers.put(from, versions);
     }
 
     /** @param ownWrites how many of the writes the reader's session made itself */

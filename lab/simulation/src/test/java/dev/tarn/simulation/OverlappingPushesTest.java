@@ -2,9 +2,11 @@ package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import java.util.List;
@@ -64,6 +66,43 @@ class OverlappingPushesTest {
                                 .map(server -> quiet.ask(server, key).stamp()))
                         .containsOnly(Quiet.ABSENT);
             }
+        });
+    }
+
+    /** H152. A version from when the clock was ahead gives later pushes its as-of time, so only their cuts order them. */
+    @Test
+    void aPushWithALaterCutIsNotOvertaken() {
+        Quiet.play(quiet -> {
+            quiet.put(KEY, 1);
+            quiet.world.log.setClockSkewMs(100_000);
+            quiet.push(AsOf.NOW, 1);
+            quiet.world.log.setClockSkewMs(0);
+            Cut earlier = quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET));
+            quiet.put(KEY, 2);
+            PushJob later = hold(quiet, 3);
+
+            quiet.push(AsOf.cut(earlier), 2);
+            activate(quiet, later);
+            assertThat(quiet.read(PUSHED_KEY, ReadOptions.DEFAULT)).isEqualTo(3);
+        });
+    }
+
+    /** H152. The earlier cut has the later time. */
+    @Test
+    void norIsItIfTheClockWasAheadForTheOtherPush() {
+        Quiet.play(quiet -> {
+            quiet.put(KEY, 1);
+            quiet.world.log.setClockSkewMs(100_000);
+            PushJob earlier = hold(quiet, 2);
+            quiet.world.log.setClockSkewMs(0);
+            quiet.put(KEY, 2);
+            Quiet.Written later = quiet.write(AsOf.cut(quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET))), 3);
+
+            activate(quiet, earlier);
+            long asOfMs = States.currentVersion(quiet.dataset()).getAsOfMs();
+            quiet.await(later.job().commit(later.tasks()));
+            assertThat(quiet.read(PUSHED_KEY, ReadOptions.DEFAULT)).isEqualTo(3);
+            assertThat(States.currentVersion(quiet.dataset()).getAsOfMs()).isEqualTo(asOfMs);
         });
     }
 

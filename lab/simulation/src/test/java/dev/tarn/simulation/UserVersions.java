@@ -83,8 +83,8 @@ final class UserVersions {
         if (inDoubt) {
             return List.of();
         }
-        List<Runnable> choices =
-                new ArrayList<>(List.of(this::cut, this::begin, this::begin, this::rollBack, this::rollBackTo));
+        List<Runnable> choices = new ArrayList<>(
+                List.of(this::cut, this::begin, this::begin, this::rollBack, this::rollBackTo, this::overlap));
         if (!jobs.isEmpty()) {
             Job job = world.pick(jobs);
             Runnable activate = () -> activate(job);
@@ -95,6 +95,16 @@ final class UserVersions {
             }
         }
         return choices;
+    }
+
+    /** Chance alone seldom serves a push over a version that came after its seal. */
+    private void overlap() {
+        int others = jobs.size();
+        begin();
+        begin();
+        List<Job> both = List.copyOf(jobs.subList(others, jobs.size()));
+        both.forEach(this::hold);
+        both.stream().filter(job -> job.held && !inDoubt).forEach(this::activate);
     }
 
     private void cut() {
@@ -159,10 +169,8 @@ final class UserVersions {
         CompletableFuture<PushResult> served = job.held
                 ? client.admin().releasePush(RandomUser.DATASET, idOf(job)).thenCompose(_ -> job.push.awaitDone())
                 : job.push.commit(List.of(job.written), PushJob.Option.CONFIRM);
-        serve("activate", job, served.thenApply(PushResult::version)).ifPresent(number -> {
-            canary = null;
-            becomes(number, versionOf(job));
-        });
+        serve("activate", job, served.thenApply(PushResult::version))
+                .ifPresent(number -> becomes(number, versionOf(job)));
     }
 
     private Optional<Long> serve(String what, Job job, CompletableFuture<Long> command) {
@@ -218,8 +226,10 @@ final class UserVersions {
     private void becomes(long number, Version version) {
         told.put(number, version);
         current = version;
+        canary = null;
         wayBack.tailMap(firstNumberOf(version)).clear();
         wayBack.put(firstNumberOf(version), version);
+        writes.putLateWhereAbsent(version);
     }
 
     private long firstNumberOf(Version version) {
@@ -233,7 +243,7 @@ final class UserVersions {
             judge.served(number.get(), version);
         } else if (!isRefusal(command)) {
             inDoubt = true;
-            judge.mayServe(List.of(current, version));
+            judge.mayServe(Math.max(told.lastKey(), canaryNumber) + 1, List.of(current, version));
         }
         return number;
     }

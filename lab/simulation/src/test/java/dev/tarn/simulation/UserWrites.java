@@ -32,7 +32,20 @@ final class UserWrites {
 
     /** @param calm whether its first outcome is sure to be known */
     void write(boolean calm) {
-        Write write = draw(ids || calm);
+        send(draw(ids || calm));
+    }
+
+    /** Only a late write shows whether an absent key's delete is remembered. */
+    void putLateWhereAbsent(Oracle.Version version) {
+        for (int key = 0; key < Oracle.KEYS; key++) {
+            int made = oracle.writes().size();
+            if (oracle.ordered() && oracle.read(version, key, made) == null) {
+                send(new Write(key, Change.PUT, Map.of("order", 1L, "required", made + 1L)));
+            }
+        }
+    }
+
+    private void send(Write write) {
         oracle.add(write);
         int index = oracle.writes().size() - 1;
         world.scheduler.note(() -> "user: write %d is %s of key %d, %s"
@@ -55,7 +68,8 @@ final class UserWrites {
     }
 
     private Write draw(boolean mayMerge) {
-        int key = world.random.nextInt(Oracle.KEYS);
+        // High keys rest through several versions, so that no write hides what those did to them.
+        int key = world.random.nextInt(world.random.nextInt(Oracle.KEYS) + 1);
         long stamp = oracle.writes().size() + 1L;
         return switch (world.random.nextInt(mayMerge ? 8 : 6)) {
             case 0, 1 -> new Write(key, Change.PUT, Map.of("order", someOrder(), "required", stamp));

@@ -51,7 +51,7 @@ final class RollbackRules {
             wayBack.ifPresent(version -> restored.setPreviousPush(version.getPushId()));
         }
         if (!VersionRules.highest(added.getCutList(), current.getCutList()).equals(current.getCutList())) {
-            VersionRules.abortOvertaken(dataset, added);
+            VersionRules.abortOvertaken(state, dataset, added);
         }
         DeleteRules.outdate(state, dataset);
         VersionRules.evict(state, dataset);

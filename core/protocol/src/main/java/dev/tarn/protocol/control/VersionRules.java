@@ -95,7 +95,7 @@ final class VersionRules {
         } else {
             CanaryRules.begin(dataset, push, version);
         }
-        abortOvertaken(dataset, version);
+        abortOvertaken(state, dataset, version);
         evict(state, dataset);
     }
 
@@ -134,13 +134,15 @@ final class VersionRules {
         return dataset;
     }
 
-    static void abortOvertaken(Dataset.Builder dataset, Version version) {
+    static void abortOvertaken(ClusterState.Builder state, Dataset.Builder dataset, Version version) {
         boolean beganEarlier = true;
         for (Push push : List.copyOf(dataset.getPushesList())) {
             beganEarlier &= push.getId() != version.getPushId();
             boolean older =
                     push.getAsOfMs() < version.getAsOfMs() || (push.getAsOfMs() == version.getAsOfMs() && beganEarlier);
-            if (States.running(push)
+            if (States.running(push) && States.inFormat(state, 4) && isNewerByCut(push, version)) {
+                PushRules.replace(dataset, push.toBuilder().setAsOfMs(Math.max(push.getAsOfMs(), version.getAsOfMs())));
+            } else if (States.running(push)
                     && (older
                             || !highest(push.getCutList(), version.getCutList()).equals(push.getCutList()))) {
                 String reason = "Version " + version.getNumber() + " overtook it with more recent data";
@@ -151,6 +153,14 @@ final class VersionRules {
                                 .setFailure(PushFailure.newBuilder().setMessage(reason)));
             }
         }
+    }
+
+    /** A push as of a cut or of now got its time from a clock that may have been wrong, so its cut decides. */
+    private static boolean isNewerByCut(Push push, Version version) {
+        return push.getOverStream()
+                && !push.hasEventsFromMs()
+                && !push.getCutList().equals(version.getCutList())
+                && highest(push.getCutList(), version.getCutList()).equals(push.getCutList());
     }
 
     /** Makes a kept version current again, as the successor of the newest. It then has only its new number. */

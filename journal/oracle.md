@@ -1,0 +1,46 @@
+# An oracle that shares no rule with the product
+
+**Problem.** The simulation's `Truth` learns of versions by calling the real control fold, and reads offsets from the log. A wrong rule about versions is therefore
+on both sides of its comparison, as W41 was. Its schedules also drew only puts, sets and deletes, and pushes as of `now`. Most of the past bugs were in what it didn't draw.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A second fold over the control log, and a replay of the stream's records | Not built. It must parse both formats, and both are changing. A controller that logs a wrong result would also fool it |
+| A search over all orders of concurrent writes, as a checker of linearizability makes | Not built. `Truth` already covers concurrent writers, and the missing rules are about versions |
+| **One user who knows the order of its own actions** | Chosen |
+
+The user sends each write until it is saved, and takes cuts only between writes. A cut is then just a count of writes, and the oracle needs no offset, partition or
+checkpoint. It takes only version numbers from the cluster. A number that the user was never told must read as the number before it, which is exactly the promise of a checkpoint.
+
+Two things needed care:
+
+- **An addition whose outcome is unknown** can be sent again only with an id, but ids keep the stream for 12 minutes, so nothing would ever be trimmed. A third of the schedules
+  use ids. The others send only puts, sets and deletes while faults may strike.
+- **A command whose outcome is unknown** may take effect later. The judge then accepts either version under any later number, and the user changes no more versions.
+
+## What it found
+
+It found H152 within 200 seeds, and H153 in the next 100. Neither gave a wrong answer: each refused a valid push. Writing the oracle also showed that the manual didn't say where a plain
+rollback goes after `--to`, so that one rule was taken from the product's comment, and added to the manual.
+
+The first hundred seeds made 475 activations, 280 rollbacks, 108 canaries and 425 cuts, and judged 147,573 answers of six keys. They took 381 CPU-seconds. Stopping the other dataset's traffic
+brought the next hundred to 283.
+
+## Planted bugs
+
+Each was one edit to the product, run from seed 1.
+
+| Planted | First seed that failed |
+|---|--:|
+| A rollback keeps the newer version's cut | 1 |
+| A second rollback brings back the push that the first rejected | 4 |
+| A rollback from a checkpoint goes to the push beneath it | 82 |
+| Checkpoints ignore pins | 11 |
+| Of two writes with equal order, the earlier wins | 1 |
+| Write ids are forgotten after 2 s | 1 |
+| A push drops the ordered deletes | 4 |
+| A held push keeps the deletes of a version that has since been replaced | None of 100 at first; then 3 |
+
+The last plant needed three changes, of which the first alone caught nothing: a late put to every absent key after each swap, keys that are seldom written, and a step that holds two pushes before it activates either.
