@@ -109,6 +109,10 @@ public final class FeedChunk {
         return frame.bytes();
     }
 
+    public int size() {
+        return frame.size();
+    }
+
     public long from() {
         return frame.from();
     }

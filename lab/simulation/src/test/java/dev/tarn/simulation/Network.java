@@ -73,11 +73,7 @@ final class Network {
                         address,
                         timeoutMs,
                         listener -> lost ? new CompletableFuture<>() : listener.handle(call));
-                reply.thenApply(value -> value.getStreamFeed().getChunk()).thenAccept(chunk -> {
-                    if (!chunk.isEmpty()) {
-                        streams.check(call.getFetchStream(), chunk);
-                    }
-                });
+                reply.thenAccept(value -> streams.check(call, value));
                 if (TRACE_CALLS) {
                     reply.whenComplete(
                             (value, failure) -> scheduler.note(() -> "call: " + caller.machine.name() + " to " + address

@@ -1,5 +1,7 @@
 package dev.tarn.simulation;
 
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.Call;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
@@ -46,8 +48,19 @@ final class StreamAudit {
         return appendTimesMs.get(new Stream(datasetId, partition)).get(offset);
     }
 
+    void check(Call call, Reply reply) {
+        check(call.getFetchStream(), reply.getStreamFeed().getChunk());
+        List<Reply> polled = reply.getStreamReplies().getRepliesList();
+        for (int i = 0; i < polled.size(); i++) {
+            check(call.getPollStreams().getStreams(i), polled.get(i).getStreamFeed().getChunk());
+        }
+    }
+
     /** A reply may hold what was asked for and one more stored chunk, which is as large and one more write. */
-    void check(FetchStream fetch, ByteString encoded) {
+    private void check(FetchStream fetch, ByteString encoded) {
+if (encoded.isEmpty()) {
+return;
+}
         FeedChunk chunk = FeedChunk.parse(encoded);
         long limit = 2L * (Math.max(sizes.liveChunk(), sizes.bulkChunk()) + largestRecordBytes + 4 * OVERHEAD_BYTES);
         scheduler.check(encoded.size() <= limit, () -> "A feed chunk has " + encoded.size() + " bytes, over " + limit);

@@ -362,6 +362,7 @@ public final class ServerCore implements CallHandler {
     private CompletableFuture<Reply> answer(Call call, long arrivedMs) {
         return switch (call.getKindCase()) {
             case FETCH_STREAM -> feeds.answer(call.getFetchStream(), arrivedMs);
+            case POLL_STREAMS -> feeds.answer(call.getPollStreams(), arrivedMs);
             case FETCH_BASE -> feeds.answer(call.getFetchBase());
             case FETCH_CODING -> feeds.answer(call.getFetchCoding());
             case SCAN_ROWS -> feeds.answer(call.getScanRows());

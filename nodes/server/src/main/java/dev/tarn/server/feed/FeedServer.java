@@ -6,6 +6,7 @@ import dev.tarn.proto.Digest;
 import dev.tarn.proto.FetchBase;
 import dev.tarn.proto.FetchCoding;
 import dev.tarn.proto.FetchStream;
+import dev.tarn.proto.PollStreams;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.proto.StreamFeed;
@@ -35,9 +36,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers other nodes from this server's replicas. Call it on the loop alone. */
 public final class FeedServer {
+    private static final int CHUNKS_PER_REPLY = 4;
+
     private final Resources resources;
     private final Replicas replicas;
     private final Budget outbound;
@@ -52,32 +56,20 @@ public final class FeedServer {
         scans = new RowScans(resources, outbound);
     }
 
+    public CompletableFuture<Reply> answer(PollStreams poll, long arrivedMs) {
+        long replyBytes = (long) CHUNKS_PER_REPLY * resources.sizes().liveChunk();
+        return new SharedPoll(this, resources.loop(), poll, arrivedMs, replyBytes).run();
+    }
+
+    /** For probes, copies, embedded readers, and followers of release 0.3.0. */
     public CompletableFuture<Reply> answer(FetchStream fetch, long arrivedMs) {
         if (!fetch.hasLossesAccepted()) {
             throw OldPrograms.refusal();
         }
-        HostedReplica asked = find(fetch.getDatasetId(), fetch.getPartition());
-        if (fetch.getProbe() && asked.state() instanceof ReplicaState.Halted(Halt halt) && halt.logLost()) {
-            return CompletableFuture.completedFuture(
-                    reply(StreamFeed.newBuilder().setIncomplete(true).setLost(LossWitnesses.testimony(asked, halt))));
-        }
-        HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
-        refuseOldReader(replica, fetch);
-        long from = checkOffset(fetch.getFrom());
-        boolean sameHistory = fetch.getLossesAccepted() == replica.lossesAccepted();
         if (fetch.getProbe()) {
-            StreamFeed.Builder feed = sameHistory
-                    ? standing(replica, arrivedMs)
-                    : StreamFeed.newBuilder().setIncomplete(true);
-            replica.bases()
-                    .whole()
-                    .forEach(base -> feed.addWholeBases(base.push().getId()));
-            feed.putAllPartialBases(replica.bases().partial());
-            return CompletableFuture.completedFuture(reply(feed));
+            return CompletableFuture.completedFuture(reply(probe(fetch, arrivedMs)));
         }
-        if (!sameHistory) {
-            throw lacks("the stream as it is after the same accepted losses");
-        }
+        HostedReplica replica = feeder(fetch);
         if (fetch.getRebuild()) {
             return copy(
                     Budget.Use.REBUILD,
@@ -92,17 +84,46 @@ public final class FeedServer {
         }
         Replica view = replica.view();
         long freshAsOfMs = view.freshAsOfMs();
-        int liveChunk = resources.sizes().liveChunk();
-        int maxBytes = fetch.getMaxBytes() > 0 ? Math.min(fetch.getMaxBytes(), liveChunk) : liveChunk;
+
         CompletableFuture<Boolean> news = replica.waiters()
                 .until(
-                        () -> replica.position() > from || view.freshAsOfMs() > freshAsOfMs,
+                        () -> replica.position() > fetch.getFrom() || view.freshAsOfMs() > freshAsOfMs,
                         Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS));
         Executor work = (fetch.getEmbedded() ? resources.bulk() : resources.live()).work();
-        Supplier<CompletableFuture<Reply>> step = () -> read(replica, fetch, arrivedMs, work, maxBytes);
+        Supplier<CompletableFuture<Reply>> step = () -> read(replica, fetch, arrivedMs, work, liveBytes(fetch));
         return fetch.getEmbedded()
                 ? embedded.feed(fetch.getDatasetId(), news, step)
                 : news.thenCompose(_ -> step.get());
+    }
+
+    private StreamFeed.Builder probe(FetchStream fetch, long arrivedMs) {
+        HostedReplica asked = find(fetch.getDatasetId(), fetch.getPartition());
+        if (asked.state() instanceof ReplicaState.Halted(Halt halt) && halt.logLost()) {
+            return StreamFeed.newBuilder().setIncomplete(true).setLost(LossWitnesses.testimony(asked, halt));
+        }
+        HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
+        refuseOldReader(replica, fetch);
+        StreamFeed.Builder feed = fetch.getLossesAccepted() == replica.lossesAccepted()
+                ? standing(replica, arrivedMs)
+                : StreamFeed.newBuilder().setIncomplete(true);
+        replica.bases().whole().forEach(base -> feed.addWholeBases(base.push().getId()));
+        return feed.putAllPartialBases(replica.bases().partial());
+    }
+
+    /** Throws unless this server has a replica whose stream the caller may take. */
+    HostedReplica feeder(FetchStream fetch) {
+        HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
+        refuseOldReader(replica, fetch);
+        checkOffset(fetch.getFrom());
+        if (fetch.getLossesAccepted() != replica.lossesAccepted()) {
+            throw lacks("the stream as it is after the same accepted losses");
+        }
+        return replica;
+    }
+
+    int liveBytes(FetchStream fetch) {
+        int liveChunk = resources.sizes().liveChunk();
+        return fetch.getMaxBytes() > 0 ? Math.min(fetch.getMaxBytes(), liveChunk) : liveChunk;
     }
 
     /** Release 0.3.0 knows neither a tombstone's bound nor a resealed push, so it would fold other rows than the servers. */
@@ -126,15 +147,16 @@ public final class FeedServer {
     private static CompletableFuture<Reply> read(
             HostedReplica replica, FetchStream fetch, long arrivedMs, Executor executor, int maxBytes) {
         if (fetch.getFrom() >= replica.position()) {
-            return CompletableFuture.completedFuture(reply(standing(replica, arrivedMs)));
+            return CompletableFuture.completedFuture(feed(replica, null, arrivedMs));
         }
         return replica.jobs()
                 .use(replica.activity(), executor, () -> replica.stream().readFeed(fetch.getFrom(), maxBytes))
-                .thenApply(chunk -> withChunk(standing(replica, arrivedMs), chunk));
+                .thenApply(chunk -> feed(replica, chunk, arrivedMs));
     }
 
-    private static Reply withChunk(StreamFeed.Builder feed, FeedChunk chunk) {
-        return reply(feed.setChunk(chunk.encoded()));
+    static Reply feed(HostedReplica replica, @Nullable FeedChunk chunk, long arrivedMs) {
+        StreamFeed.Builder feed = standing(replica, arrivedMs);
+        return reply(chunk == null ? feed : feed.setChunk(chunk.encoded()));
     }
 
     private static StreamFeed.Builder standing(HostedReplica replica, long arrivedMs) {

@@ -16,8 +16,8 @@ import dev.tarn.server.host.Host;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.work.Activity;
-import dev.tarn.server.work.Resources.Lane;
 import dev.tarn.store.StreamState;
+import dev.tarn.store.StreamStore;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -41,6 +41,9 @@ public final class LogReader {
     private final Runnable onFailure;
     private final ExpiryLimits expiry;
     private final LogEnds.Watch ends;
+
+    /** Counted on each beat. Only speed depends on it. */
+    private volatile int followers;
     /** The first is being written. There are more only after it has had to wait for the control state. */
     private final Queue<Batch> batches = new ArrayDeque<>();
 
@@ -98,6 +101,12 @@ public final class LogReader {
     private void heartbeat() {
         long sentMs = host.nowMs();
         long held = replica.position();
+        followers = States.placement(
+                                replica.dataset(),
+                                host.holder().region(),
+                                replica.id().partition())
+                        .getReplicasCount()
+                - 1;
         Topic topic = Topic.stream(replica.dataset());
         // On the same tick for all of this server's partitions, so that they travel in one request.
         long nextMs = (Math.floorDiv(sentMs, HEARTBEAT_MS) + 1) * HEARTBEAT_MS;
@@ -238,15 +247,18 @@ public final class LogReader {
         DatasetView view = host.catalog().dataset(replica.id().datasetId());
         boolean schemasCurrent = view != null && view.controlFreshAsOfMs(view.currentVersion()) > batch.savedByMs();
         RecordScreen screen = replica.screen();
+        StreamStore store = replica.stream();
+        StreamWriter writer = replica.writer();
         Supplier<StreamWriter.Written> job = () -> {
             host.room().takeForStream(replica.id().datasetId(), batch.bytes());
-            return replica.writer().write(batch.records(), screen, schemasCurrent);
+            StreamWriter.Written written = writer.write(batch.records(), screen, schemasCurrent);
+            written.chunks().forEach(chunk -> replica.owner().recentChunks().add(store, chunk, followers));
+            return written;
         };
         // Catching up isn't paced: a replica does that from the log only while no peer serves with more.
-        Lane lane = replica.view().caughtUp()
-                ? host.resources().live()
-                : host.resources().bulk();
-        return replica.jobs().change(activity, lane.work(), job);
+        return replica.view().caughtUp()
+                ? replica.jobs().changeLive(activity, batch.bytes(), job)
+                : replica.jobs().change(activity, host.resources().bulk().work(), job);
     }
 
     private void wrote(Batch batch, StreamWriter.Written written) {

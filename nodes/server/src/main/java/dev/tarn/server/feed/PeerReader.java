@@ -2,6 +2,7 @@ package dev.tarn.server.feed;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchStream;
+import dev.tarn.proto.StreamFeed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.StreamRecords;
@@ -15,7 +16,9 @@ import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources.Lane;
 import dev.tarn.store.FeedChunk;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds a replica with chunks from another's store: the live feed, a catch-up and a rebuild alike. */
@@ -30,6 +33,11 @@ public final class PeerReader {
     private final Consumer<Ending> onEnd;
     /** What the peer has taken since is the live stream. */
     private final long backlogEnd;
+
+    private final Polled polled = new Polled();
+
+    /** Null unless this is a server that follows a leader. */
+    private final LeaderLinks.@Nullable Link link;
 
     private Answer latest;
     private @Nullable Lap lap;
@@ -59,6 +67,7 @@ public final class PeerReader {
         latest = peer;
         backlogEnd = peer.position();
         replica.freshOnceAt(peer.position(), peer.freshAsOfMs());
+        link = leader && !host.embedded() ? replica.owner().leaderLinks().join(peer.address(), polled) : null;
         next();
     }
 
@@ -73,6 +82,9 @@ public final class PeerReader {
 
     public void close() {
         activity.stop();
+        if (link != null) {
+            link.leave(polled);
+        }
     }
 
     private void next() {
@@ -81,6 +93,14 @@ public final class PeerReader {
             return;
         }
         boolean bulk = !leader || (!replica.view().caughtUp() && replica.position() < latest.position());
+        if (!bulk && link != null) {
+            link.poll(polled);
+        } else {
+            fetchAlone(bulk);
+        }
+    }
+
+    private void fetchAlone(boolean bulk) {
         // A replica must gain on its stream, which may run faster than the budget for copies.
         boolean paced = bulk && (host.embedded() || (!replica.view().caughtUp() && replica.position() < backlogEnd));
         CompletableFuture<Step> step = paced
@@ -98,40 +118,45 @@ public final class PeerReader {
     private CompletableFuture<Step> fetch(boolean bulk, boolean paced) {
         Lane lane = bulk ? host.resources().bulk() : host.resources().live();
         Call call = Call.newBuilder()
-                .setFetchStream(FetchStream.newBuilder()
-                        .setDatasetId(replica.id().datasetId())
-                        .setPartition(replica.id().partition())
-                        .setFormat(FeedChunk.FORMAT)
-                        .setRecordFormat(StreamRecords.FORMAT)
-                        .setFrom(replica.position())
-                        .setLossesAccepted(replica.lossesAccepted())
-                        .setWaitMs(bulk ? 0 : Timing.POLL_WAIT_MS)
-                        .setMaxBytes(bulk ? 0 : replica.owner().liveChunkBytes())
-                        .setEmbedded(host.embedded())
-                        .setRebuild(paced))
+                .setFetchStream(
+                        request(bulk).setWaitMs(bulk ? 0 : Timing.POLL_WAIT_MS).setRebuild(paced))
                 .build();
         long sentMs = host.nowMs();
         long pollTimeoutMs = host.embedded() ? Timing.EMBEDDED_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS;
         return lane.transport()
                 .call(address(), call, bulk ? Timing.BULK_TIMEOUT_MS : pollTimeoutMs)
                 .thenComposeAsync(
-                        reply -> store(Answer.of(host, address(), reply.getStreamFeed(), sentMs), lane),
+                        reply -> store(Answer.of(host, address(), reply.getStreamFeed(), sentMs), bulk),
                         host.resources().loop());
     }
 
-    private CompletableFuture<Step> store(Answer answer, Lane lane) {
+    private FetchStream.Builder request(boolean bulk) {
+        return FetchStream.newBuilder()
+                .setDatasetId(replica.id().datasetId())
+                .setPartition(replica.id().partition())
+                .setFormat(FeedChunk.FORMAT)
+                .setRecordFormat(StreamRecords.FORMAT)
+                .setFrom(replica.position())
+                .setLossesAccepted(replica.lossesAccepted())
+                .setMaxBytes(bulk ? 0 : replica.owner().liveChunkBytes())
+                .setEmbedded(host.embedded());
+    }
+
+    private CompletableFuture<Step> store(Answer answer, boolean bulk) {
         if (!answer.feed().getExact() && host.needsExactFeed()) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "Its stream was stored by an earlier release");
         }
         if (answer.feed().getChunk().isEmpty()) {
             return CompletableFuture.completedFuture(new Step(answer, true));
         }
-        return replica.jobs().change(activity, lane.work(), () -> {
-            host.room()
-                    .takeForStream(
-                            replica.id().datasetId(), answer.feed().getChunk().size());
+        int bytes = answer.feed().getChunk().size();
+        Supplier<Step> job = () -> {
+            host.room().takeForStream(replica.id().datasetId(), bytes);
             return new Step(answer, replica.writer().write(parse(answer)));
-        });
+        };
+        return bulk
+                ? replica.jobs().change(activity, host.resources().bulk().work(), job)
+                : replica.jobs().changeLive(activity, bytes, job);
     }
 
     private static FeedChunk parse(Answer answer) {
@@ -145,13 +170,13 @@ public final class PeerReader {
     }
 
     private void stepped(Step step, boolean bulk) {
-        latest = step.answer();
+        int bytes = step.answer().feed().getChunk().size();
+        // The chunk would keep the whole reply on the heap.
+        latest = bytes == 0 ? step.answer() : step.answer().withoutChunk();
         if (latest.feed().getRationed()) {
             replica.view().markRationed(host.nowMs());
         }
-        host.count(
-                bulk ? Count.STREAM_FROM_COPY : Count.STREAM_FROM_LEADER,
-                latest.feed().getChunk().size());
+        host.count(bulk ? Count.STREAM_FROM_COPY : Count.STREAM_FROM_LEADER, bytes);
         replica.freshOnceAt(latest.position(), latest.freshAsOfMs());
         if (!step.taken() && !replica.writer().isPausedAtHold()) {
             onEnd.accept(Ending.NEEDS_LOG);
@@ -192,6 +217,40 @@ public final class PeerReader {
         } else {
             replica.troubles().note("can't take the feed of " + address(), failure.getMessage());
             onEnd.accept(Ending.FAILED);
+        }
+    }
+
+    /** A fault in here is this replica's alone, and doesn't reach those that share its poll. */
+    private final class Polled implements LeaderLinks.Follower {
+        @Override
+        public FetchStream request() {
+            return PeerReader.this.request(false).setLagMs(replica.lagMs()).build();
+        }
+
+        @Override
+        public void answered(StreamFeed feed, long sentMs) {
+            activity.guard(() -> {
+                try {
+                    CompletableFuture<Step> step = store(Answer.of(host, address(), feed, sentMs), false);
+                    if (step.state() == Future.State.SUCCESS) {
+                        stepped(step.resultNow(), false);
+                    } else {
+                        activity.when(step, done -> stepped(done, false), PeerReader.this::failed);
+                    }
+                } catch (TarnException e) {
+                    failed(e);
+                }
+            });
+        }
+
+        @Override
+        public void refused(TarnException failure) {
+            activity.guard(() -> failed(failure));
+        }
+
+        @Override
+        public void pollAlone() {
+            activity.guard(() -> fetchAlone(false));
         }
     }
 }

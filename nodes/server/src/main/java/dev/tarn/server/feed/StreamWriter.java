@@ -74,7 +74,7 @@ public final class StreamWriter {
     }
 
     /** {@code skipped} says, for each malformed record, which and why. */
-    record Written(Obstacle obstacle, List<String> skipped) {}
+    record Written(Obstacle obstacle, List<String> skipped, List<FeedChunk> chunks) {}
 
     /** @param chunkBytes a chunk that is made from the log ends with the record that passes this */
     public StreamWriter(StreamStore store, Supplier<Dataset> dataset, int chunkBytes) {
@@ -186,6 +186,7 @@ public final class StreamWriter {
                 .mapToLong(record -> record.value().length + ENTRY_GROWTH_BYTES)
                 .sum();
         Draft draft = new Draft(encoder, bytesLeft);
+        List<FeedChunk> chunks = new ArrayList<>();
         Obstacle obstacle = Obstacle.NONE;
         for (LogRecord logged : records) {
             bytesLeft -= logged.value().length + ENTRY_GROWTH_BYTES;
@@ -200,12 +201,12 @@ public final class StreamWriter {
             }
             draft.add(record.get(), logged);
             if (draft.chunk.size() >= chunkBytes) {
-                draft.apply();
+                draft.apply(chunks);
                 draft = new Draft(encoder, bytesLeft);
             }
         }
-        draft.apply();
-        return new Written(obstacle, skipped);
+        draft.apply(chunks);
+        return new Written(obstacle, skipped, chunks);
     }
 
     /** Once no job runs any more. */
@@ -297,9 +298,10 @@ public final class StreamWriter {
             return Optional.ofNullable(last).map(end -> chunk.finish(end.offset() + 1, end.epoch(), clock));
         }
 
-        void apply() {
+        void apply(List<FeedChunk> applied) {
             finish().ifPresent(whole -> {
                 StreamWriter.this.apply(whole);
+                applied.add(whole);
                 lastRun = run;
                 runEnd = whole.to();
             });

@@ -8,6 +8,11 @@ public final class Timing {
     /** A leader that is silent for this long is passed over. */
     public static final long POLL_TIMEOUT_MS = 1_500;
 
+    /** After a reply without records, a poll waits out a heartbeat, so that an idle link costs one reply for each. */
+    static final int QUIET_POLL_WAIT_MS = 1_050;
+
+    static final long QUIET_POLL_TIMEOUT_MS = 1_700;
+
     /** A replica that lags by more doesn't lead. One that has just started serves once it lags by less. */
     public static final long STALE_MS = 2_500;
 

@@ -41,7 +41,9 @@ public record Host(
     }
 
     public void count(Count count, long amount) {
-        count.in(resources.meters()).increment((double) amount);
+        if (amount > 0) {
+            count.in(resources.meters()).increment((double) amount);
+        }
     }
 
     /** An embedded reader can't turn to the log, so it takes any feed until the cluster is in format 3. */

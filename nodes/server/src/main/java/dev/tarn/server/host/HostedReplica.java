@@ -7,6 +7,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.base.Bases;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.feed.LossCheck;
@@ -253,8 +254,14 @@ public final class HostedReplica {
 
     /** Takes a promise that the replica lacks nothing saved before a time, once it has reached a position. */
     public void freshOnceAt(long position, long asOfMs) {
-        requireOpen().freshOnceAt(position, asOfMs);
-        advanced();
+        HostedStream stream = requireOpen();
+        stream.freshOnceAt(position, asOfMs);
+        // Once it has caught up, freshness changes nothing that the controller waits for.
+        if (stream.view.caughtUp()) {
+            wakeWaiters();
+        } else {
+            advanced();
+        }
     }
 
     /** A writer marks a dataset as streamed before its first write. Until then the control state vouches for all. */
@@ -314,14 +321,21 @@ public final class HostedReplica {
 
     /** Tells all who wait for it that its stores may have moved on. */
     void advanced() {
-        hostedStream().ifPresent(stream -> stream.advanced(host.nowMs()));
-        waiters.wake();
-        host.catalog().changed();
+        wakeWaiters();
         List<Object> news = List.of(servesCurrentVersion(), halted(), bases.readyPushes());
         if (!news.equals(lastNews)) {
             lastNews = news;
             host.onNews().run();
         }
+    }
+
+    private void wakeWaiters() {
+        HostedStream stream = open;
+        if (stream != null) {
+            stream.advanced(host.nowMs());
+        }
+        waiters.wake();
+        host.catalog().changed();
     }
 
     public boolean servesCurrentVersion() {
@@ -342,9 +356,12 @@ public final class HostedReplica {
     }
 
     public long lagMs() {
-        return openView()
-                .map(view -> Math.min(host.nowMs() - view.freshAsOfMs(), GetReply.UNKNOWN_LAG_MS))
-                .orElse(GetReply.UNKNOWN_LAG_MS);
+        return Math.min(host.nowMs() - freshAsOfMs(), GetReply.UNKNOWN_LAG_MS);
+    }
+
+    public long freshAsOfMs() {
+        HostedStream stream = open;
+        return stream == null ? Freshness.NEVER : stream.view.freshAsOfMs();
     }
 
     public long position() {

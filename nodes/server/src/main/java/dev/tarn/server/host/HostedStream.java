@@ -78,6 +78,10 @@ public final class HostedStream {
     }
 
     void freshOnceAt(long position, long asOfMs) {
+        if (position <= position()) {
+            view.freshness().advanceTo(asOfMs);
+            return;
+        }
         if (freshOnceAt.size() >= PENDING_FRESHNESS_MARKS) {
             freshOnceAt.pollLastEntry();
         }
@@ -86,9 +90,9 @@ public final class HostedStream {
 
     /** Takes the freshness that its position has earned. */
     void advanced(long nowMs) {
-        NavigableMap<Long, Long> reached = freshOnceAt.headMap(position(), true);
-        reached.values().forEach(view.freshness()::advanceTo);
-        reached.clear();
+        while (!freshOnceAt.isEmpty() && freshOnceAt.firstKey() <= position()) {
+            view.freshness().advanceTo(freshOnceAt.pollFirstEntry().getValue());
+        }
         if (nowMs - view.freshAsOfMs() <= Timing.STALE_MS) {
             view.markCaughtUp();
         }

@@ -22,7 +22,16 @@ public record ReplicaJobs(HostedReplica replica) {
 
     /** For a job that may change a store. An unexpected exception leaves that in doubt, and crashes the activity. */
     public <T> CompletableFuture<T> change(Activity by, Executor executor, Supplier<T> job) {
-        return use(by, executor, job).whenComplete((result, failure) -> {
+        return changing(by, use(by, executor, job));
+    }
+
+    /** The same for a job of the live feed, on about so many bytes. */
+    public <T> CompletableFuture<T> changeLive(Activity by, long bytes, Supplier<T> job) {
+        return changing(by, useLive(by, bytes, job));
+    }
+
+    private <T> CompletableFuture<T> changing(Activity by, CompletableFuture<T> job) {
+        return job.whenComplete((result, failure) -> {
             if (failure == null) {
                 replica.life().guard(replica::advanced);
             } else if (TarnException.from(failure).code() == ErrorCode.INTERNAL) {
@@ -33,12 +42,19 @@ public record ReplicaJobs(HostedReplica replica) {
 
     /** For a job that only reads. */
     public <T> CompletableFuture<T> use(Activity by, Executor executor, Supplier<T> job) {
-        return by.call(FairExecutor.shareOf(executor, replica.id().datasetId()), job)
-                .whenComplete((result, failure) -> {
-                    if (failure != null) {
-                        by.guard(() -> failed(TarnException.from(failure)));
-                    }
-                });
+        return using(by, by.call(FairExecutor.shareOf(executor, replica.id().datasetId()), job));
+    }
+
+    public <T> CompletableFuture<T> useLive(Activity by, long bytes, Supplier<T> job) {
+        return using(by, by.call(replica.owner().liveJobs(), replica.id().datasetId(), bytes, job));
+    }
+
+    private <T> CompletableFuture<T> using(Activity by, CompletableFuture<T> job) {
+        return job.whenComplete((result, failure) -> {
+            if (failure != null) {
+                by.guard(() -> failed(TarnException.from(failure)));
+            }
+        });
     }
 
     private void failed(TarnException cause) {

@@ -9,6 +9,8 @@ import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.base.ReplyArrays;
 import dev.tarn.server.base.SpareBases;
 import dev.tarn.server.delta.RowCursor;
+import dev.tarn.server.feed.LeaderLinks;
+import dev.tarn.server.feed.RecentChunks;
 import dev.tarn.server.feed.Timing;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
@@ -16,6 +18,7 @@ import dev.tarn.server.scan.RowScans;
 import dev.tarn.server.space.Room;
 import dev.tarn.server.space.Sweeper;
 import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.JobBatches;
 import dev.tarn.server.work.Resources;
 import java.util.Collection;
 import java.util.HashMap;
@@ -46,6 +49,9 @@ public final class Replicas {
     private final Sweeper sweeper;
     private final SpareBases spares;
     private final ReplyArrays replyArrays;
+    private final JobBatches liveJobs;
+    private final LeaderLinks leaderLinks;
+    private final RecentChunks recentChunks;
     private final long startedMs;
     private final NavigableMap<ReplicaId, HostedReplica> hosted = new TreeMap<>();
     private final NavigableMap<ReplicaId, Dataset> assigned = new TreeMap<>();
@@ -64,6 +70,10 @@ public final class Replicas {
         activity = new Activity(host.resources().loop());
         spares = new SpareBases(host, activity, this::sweepSoon);
         replyArrays = new ReplyArrays(host.resources().sizes().pushChunk());
+        Resources resources = host.resources();
+        liveJobs = new JobBatches(resources.loop(), resources.live().work());
+        leaderLinks = new LeaderLinks(resources.loop(), resources.live().transport());
+        recentChunks = new RecentChunks(resources.loop(), resources.machine().heapBytes());
         sweeper = new Sweeper(
                 host,
                 activity,
@@ -204,6 +214,18 @@ public final class Replicas {
 
     public ReplyArrays replyArrays() {
         return replyArrays;
+    }
+
+    JobBatches liveJobs() {
+        return liveJobs;
+    }
+
+    public LeaderLinks leaderLinks() {
+        return leaderLinks;
+    }
+
+    public RecentChunks recentChunks() {
+        return recentChunks;
     }
 
     public void sweepSoon() {

@@ -36,6 +36,10 @@ public final class Survey {
             return new Answer(address, usable, feed.hasFreshMs() ? sentMs + feed.getFreshMs() : Freshness.NEVER);
         }
 
+        public Answer withoutChunk() {
+            return new Answer(address, feed.toBuilder().clearChunk().build(), freshAsOfMs);
+        }
+
         public long position() {
             return feed.getPosition();
         }

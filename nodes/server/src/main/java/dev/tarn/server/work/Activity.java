@@ -120,9 +120,14 @@ public final class Activity {
         loop.schedule(delayMs, () -> guard(task));
     }
 
-    /** Runs the task now, and then each period. */
+    /** Runs the task when the clock next shows a multiple of the period, so that all periodic work shares a few wake-ups. */
+    public void onBeat(long periodMs, Runnable task) {
+        after(periodMs - Math.floorMod(loop.nowMs(), periodMs), task);
+    }
+
+    /** Runs the task now, and then {@linkplain #onBeat on each beat}. */
     public void repeat(long periodMs, Runnable task) {
-        after(periodMs, () -> repeat(periodMs, task));
+        onBeat(periodMs, () -> repeat(periodMs, task));
         guard(task);
     }
 
@@ -138,6 +143,14 @@ public final class Activity {
         return start(() -> {
             count(1);
             return CompletableFuture.supplyAsync(job, executor).whenCompleteAsync((value, failure) -> count(-1), loop);
+        });
+    }
+
+    /** The same for a job that shares its hand-overs with others. */
+    public <T> CompletableFuture<T> call(JobBatches batches, long datasetId, long bytes, Supplier<T> job) {
+        return start(() -> {
+            count(1);
+            return batches.submit(datasetId, bytes, job).whenComplete((value, failure) -> count(-1));
         });
     }
 

@@ -1,6 +1,7 @@
 package dev.tarn.server.work;
 
 import dev.tarn.protocol.runtime.Loop;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +14,7 @@ public final class Waiters {
 
     private final Loop loop;
     private final Set<Waiter> waiting = new LinkedHashSet<>();
+    private final List<Runnable> watchers = new ArrayList<>();
 
     public Waiters(Loop loop) {
         this.loop = loop;
@@ -33,7 +35,20 @@ public final class Waiters {
         });
     }
 
+    /** Runs the watcher at each {@link #wake}. It must not watch or unwatch. */
+    public void watch(Runnable watcher) {
+        watchers.add(watcher);
+    }
+
+    public void unwatch(Runnable watcher) {
+        watchers.remove(watcher);
+    }
+
     public void wake() {
+        watchers.forEach(Runnable::run);
+        if (waiting.isEmpty()) {
+            return;
+        }
         for (Waiter waiter : List.copyOf(waiting)) {
             if (waiter.condition().getAsBoolean()) {
                 waiter.result().complete(true);
