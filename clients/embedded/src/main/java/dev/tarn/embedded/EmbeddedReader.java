@@ -8,7 +8,6 @@ import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordDataset;
 import dev.tarn.client.TarnClient;
-import dev.tarn.net.ThreadLoop;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -56,11 +55,14 @@ public final class EmbeddedReader implements AutoCloseable {
 
     private EmbeddedReader(TarnClient client, EmbeddedOptions options, UnaryOperator<Transport> network, Closer parts) {
         this.parts = parts;
-        ThreadLoop loop = new ThreadLoop("tarn-embedded", this::giveUp);
-        parts.register(loop::close);
+
         Optional<Long> memory = Optional.of(options.maxMemoryBytes()).filter(bytes -> bytes > 0);
         Resources resources = new Threads(client.cluster(), "tarn-embedded", THREADS_PER_POOL, network, parts)
-                .resources(loop, client.log(), new SimpleMeterRegistry(), Threads.machine(Optional.empty(), memory));
+                .resources(
+                        this::giveUp,
+                        client.log(),
+                        new SimpleMeterRegistry(),
+                        Threads.machine(Optional.empty(), memory));
         ExecutorService mayBlock = Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name("tarn-embedded-wait-", 1).factory());
         parts.register(mayBlock::shutdown);

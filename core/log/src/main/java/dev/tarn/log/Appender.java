@@ -150,7 +150,8 @@ final class Appender implements AutoCloseable {
     }
 
     private void lineUpArrivals() throws InterruptedException {
-        Append append = arrivals.poll(lines.isEmpty() ? IDLE_MS : retryMs(), TimeUnit.MILLISECONDS);
+        long idleMs = deadlines.isIdle() ? Long.MAX_VALUE : IDLE_MS;
+        Append append = arrivals.poll(lines.isEmpty() ? idleMs : retryMs(), TimeUnit.MILLISECONDS);
         if (lines.isEmpty()) {
             flowingNanos = System.nanoTime();
         }

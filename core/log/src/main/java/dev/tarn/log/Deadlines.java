@@ -31,6 +31,10 @@ final class Deadlines {
         open.add(new Open(result, System.nanoTime()));
     }
 
+    boolean isIdle() {
+        return open.isEmpty();
+    }
+
     void check() {
         long nowNanos = System.nanoTime();
         if (nowNanos - checkedNanos < CHECK_NANOS) {

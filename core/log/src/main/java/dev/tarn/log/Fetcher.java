@@ -56,19 +56,32 @@ final class Fetcher implements AutoCloseable {
     private static final Duration AFTER_ERROR = Duration.ofMillis(50);
     private static final Duration RETRY = Duration.ofSeconds(1);
 
+    /** A fetch that follows an empty one waits this long, and returns with the first record. */
+    private static final int IDLE_WAIT_MS = 1_000;
+
+    /** A cursor that isn't in a fetch waits for its end, so while one is about to join, none is longer than this. */
+    private static final int UNSETTLED_WAIT_MS = 100;
+
     private final ConsumerConfig settings;
+    private final boolean idles;
     private final Metrics metrics = new Metrics();
     private final Metadata metadata;
     private final NetworkClient client;
     private final Map<Integer, FetchSessionHandler> sessions = new HashMap<>();
-    private final Set<Integer> askedBrokers = new HashSet<>();
-    private final Set<KafkaCursor> askedFor = new HashSet<>();
+    private final Map<Integer, Fetch> running = new HashMap<>();
+    private final Map<KafkaCursor, Node> askedFor = new HashMap<>();
+    private final Set<Integer> quietBrokers = new HashSet<>();
+    private volatile boolean askedForAll;
     /** Kafka's client would swallow what its callbacks throw. */
     private final List<Runnable> answers = new ArrayList<>();
 
     private Set<String> topics = Set.of();
 
-    Fetcher(ConsumerConfig settings) {
+    private record Fetch(Node broker, List<KafkaCursor> cursors, boolean idle, long timeoutAtMs) {}
+
+    /** @param idles false where records come in bulk or not at all, so that the first should wait for the rest */
+    Fetcher(ConsumerConfig settings, boolean idles) {
+        this.idles = idles;
         this.settings = settings;
         LogContext context = new LogContext();
         metadata =
@@ -104,12 +117,14 @@ final class Fetcher implements AutoCloseable {
         metadata.bootstrap(brokers);
     }
 
-    /** Asks for the wanted cursors' next records, and hands out what arrives within the time. */
+    /** Asks for the wanted cursors' next records, and hands out what arrives within the time, or later if all are asked for. */
     void poll(List<KafkaCursor> open, List<KafkaCursor> wanted, Duration time) {
         Set<String> named = new HashSet<>();
         open.forEach(cursor -> named.add(cursor.partition.topic()));
         if (!topics.containsAll(named)) {
             metadata.requestUpdate(true);
+            // The question would queue behind them.
+            List.copyOf(running.values()).forEach(fetch -> endIfIdle(fetch.broker()));
         }
         topics = named;
 
@@ -117,15 +132,18 @@ final class Fetcher implements AutoCloseable {
         long nowNanos = System.nanoTime();
         Map<Node, List<KafkaCursor>> byBroker = new LinkedHashMap<>();
         for (KafkaCursor cursor : wanted) {
-            if (!askedFor.contains(cursor)) {
+            if (!askedFor.containsKey(cursor)) {
                 choose(cluster, cursor, nowNanos)
                         .ifPresent(broker -> byBroker.computeIfAbsent(broker, unused -> new ArrayList<>())
                                 .add(cursor));
             }
         }
-        byBroker.forEach((broker, cursors) -> fetch(cluster, broker, cursors));
-
-        client.poll(time.toMillis(), Time.SYSTEM.milliseconds());
+        boolean settled = countSettled(byBroker) >= open.size();
+        byBroker.forEach((broker, cursors) -> fetch(cluster, broker, cursors, settled));
+        askedForAll = askedFor.keySet().containsAll(open);
+        long nowMs = Time.SYSTEM.milliseconds();
+        client.poll(askedForAll ? untilTimeoutMs(nowMs) : time.toMillis(), nowMs);
+        askedForAll = false;
         List<Runnable> arrived = List.copyOf(answers);
         answers.clear();
         arrived.forEach(Runnable::run);
@@ -136,6 +154,51 @@ final class Fetcher implements AutoCloseable {
                     .filter(cursor -> denied.unauthorizedTopics().contains(cursor.partition.topic()))
                     .forEach(Fetcher::failAsForbidden);
         }
+    }
+
+    /** The cursors that are, or are about to be, in a fetch from the broker that served them last. */
+    private int countSettled(Map<Node, List<KafkaCursor>> unasked) {
+        int settled = 0;
+        for (Map.Entry<KafkaCursor, Node> asked : askedFor.entrySet()) {
+            settled += asked.getKey().servedBy == asked.getValue().id() ? 1 : 0;
+        }
+        for (Map.Entry<Node, List<KafkaCursor>> next : unasked.entrySet()) {
+            for (KafkaCursor cursor : next.getValue()) {
+                settled += cursor.servedBy == next.getKey().id() ? 1 : 0;
+            }
+        }
+        return settled;
+    }
+
+    /** Kafka's client notices a timeout only between two polls. */
+    private long untilTimeoutMs(long nowMs) {
+        long firstMs =
+                running.values().stream().mapToLong(Fetch::timeoutAtMs).min().orElse(nowMs + IDLE_WAIT_MS);
+        return Math.max(0, firstMs - nowMs) + AFTER_ERROR.toMillis();
+    }
+
+    /** If so, a cursor that wants more need not wake it. Any thread may call. */
+    boolean hasAskedForAll() {
+        return askedForAll;
+    }
+
+    /** A broker takes one request at a time from a connection, so only a new connection gets past a fetch that waits. */
+    private void endIfIdle(Node broker) {
+        Fetch fetch = running.get(broker.id());
+        if (fetch != null && fetch.idle()) {
+            client.close(broker.idString());
+            forget(fetch);
+            session(broker).handleError(Errors.NETWORK_EXCEPTION.exception());
+        }
+    }
+
+    private void forget(Fetch fetch) {
+        running.remove(fetch.broker().id());
+        fetch.cursors().forEach(askedFor::remove);
+    }
+
+    private FetchSessionHandler session(Node broker) {
+        return sessions.computeIfAbsent(broker.id(), id -> new FetchSessionHandler(new LogContext(), id));
     }
 
     /** Any thread may call. */
@@ -155,8 +218,9 @@ final class Fetcher implements AutoCloseable {
         return broker;
     }
 
-    private void fetch(Cluster cluster, Node broker, List<KafkaCursor> cursors) {
-        if (askedBrokers.contains(broker.id())) {
+    private void fetch(Cluster cluster, Node broker, List<KafkaCursor> cursors, boolean settled) {
+        endIfIdle(broker);
+        if (running.containsKey(broker.id())) {
             return;
         }
         if (!client.ready(broker, Time.SYSTEM.milliseconds())) {
@@ -166,29 +230,32 @@ final class Fetcher implements AutoCloseable {
             }
             return;
         }
-        FetchSessionHandler session =
-                sessions.computeIfAbsent(broker.id(), id -> new FetchSessionHandler(new LogContext(), id));
+        FetchSessionHandler session = session(broker);
         FetchSessionHandler.Builder next = session.newBuilder(cursors.size(), false);
         for (KafkaCursor cursor : cursors) {
             next.add(cursor.partition, describe(cluster.topicId(cursor.partition.topic()), cursor));
         }
         FetchSessionHandler.FetchRequestData changes = next.build();
         boolean detour = cursors.stream().anyMatch(cursor -> cursor.route.isDetour());
+        boolean idle = idles && settled && quietBrokers.contains(broker.id());
+        int gatherMs = settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
         FetchRequest.Builder request = FetchRequest.Builder.forConsumer(
                         ApiKeys.FETCH.latestVersion(),
-                        settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG),
-                        settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
+                        idle ? IDLE_WAIT_MS : settled || !idles ? gatherMs : Math.min(gatherMs, UNSETTLED_WAIT_MS),
+                        idle ? 1 : settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
                         changes.toSend())
                 .setMaxBytes(settings.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))
                 .metadata(changes.metadata())
                 .removed(changes.toForget())
                 .replaced(changes.toReplace())
                 .rackId(detour ? "" : settings.getString(ConsumerConfig.CLIENT_RACK_CONFIG));
-        askedBrokers.add(broker.id());
-        askedFor.addAll(cursors);
-        send(broker, request, response -> {
-            askedBrokers.remove(broker.id());
-            cursors.forEach(askedFor::remove);
+        int timeoutMs = timeoutMs() + (idle ? IDLE_WAIT_MS / 2 : 0);
+        Fetch fetch = new Fetch(broker, cursors, idle, Time.SYSTEM.milliseconds() + timeoutMs);
+        running.put(broker.id(), fetch);
+        cursors.forEach(cursor -> askedFor.put(cursor, broker));
+        quietBrokers.remove(broker.id());
+        send(broker, request, timeoutMs, response -> {
+            forget(fetch);
             fetched(broker, session, cursors, response);
         });
     }
@@ -204,9 +271,13 @@ final class Fetcher implements AutoCloseable {
                 Optional.of(cursor.position.lastEpoch()).filter(epoch -> epoch != LogRecord.NO_EPOCH));
     }
 
-    private void send(Node broker, AbstractRequest.Builder<?> request, RequestCompletionHandler then) {
+    private int timeoutMs() {
+        return settings.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
+    }
+
+    private void send(Node broker, AbstractRequest.Builder<?> request, int timeoutMs, RequestCompletionHandler then) {
         long nowMs = Time.SYSTEM.milliseconds();
-        int timeoutMs = settings.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
+
         RequestCompletionHandler later = response -> answers.add(() -> then.onComplete(response));
         client.send(client.newClientRequest(broker.idString(), request, nowMs, true, timeoutMs, later), nowMs);
     }
@@ -226,10 +297,14 @@ final class Fetcher implements AutoCloseable {
         Map<TopicPartition, FetchResponseData.PartitionData> parts =
                 response.responseData(session.sessionTopicNames(), version);
         boolean hadRoom = parts.values().stream().allMatch(part -> FetchResponse.recordsSize(part) == 0);
+        if (hadRoom || settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG) == 1) {
+            quietBrokers.add(broker.id());
+        }
         long room = KafkaLayout.MAX_BATCH_BYTES;
         for (KafkaCursor cursor : cursors) {
             FetchResponseData.PartitionData part = parts.get(cursor.partition);
             if (part != null && isServed(cursor, broker, part)) {
+                cursor.servedBy = broker.id();
                 ReadPosition.Decoded decoded =
                         cursor.position.advance((MemoryRecords) FetchResponse.recordsOrFail(part), room);
                 room -= decoded.unpackedBytes();
@@ -317,7 +392,7 @@ final class Fetcher implements AutoCloseable {
         ListOffsetsRequest.Builder request = ListOffsetsRequest.Builder.forConsumer(
                         false, IsolationLevel.READ_UNCOMMITTED)
                 .setTargetTimes(List.of(topic));
-        send(leader, request, answer -> {
+        send(leader, request, timeoutMs(), answer -> {
             if (answer.responseBody() instanceof ListOffsetsResponse offsets) {
                 explainOutOfRange(
                         cursor, offsets.topics().get(0).partitions().get(0).offset());

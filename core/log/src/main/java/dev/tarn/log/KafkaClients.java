@@ -1,6 +1,5 @@
 package dev.tarn.log;
 
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ExistingKafka;
@@ -111,11 +110,10 @@ public final class KafkaClients {
         settings.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
         settings.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
         int cores = Runtime.getRuntime().availableProcessors();
-        // A cursor that opens or resumes waits for the fetch in flight, which doesn't include it. The stream's records
-        // gather for this long too, so a process with cores to spare fetches them more often.
-        int waitMs = lane == Lane.LIVE
-                ? Ints.constrainToRange(200 / cores, 25, 100)
-                : lane == Lane.BULK ? Math.max(400 / cores, 100) : 100;
+        // The stream's records gather for this long, so a process with cores to spare fetches them more often.
+        // See journal/cheap-feed.md.
+        int waitMs =
+                lane == Lane.LIVE ? Math.max(250 / cores, 25) : lane == Lane.BULK ? Math.max(400 / cores, 100) : 100;
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, waitMs);
         settings.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, lane.minFetchBytes);
         // With few cores, reads would wait behind a large fetch. One partition alone must be able to reach the minimum.
@@ -125,7 +123,8 @@ public final class KafkaClients {
                 Math.min(4L * burstBytes, shareOfHeap(64, 2 << 20, 16 << 20)));
         // Also how long a consumer stays with a copy that has stopped following its leader.
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);
-        Fetcher fetcher = Threads.withOwnClassLoader(() -> new Fetcher(new ConsumerConfig(settings)));
+        Fetcher fetcher =
+                Threads.withOwnClassLoader(() -> new Fetcher(new ConsumerConfig(settings), lane != Lane.BULK));
         bootstraps.ifPresent(fetcher::startFrom);
         return fetcher;
     }

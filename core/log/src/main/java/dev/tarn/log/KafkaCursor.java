@@ -19,6 +19,9 @@ final class KafkaCursor implements Log.Cursor {
     final ReadPosition position;
     final Route route = new Route();
 
+    /** The broker that last answered for it without sending it elsewhere. */
+    int servedBy = -1;
+
     private List<LogRecord> buffer = new ArrayList<>();
     private long bufferedBytes;
     private long handedBytes;

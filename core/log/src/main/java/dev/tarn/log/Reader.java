@@ -27,6 +27,7 @@ final class Reader implements AutoCloseable {
             Runtime.getRuntime().availableProcessors() * (4L << 20));
 
     private static final Duration POLL = Duration.ofMillis(100);
+
     private static final Duration RETRY = Duration.ofSeconds(1);
 
     private final Supplier<Fetcher> fetchers;
@@ -51,7 +52,11 @@ final class Reader implements AutoCloseable {
     /** Empty if this reader has a cursor on the partition already, since a fetch has one position in each. */
     Optional<Log.Cursor> open(TopicPartition partition, long from, int lastEpoch) {
         KafkaCursor cursor = new KafkaCursor(this, partition, from, lastEpoch);
-        return cursors.putIfAbsent(partition, cursor) == null ? Optional.of(cursor) : Optional.empty();
+        if (cursors.putIfAbsent(partition, cursor) != null) {
+            return Optional.empty();
+        }
+        wakeUp();
+        return Optional.of(cursor);
     }
 
     void remove(KafkaCursor cursor) {
@@ -59,6 +64,13 @@ final class Reader implements AutoCloseable {
     }
 
     void demandChanged() {
+        Fetcher polling = fetcher;
+        if (polling == null || !polling.hasAskedForAll()) {
+            wakeUp();
+        }
+    }
+
+    private void wakeUp() {
         Fetcher polling = fetcher;
         if (polling != null) {
             polling.wakeUp();
@@ -70,7 +82,7 @@ final class Reader implements AutoCloseable {
     private void run() {
         while (!closed) {
             if (cursors.isEmpty()) {
-                awaitDemand(POLL);
+                awaitDemand(RETRY);
                 continue;
             }
             try {
@@ -125,7 +137,7 @@ final class Reader implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        demandChanged();
+        wakeUp();
         Threads.awaitEnd(thread);
     }
 }

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps two connections to each node, so that a get never waits behind a large call. */
@@ -53,6 +54,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /** A loop that lives as long as this transport. */
     public Loop loop() {
         return loop;
+    }
+
+    /** A loop on one of the sockets' threads. With one thread, its calls and their replies need no hand-over. */
+    public ThreadLoop loopOnSockets(Consumer<Throwable> onFailure) {
+        return new ThreadLoop(eventLoops.next(), onFailure);
     }
 
     /** Another caller on the same threads, with one connection of its own to each node. It closes with this one. */

@@ -2,8 +2,9 @@ package dev.tarn.net;
 
 import dev.tarn.protocol.runtime.Loop;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,15 @@ import org.slf4j.LoggerFactory;
 public final class ThreadLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
 
-    private final ScheduledThreadPoolExecutor thread;
+    private static final long NANOS_PER_MS = 1_000_000;
+
+    private final ScheduledExecutorService thread;
+    private final Runnable stop;
     private final Consumer<Throwable> onFailure;
     /** Only that thread itself needs to see it. */
     private @Nullable Thread runner;
+
+    private volatile boolean closed;
 
     /** For a loop in someone else's process, which is not Tarn's to end. */
     public ThreadLoop(String name) {
@@ -27,12 +33,21 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     /** {@code onFailure} gets whatever a task throws. */
     public ThreadLoop(String name, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
-        thread = new ScheduledThreadPoolExecutor(1, new DaemonThreads(name), new ThreadPoolExecutor.DiscardPolicy());
-        thread.setRemoveOnCancelPolicy(true);
+        ScheduledThreadPoolExecutor own = new ScheduledThreadPoolExecutor(1, new DaemonThreads(name));
+        own.setRemoveOnCancelPolicy(true);
+        thread = own;
+        stop = own::shutdownNow;
+    }
+
+    /** On a single thread that another owns, and ends. */
+    ThreadLoop(ScheduledExecutorService thread, Consumer<Throwable> onFailure) {
+        this.thread = thread;
+        this.onFailure = onFailure;
+        stop = () -> {};
     }
 
     static long clockMs() {
-        return ElapsedClock.nowNanos() / 1_000_000;
+        return ElapsedClock.nowNanos() / NANOS_PER_MS;
     }
 
     @Override
@@ -47,13 +62,24 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
     @Override
     public void execute(Runnable task) {
-        thread.execute(() -> run(task));
+        try {
+            thread.execute(() -> run(task));
+        } catch (RejectedExecutionException ended) {
+            closed = true;
+        }
     }
 
     @Override
     public Timer schedule(long delayMs, Runnable task) {
-        Future<?> scheduled = thread.schedule(() -> run(task), delayMs, TimeUnit.MILLISECONDS);
-        return () -> scheduled.cancel(false);
+        // Timers that are due in the same millisecond share a wake-up.
+        long delayNanos = TimeUnit.MILLISECONDS.toNanos(delayMs) - nowNanos() % NANOS_PER_MS;
+        try {
+            Future<?> scheduled = thread.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
+            return () -> scheduled.cancel(false);
+        } catch (RejectedExecutionException ended) {
+            closed = true;
+            return () -> {};
+        }
     }
 
     @Override
@@ -63,6 +89,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
 
     private void run(Runnable task) {
+        if (closed) {
+            return;
+        }
         runner = Thread.currentThread();
         try {
             task.run();
@@ -73,6 +102,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
     @Override
     public void close() {
-        thread.shutdownNow();
+        closed = true;
+        stop.run();
     }
 }

@@ -7,7 +7,6 @@ import dev.tarn.embedded.EmbeddedCore;
 import dev.tarn.embedded.EmbeddedOptions;
 import dev.tarn.embedded.EmbeddedStatus;
 import dev.tarn.net.NettyTransport;
-import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.server.Threads;
 import dev.tarn.server.work.Resources;
@@ -73,10 +72,10 @@ public final class Crowd {
         CompletableFuture<Void> allMade = new CompletableFuture<>();
         List<Resources> shared = new ArrayList<>();
         for (int i = 0; i < LOOPS; i++) {
-            ThreadLoop loop = new ThreadLoop("crowd");
-            parts.register(loop::close);
-            loop.execute(allMade::join);
-            shared.add(threads.resources(loop, client.log(), new SimpleMeterRegistry(), machine));
+            Resources resources =
+                    threads.resources(Throwable::printStackTrace, client.log(), new SimpleMeterRegistry(), machine);
+            resources.loop().execute(allMade::join);
+            shared.add(resources);
         }
         List<EmbeddedCore> readers = new ArrayList<>();
         SplittableRandom random = new SplittableRandom(1);

@@ -1,12 +1,12 @@
 package dev.tarn.simulation;
 
-import dev.tarn.proto.Reply;
-import dev.tarn.proto.Call;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchStream;
+import dev.tarn.proto.Reply;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.FeedChunk;
 import java.util.ArrayList;
@@ -52,15 +52,17 @@ final class StreamAudit {
         check(call.getFetchStream(), reply.getStreamFeed().getChunk());
         List<Reply> polled = reply.getStreamReplies().getRepliesList();
         for (int i = 0; i < polled.size(); i++) {
-            check(call.getPollStreams().getStreams(i), polled.get(i).getStreamFeed().getChunk());
+            check(
+                    call.getPollStreams().getStreams(i),
+                    polled.get(i).getStreamFeed().getChunk());
         }
     }
 
     /** A reply may hold what was asked for and one more stored chunk, which is as large and one more write. */
     private void check(FetchStream fetch, ByteString encoded) {
-if (encoded.isEmpty()) {
-return;
-}
+        if (encoded.isEmpty()) {
+            return;
+        }
         FeedChunk chunk = FeedChunk.parse(encoded);
         long limit = 2L * (Math.max(sizes.liveChunk(), sizes.bulkChunk()) + largestRecordBytes + 4 * OVERHEAD_BYTES);
         scheduler.check(encoded.size() <= limit, () -> "A feed chunk has " + encoded.size() + " bytes, over " + limit);

@@ -53,7 +53,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ServerCore implements CallHandler {
     private static final Logger LOG = LoggerFactory.getLogger(ServerCore.class);
-    private static final long FOLLOW_MS = 100;
+
     private static final long MEASURE_MS = 500;
     private static final long SAVE_RETRY_MS = 10_000;
 
@@ -188,8 +188,8 @@ public final class ServerCore implements CallHandler {
                 reporter.sendSoon();
             }
         });
+        control.onFresher(this::followControl);
         control.start();
-        activity.repeat(FOLLOW_MS, this::followControl);
         activity.repeat(MEASURE_MS, this::measure);
         reporter.start();
         checkpointer.start();

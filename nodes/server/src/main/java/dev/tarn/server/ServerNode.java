@@ -5,12 +5,12 @@ import com.google.common.primitives.Longs;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.net.Lender;
 import dev.tarn.net.RpcServer;
-import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.read.Rehearsal;
@@ -48,12 +48,16 @@ public final class ServerNode implements RunningNode {
 
     private ServerNode(ClusterConfig cluster, NodeConfig node, MeterRegistry meters, Closer parts) {
         this.parts = parts;
-        ThreadLoop loop = new ThreadLoop("tarn-server", ServerNode::exit);
-        parts.register(loop::close);
+
         KafkaLog log = new KafkaLog(cluster, node.region());
         parts.register(log::close);
         Resources resources = new Threads(cluster, "tarn", THREADS_PER_POOL, UnaryOperator.identity(), parts)
-                .resources(loop, log, meters, Threads.machine(bytesFrom(DISK_VARIABLE), bytesFrom(MEMORY_VARIABLE)));
+                .resources(
+                        ServerNode::exit,
+                        log,
+                        meters,
+                        Threads.machine(bytesFrom(DISK_VARIABLE), bytesFrom(MEMORY_VARIABLE)));
+        Loop loop = resources.loop();
         Catalog catalog = new Catalog();
         ReadService reads = new ReadService(catalog, loop, meters);
         CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -32,8 +33,14 @@ import java.util.function.UnaryOperator;
  * @param parts is given all that has to be closed
  */
 public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOperator<Transport> network, Closer parts) {
-    public Resources resources(ThreadLoop loop, Log log, MeterRegistry meters, Resources.Machine machine) {
-        Resources.Lane live = lane("live", 1, Thread.NORM_PRIORITY);
+    /** @param onFailure gets whatever a task on the loop throws */
+    public Resources resources(
+            Consumer<Throwable> onFailure, Log log, MeterRegistry meters, Resources.Machine machine) {
+        NettyTransport sockets = new NettyTransport(cluster, 1, name + "-server");
+        parts.register(sockets::close);
+        ThreadLoop loop = sockets.loopOnSockets(onFailure);
+        parts.register(loop::close);
+        Resources.Lane live = new Resources.Lane(network.apply(sockets), pool("live", Thread.NORM_PRIORITY));
         return new Resources(
                 loop,
                 log,

@@ -58,6 +58,7 @@ public final class StateFollower implements AutoCloseable {
     private volatile boolean closed;
     private boolean prefersDatasets;
     private BiConsumer<Long, Long> onLogTime = (logMs, withinMs) -> {};
+    private Runnable onFresher = () -> {};
     private volatile @Nullable TarnException lastFailure;
     private @Nullable String source;
     private int failuresInARow;
@@ -98,6 +99,11 @@ public final class StateFollower implements AutoCloseable {
     /** Before the start. It hears the time that the log's clock has shown, and how long ago that was at most. */
     public void onLogTime(BiConsumer<Long, Long> listener) {
         onLogTime = listener;
+    }
+
+    /** Before the start. It runs on the loop after each answer that may have moved the {@link #freshness} on. */
+    public void onFresher(Runnable listener) {
+        onFresher = listener;
     }
 
     public void start() {
@@ -361,6 +367,7 @@ public final class StateFollower implements AutoCloseable {
             return false;
         }
         freshness().advanceFromReply(sentMs, update.getFreshMs());
+        loop.execute(onFresher);
         return update.getFreshMs() > -STALE_MS;
     }
 }

@@ -36,7 +36,13 @@ public final class StreamPuller {
     }
 
     public void start() {
-        activity.repeat(REVIEW_MS, () -> review(new SourceRule(replica)));
+        activity.repeat(REVIEW_MS, () -> {
+            if (SourceRule.hasBestSource(replica)) {
+                outrunAbroad &= replica.lagMs() > Timing.STALE_MS;
+            } else {
+                review(new SourceRule(replica));
+            }
+        });
     }
 
     private void review(SourceRule rule) {

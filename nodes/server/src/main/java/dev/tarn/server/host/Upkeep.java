@@ -44,15 +44,40 @@ final class Upkeep {
         activity.after(SCRUB_ROUND_MS, this::scrubAll);
     }
 
+    /** One job looks at all stores, since most have nothing to do. A store that has been closed meanwhile says so too. */
     private void compactAll() {
+        List<HostedReplica> all = List.copyOf(Collections2.filter(replicas.values(), Upkeep::working));
+        CompletableFuture<List<HostedReplica>> due = activity.call(
+                resources.slowWork(),
+                () -> all.stream().filter(Upkeep::mayNeedCompaction).toList());
+        Runnable rest = () -> activity.onBeat(COMPACTION_ROUND_MS, this::compactAll);
+        activity.when(
+                due.thenCompose(this::compactInTurn),
+                worked -> {
+                    if (worked) {
+                        compactAll();
+                    } else {
+                        rest.run();
+                    }
+                },
+                failure -> rest.run());
+    }
+
+    private static boolean mayNeedCompaction(HostedReplica replica) {
+        try {
+            return streamStores(replica).stream().anyMatch(StreamStore::needsCompaction);
+        } catch (RuntimeException fault) {
+            // The replica's own job meets it again, and halts that replica alone.
+            return true;
+        }
+    }
+
+    private CompletableFuture<Boolean> compactInTurn(List<HostedReplica> due) {
         CompletableFuture<Boolean> round = CompletableFuture.completedFuture(false);
-        for (HostedReplica replica : replicas.values()) {
+        for (HostedReplica replica : due) {
             round = round.thenCompose(worked -> compact(replica).thenApply(compacted -> worked || compacted));
         }
-        activity.when(
-                round,
-                worked -> activity.after(worked ? 0 : COMPACTION_ROUND_MS, this::compactAll),
-                failure -> activity.after(COMPACTION_ROUND_MS, this::compactAll));
+        return round;
     }
 
     private CompletableFuture<Boolean> compact(HostedReplica replica) {
@@ -88,6 +113,9 @@ final class Upkeep {
         for (HostedReplica replica : Collections2.filter(replicas.values(), Upkeep::working)) {
             for (StreamStore stream : streamStores(replica)) {
                 long end = stream.state().position();
+                if (end == 0) {
+                    continue;
+                }
                 bytes += stream.diskBytes();
                 stores.add(new Scrub(replica, replica.activity(), (cursor, most) -> {
                     // A version's deltas are closed when it is retired.

@@ -21,6 +21,22 @@ public record Peers(Host host, Dataset dataset, int partition) {
                 : addresses(line(host.holder().region()).takeWhile(name -> !isSelf(name)));
     }
 
+    /** Whether the server at this address is first in the region's line. An embedded reader has an order of its own. */
+    boolean isHead(String address) {
+        Server head = Servers.of(host.state().get()).get(head());
+        return !host.embedded() && head != null && head.getAddress().equals(address);
+    }
+
+    boolean isSelfHead() {
+        return isSelf(head());
+    }
+
+    private String head() {
+        List<String> line =
+                States.placement(dataset, host.holder().region(), partition).getReplicasList();
+        return line.isEmpty() ? "" : line.getFirst();
+    }
+
     public List<String> inRegion() {
         return spread(addresses(line(host.holder().region()).filter(name -> !isSelf(name))), 0);
     }

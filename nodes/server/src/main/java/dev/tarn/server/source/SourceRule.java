@@ -2,6 +2,7 @@ package dev.tarn.server.source;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tarn.protocol.control.States;
 import dev.tarn.server.feed.LogReader;
 import dev.tarn.server.feed.PeerReader;
 import dev.tarn.server.feed.Timing;
@@ -38,6 +39,21 @@ public record SourceRule(HostedReplica replica, Survey survey) {
 
     public SourceRule(HostedReplica replica) {
         this(replica, new Survey(replica));
+    }
+
+    /** Whether the rule would leave the replica as it is without asking anyone, as it does nearly always. Cheap. */
+    public static boolean hasBestSource(HostedReplica replica) {
+        if (replica.predatesLoss()
+                || States.lossReported(
+                        replica.host().state().get(), replica.id().datasetId())) {
+            return false;
+        }
+        return switch (replica.state()) {
+            case Following(PeerReader leader) -> replica.peers().isHead(leader.address());
+            case Leading _ ->
+                replica.peers().isSelfHead() && replica.view().serving() && replica.lagMs() <= Timing.STALE_MS;
+            default -> false;
+        };
     }
 
     /** Empty if the replica should stay as it is. */

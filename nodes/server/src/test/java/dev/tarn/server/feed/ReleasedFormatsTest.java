@@ -202,7 +202,8 @@ class ReleasedFormatsTest {
             base.seal(members.getPushes(0).getManifest(), 0);
             assertThat(new StreamWriter(stream, () -> members, SEGMENT_BYTES)
                             .write(records(release, "stream"), new RecordScreen(members, 0), true))
-                    .extracting(StreamWriter.Written::obstacle, StreamWriter.Written::skipped).containsExactly(StreamWriter.Obstacle.NONE, List.of());
+                    .extracting(StreamWriter.Written::obstacle, StreamWriter.Written::skipped)
+                    .containsExactly(StreamWriter.Obstacle.NONE, List.of());
             return read(members, stream, base, show);
         }
     }
