@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
  * How to read. Start from {@link #DEFAULT}, {@link #in} or {@link #ofHeldPush}.
  *
  * @param heldPush 0 to read what is served
+ * @param trace see {@link #withTrace}
  */
 public record ReadOptions(
         @Nullable Session session,
         Duration timeout,
         @Nullable ReadCache cache,
-        long heldPush) {
+        long heldPush, @Nullable ReadTrace trace) {
     private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
     /** No session, and a timeout that outlasts a failover of the log. */
@@ -24,7 +25,9 @@ public record ReadOptions(
         this(session, timeout, cache, 0);
     }
 
-    public ReadOptions {
+    public ReadOptions(@Nullable Session session, Duration timeout, @Nullable ReadCache cache, long heldPush) { this(session, timeout, cache, heldPush, null); }
+
+public ReadOptions {
         if (heldPush != 0 && (session != null || cache != null)) {
             throw new TarnException(ErrorCode.INVALID, "A held push is read without a session or a cache");
         }
@@ -43,8 +46,11 @@ public record ReadOptions(
         return new ReadOptions(null, DEFAULT.timeout, null, pushId);
     }
 
-    public ReadOptions withTimeout(Duration timeout) {
-        return new ReadOptions(session, timeout, cache, heldPush);
+    /** Has each call to a server noted in the trace, with that server's own times. */
+public ReadOptions withTrace(ReadTrace trace) { return new ReadOptions(session, timeout, cache, heldPush, trace); }
+
+public ReadOptions withTimeout(Duration timeout) {
+        return new ReadOptions(session, timeout, cache, heldPush, trace);
     }
 
     /**
@@ -55,6 +61,6 @@ public record ReadOptions(
      * the figures.
      */
     public ReadOptions withCache(ReadCache cache) {
-        return new ReadOptions(session, timeout, cache, heldPush);
+        return new ReadOptions(session, timeout, cache, heldPush, trace);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.client.session.Positions;
 import dev.tarn.client.session.SessionToken;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Horizon;
@@ -20,14 +21,13 @@ public final class Session {
     private final boolean awaitsHandover;
     private long datasetId;
     private long versionFloor;
-    /** By partition. It may stop short of the dataset's last partition; the rest are 0. */
-    private long[] positions;
+    private final Positions positions;
 
     private Horizon horizon = Horizon.getDefaultInstance();
     private long horizonsDatasetId;
 
     public Session() {
-        this(new SessionToken(0, 0, new long[0]), true);
+        this(new SessionToken(0, 0, 0, new Positions()), true);
     }
 
     private Session(SessionToken token, boolean awaitsHandover) {
@@ -43,7 +43,7 @@ public final class Session {
      * Its reads do that waiting, and fail if the whole log has stopped in between.
      */
     public static Session implicit() {
-        return new Session(new SessionToken(0, 0, new long[0]), false);
+        return new Session(new SessionToken(0, 0, 0, new Positions()), false);
     }
 
     /** Continues a session. Throws INVALID if the token is malformed. */
@@ -55,15 +55,12 @@ public final class Session {
     public synchronized String token() {
         if (horizon.getOffset() == 0
                 || horizonsDatasetId != datasetId
-                || Arrays.stream(positions).filter(position -> position > 0).count()
+                || positions.size()
                         <= HorizonRules.POSITIONS_ALWAYS_NAMED) {
             return new SessionToken(datasetId, versionFloor, horizonFloor, positions).encode();
         }
-        long[] recent = new long[positions.length];
-        Arrays.setAll(
-                recent,
-                partition ->
-                        positions[partition] > HorizonRules.position(horizon, partition) ? positions[partition] : 0);
+        Positions recent = new Positions();
+for (int partition : positions.partitions()) { if (positions.get(partition) > HorizonRules.position(horizon, partition)) { recent.raise(partition, positions.get(partition)); } }
         return new SessionToken(datasetId, versionFloor, Math.max(horizonFloor, horizon.getOffset()), recent).encode();
     }
 
@@ -81,7 +78,7 @@ public final class Session {
 
     /** One past the offset of the latest write that the session has made or seen in the partition, or 0 if it names none. */
     public synchronized long position(int partition) {
-        return partition < positions.length ? positions[partition] : 0;
+        return positions.get(partition);
     }
 
     @Internal
@@ -132,7 +129,7 @@ public final class Session {
         bind(dataset);
         versionFloor = Math.max(versionFloor, version);
         for (int i = 0; i < partitions.length; i++) {
-            positions[partitions[i]] = Math.max(positions[partitions[i]], seenPositions[i]);
+            positions.raise(partitions[i], seenPositions[i]);
         }
     }
 
@@ -140,7 +137,7 @@ public final class Session {
     @Internal
     public synchronized void observe(long version, int partition, long position) {
         versionFloor = Math.max(versionFloor, version);
-        positions[partition] = Math.max(positions[partition], position);
+        positions.raise(partition, position);
     }
 
     /** Ties a new session to the dataset. */
@@ -148,15 +145,13 @@ public final class Session {
     public synchronized void bind(Dataset dataset) {
         check(dataset);
         datasetId = dataset.getId();
-        if (positions.length < dataset.getSpec().getPartitions()) {
-            positions = Arrays.copyOf(positions, dataset.getSpec().getPartitions());
-        }
+        
     }
 
     @Internal
     public synchronized boolean fits(Dataset dataset) {
         return (datasetId == 0 || datasetId == dataset.getId())
-                && positions.length <= dataset.getSpec().getPartitions();
+                && positions.end() <= dataset.getSpec().getPartitions();
     }
 
     private void check(Dataset dataset) {

@@ -41,6 +41,8 @@ public final class TarnClient implements AutoCloseable {
     /** How long {@link #connect} waits for the slowest of the region's servers. */
     private static final long WARM_UP_MS = 200;
 
+private static final long PREPARE_MS = 5_000;
+
     private final Lifetime lifetime = new Lifetime();
     private final ClusterConfig cluster;
     final Loop loop;
@@ -48,6 +50,7 @@ public final class TarnClient implements AutoCloseable {
     private final Runnable closeParts;
     private final ControlView control;
     private final Peers peers;
+private final Router router;
     private final Reader reader;
     private final Writer writer;
     private final String region;
@@ -68,8 +71,9 @@ public final class TarnClient implements AutoCloseable {
         this.closeParts = closeParts;
         this.region = region;
         control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
-        peers = new Peers(region, loop, lanes);
-        Router router = new Router(region, loop, peers, control, random.nextLong());
+        long seed = random.nextLong();
+peers = new Peers(region, loop, lanes, control::state, lifetime, (int) seed);
+router = new Router(region, loop, peers, control, seed);
         Commands commands = new Commands(control, loop, transport, lifetime, random);
         reader = new Reader(loop, lanes, control, router, new Codings(loop, transport), lifetime, random.nextInt());
         writer = new Writer(
@@ -83,10 +87,10 @@ public final class TarnClient implements AutoCloseable {
             control.follower.onLogTime(log::tellTime);
         }
         control.follower.start();
-        loop.execute(this::tick);
+        
     }
 
-    /** Returns once the client has the routing map and its connections. Throws UNAVAILABLE if no node answers. */
+    /** Returns once the client has the routing map. Throws UNAVAILABLE if no node answers. See also {@link #prepare}. */
     public static TarnClient connect(Path clusterFile, String region) {
         return connect(ClusterFile.read(clusterFile), region);
     }
@@ -109,13 +113,16 @@ public final class TarnClient implements AutoCloseable {
 
     private void rehearse(String region) {
         control.state().getDatasetsMap().keySet().stream().findAny().ifPresent(name -> {
-            Function<Transport, RawDataset> over = transport -> {
+            Lifetime rehearsal = new Lifetime();
+Function<Transport, RawDataset> over = transport -> {
                 List<Lane> lanes = List.of(Lane.of(loop, transport));
-                Router router = new Router(region, loop, new Peers(region, loop, lanes), control, 0);
+                Router standIns = new Router(region, loop, new Peers(region, loop, lanes, control::state, rehearsal, 0), control, 0);
                 Codings codings = new Codings(loop, transport);
-                return new RawDataset(name, new Reader(loop, lanes, control, router, codings, lifetime, 0), writer);
+                return new RawDataset(name, new Reader(loop, lanes, control, standIns, codings, lifetime, 0), writer);
             };
-            Rehearsal.run(raw(name), over, Duration.ofMillis(WARM_UP_MS));
+            // A real read would connect to the servers of a dataset that may never be used.
+Rehearsal.run(peers.isRegionSmall() ? raw(name) : null, over, Duration.ofMillis(WARM_UP_MS));
+rehearsal.close();
         });
     }
 
@@ -189,12 +196,26 @@ public final class TarnClient implements AutoCloseable {
         return control.awaitReady(CONNECT_TIMEOUT_MS).thenCompose(state -> {
             CompletableFuture<TarnClient> warm = lifetime.bound(new CompletableFuture<>());
             loop.schedule(WARM_UP_MS, () -> warm.complete(this));
-            var unused = peers.greet(state).thenRun(() -> warm.complete(this));
+            loop.execute(() -> peers.connectIfSmall().thenRun(() -> warm.complete(this)));
             return warm;
         });
     }
 
-    /** Whether the client has a routing map. */
+    /**
+ * Connects to the dataset's servers in this region, so that no read has to. It completes once all have answered or failed to,
+ * and after 5 s at the latest. Without it the first read starts the same work. Fails with NOT_FOUND if there is no such dataset.
+ */
+public CompletableFuture<Void> prepare(String dataset) {
+CompletableFuture<Void> prepared = lifetime.bound(new CompletableFuture<>());
+long deadlineMs = loop.nowMs() + PREPARE_MS;
+var unused = control.syncFor(dataset, PREPARE_MS).thenCompose(state -> {
+CompletableFuture<Void> connected = router.connect(router.require(dataset));
+loop.schedule(Math.max(0, deadlineMs - loop.nowMs()), () -> prepared.complete(null));
+return connected; })
+.handle((done, failure) -> failure == null ? prepared.complete(null) : prepared.completeExceptionally(failure));
+return prepared; }
+
+/** Whether the client has a routing map. */
     public boolean ready() {
         return control.ready();
     }
@@ -263,12 +284,7 @@ public final class TarnClient implements AutoCloseable {
         return log;
     }
 
-    private void tick() {
-        if (!lifetime.closed()) {
-            loop.schedule(Peers.PROBE_PERIOD_MS, this::tick);
-            peers.probeSuspects();
-        }
-    }
+    
 
     /** Fails the requests that are under way. Wait for writes first, or their outcome may be unknown. */
     @Override

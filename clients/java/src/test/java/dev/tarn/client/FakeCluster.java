@@ -1,5 +1,8 @@
 package dev.tarn.client;
 
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.get.ServerLoad;
+import dev.tarn.protocol.get.ShedException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,7 +72,12 @@ public final class FakeCluster implements Transport {
     private int clients;
     private final StateFeed feed = new StateFeed(loop, ControlFold.EMPTY);
 
-    public FakeCluster() {
+    private final int servers;
+
+public FakeCluster() { this(SERVERS); }
+
+/** With more than four servers a region, they form slices of three. */
+FakeCluster(int servers) { this.servers = servers;
         for (String region : REGIONS) {
             String controller = add(region + "-controller", Role.CONTROLLER, region);
             RegionProgress.Builder progress = RegionProgress.newBuilder().setAppliedOffset(Long.MAX_VALUE);
@@ -80,7 +88,7 @@ public final class FakeCluster implements Transport {
                             .setControllerAddress(controller)
                             .setProgress(progress)
                             .build()));
-            for (int i = 0; i < SERVERS; i++) {
+            for (int i = 0; i < servers; i++) {
                 String name = region + "-" + i;
                 Server server = Server.newBuilder()
                         .setName(name)
@@ -121,9 +129,10 @@ public final class FakeCluster implements Transport {
         for (String region : REGIONS) {
             RegionPlacement.Builder placement = RegionPlacement.newBuilder();
             for (int partition = 0; partition < partitions; partition++) {
-                placement.addPartitions(Placement.newBuilder()
-                        .addAllReplicas(IntStream.range(partition, partition + 3)
-                                .mapToObj(i -> region + "-" + i % SERVERS)
+                int first = servers > SERVERS ? 3 * partition : partition;
+placement.addPartitions(Placement.newBuilder()
+                        .addAllReplicas(IntStream.range(first, first + 3)
+                                .mapToObj(i -> region + "-" + i % servers)
                                 .toList()));
             }
             dataset.putPlacements(region, placement.build());
@@ -194,14 +203,16 @@ public final class FakeCluster implements Transport {
     public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
         FakeNode target = byAddress.get(address);
         target.gets += request.keys().length > 0 ? 1 : 0;
-        long queueMs = request.keys().length > 0 ? target.enqueue(loop.nowMs()) : 0;
-        return deliver(address, queueMs, timeoutMs, node -> {
-            node.chargeQuota(loop.nowMs());
+        target.probes += request.keys().length > 0 ? 0 : 1;
+FakeNode.Turn turn = request.keys().length > 0 ? target.enqueue(request, loop.nowMs()) : FakeNode.Turn.AT_ONCE;
+return deliver(address, turn.doneInMs(), timeoutMs, node -> {
+if (!turn.admitted()) { throw new ShedException("Shed", turn.load().cutoff(), false); }
+            int quotaCutoff = node.chargeQuota(request.priority(), loop.nowMs());
             if (request.datasetId() != 0
                     && States.dataset(feed.state(), request.datasetId()).isEmpty()) {
                 throw new TarnException(ErrorCode.NOT_FOUND, "No such dataset");
             }
-            return completedFuture(node.answer(request));
+            return completedFuture(node.answer(request, quotaCutoff > 0 ? new ServerLoad(quotaCutoff, false, 0, 0, 0) : turn.load()));
         });
     }
 
@@ -259,16 +270,15 @@ public final class FakeCluster implements Transport {
             String address, long queueMs, long timeoutMs, Function<FakeNode, CompletableFuture<T>> handler) {
         FakeNode node = byAddress.get(address);
         CompletableFuture<T> result = new CompletableFuture<>();
-        loop.schedule(
-                timeoutMs, () -> result.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "Timed out")));
+        Loop.Timer timeout = loop.schedule(timeoutMs, () -> result.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "Timed out")));
         if (!node.silent) {
             loop.schedule(queueMs + node.delayMs + (node.region.equals("east") ? 1 : REMOTE_MS), () -> {
                 CompletableFuture<T> answer = node.failure == null
                         ? completedFuture(node).thenCompose(handler)
                         : CompletableFuture.failedFuture(new TarnException(node.failure, "Planted"));
                 var unused = answer.whenComplete((value, failure) -> {
-                    if (failure == null) {
-                        result.complete(value);
+                    timeout.cancel();
+if (failure == null) { result.complete(value);
                     } else {
                         result.completeExceptionally(failure);
                     }

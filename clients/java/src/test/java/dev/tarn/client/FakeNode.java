@@ -1,5 +1,9 @@
 package dev.tarn.client;
 
+import dev.tarn.protocol.get.Priority;
+import dev.tarn.protocol.get.ShedException;
+import dev.tarn.protocol.get.Shedder;
+import dev.tarn.protocol.get.ServerLoad;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tarn.proto.BaseCoding;
@@ -28,7 +32,11 @@ public final class FakeNode {
     public long delayMs;
     public boolean silent;
     /** Gets queue for this. */
-    long workMsPerGet;
+    double workMsPerGet;
+/** What a refusal costs, as a share of that. */
+double refusalCost;
+
+int probes;
 
     double allowedGetsPerSecond = Double.POSITIVE_INFINITY;
     Predicate<GetRequest> limits = request -> false;
@@ -67,7 +75,9 @@ public final class FakeNode {
     LongFunction<BaseCoding> codings = version -> BaseCoding.getDefaultInstance();
 
     private final ArrayPool pool = new ArrayPool(1 << 20);
-    private long busyUntilMs = Long.MIN_VALUE;
+    private final Shedder shedder = new Shedder();
+private double busyUntilMs;
+private double workedMs;
     private double quotaPaidUntilMs = Double.NEGATIVE_INFINITY;
 
     FakeNode(String name, String region) {
@@ -82,18 +92,32 @@ public final class FakeNode {
 
     /** Takes on a get, and returns how long it will be until that is done. */
     long enqueue(long nowMs) {
-        busyUntilMs = Math.max(busyUntilMs, nowMs) + workMsPerGet;
-        return busyUntilMs - nowMs;
-    }
+        busyUntilMs = Math.max(busyUntilMs, (double) nowMs) + workMsPerGet;
+        return Math.round(busyUntilMs - nowMs); }
 
-    void chargeQuota(long nowMs) {
-        if (quotaPaidUntilMs > nowMs + 1000) {
-            throw TarnException.remote(ErrorCode.OVERLOADED, "Over the quota");
-        }
+/** What becomes of a get in the queue. */
+record Turn(long doneInMs, boolean admitted, ServerLoad load) { static final Turn AT_ONCE = new Turn(0, true, ServerLoad.IDLE); }
+
+/** Queues a get before the servers' real {@link Shedder}. */
+Turn enqueue(GetRequest request, long nowMs) {
+double startMs = Math.max(busyUntilMs, (double) nowMs);
+boolean admitted = shedder.admit(request.priority(), request.timeoutMs(), nanos(startMs - nowMs), nanos(workedMs), nanos(startMs));
+double workMs = workMsPerGet * (admitted ? 1 : refusalCost);
+workedMs += workMs;
+busyUntilMs = startMs + workMs;
+ServerLoad load = new ServerLoad(shedder.cutoff(), false, (int) (1000 * (startMs - nowMs)), 0, (int) (1000 * workMs));
+return new Turn(Math.round(busyUntilMs - nowMs), admitted, load.isBusy() || request.traced() ? load : ServerLoad.IDLE); }
+
+private static long nanos(double ms) { return (long) (ms * 1e6); }
+
+    /** By the servers' rule. Returns the cutoff. */
+int chargeQuota(int priority, long nowMs) { int cutoff = Priority.cutoff((quotaPaidUntilMs - nowMs - 1000) / 60);
+if (priority < cutoff && cutoff > 0) { throw new ShedException("Over the quota", cutoff, false); }
         quotaPaidUntilMs = Math.max(quotaPaidUntilMs, (double) nowMs) + 1000 / allowedGetsPerSecond;
+return cutoff;
     }
 
-    GetReply answer(GetRequest request) {
+    GetReply answer(GetRequest request, ServerLoad load) {
         if (request.datasetId() == 0) {
             throw new TarnException(ErrorCode.NOT_FOUND, "No such dataset");
         }
@@ -129,11 +153,11 @@ public final class FakeNode {
                 positions[i] = position;
             }
         }
-        return overTheWire(request, ahead ? lagWhenBehindMs : lagMs, outcomes, found, positions);
+        return overTheWire(request, ahead ? lagWhenBehindMs : lagMs, outcomes, found, positions, load);
     }
 
     /** Into arrays that are used again, as a real reply's are. */
-    private GetReply overTheWire(GetRequest request, long lag, Outcome[] outcomes, byte[][] found, long[] positions) {
+    private GetReply overTheWire(GetRequest request, long lag, Outcome[] outcomes, byte[][] found, long[] positions, ServerLoad load) {
         ByteBuf wire = Unpooled.buffer();
         ReplyCodec.writeHeader(wire, knownVersion, lag, outcomes.length, 0);
         for (int i = 0; i < outcomes.length; i++) {
@@ -145,6 +169,7 @@ public final class FakeNode {
                 wire.writeBytes(value);
             }
         }
-        return ReplyCodec.read(wire, request, pool);
+        ReplyCodec.writeTrailer(wire, lag, load.equals(ServerLoad.IDLE) ? null : load);
+return ReplyCodec.read(wire, request, pool);
     }
 }

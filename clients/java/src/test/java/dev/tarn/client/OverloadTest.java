@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.session.SessionToken;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -102,7 +101,6 @@ class OverloadTest {
 
     /** One client gets nine tenths of the capacity under this load. */
     @Test
-    @KnownBug(value = "H118", failsWith = "the reads that were answered")
     void aHundredClientsWithShortTimeoutsGetMostOfTheCapacity() {
         clients = Stream.generate(cluster::connect).limit(100).toList();
         options = options.withTimeout(Duration.ofMillis(100));
@@ -275,7 +273,6 @@ class OverloadTest {
     }
 
     @Test
-    @KnownBug(value = "O11", failsWith = "the reads that were refused while all servers were idle")
     void aRouteThatHasBarelyGrownCostsABusyClientNoRead() {
         cluster.await(clients.get(0).admin().setRegionDrained("east", true));
         assertRouteMayGrow(25);

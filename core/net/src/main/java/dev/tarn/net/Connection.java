@@ -1,5 +1,6 @@
 package dev.tarn.net;
 
+import io.netty.channel.ChannelInitializer;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import dev.tarn.proto.Reply;
@@ -107,7 +108,7 @@ final class Connection {
                 .resolver(hostNames)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 512 << 10))
-                .handler(tls == null ? new Replies() : tls.callTo(target, new Replies()))
+                .handler(new ChannelInitializer<>() { @Override protected void initChannel(Channel channel) { Sockets.preferCubic(channel); channel.pipeline().addLast(tls == null ? new Replies() : tls.callTo(target, new Replies())); } })
                 .connect(target.getHost(), target.getPort());
         connecting = attempt;
         attempt.addListener(done -> {

@@ -40,7 +40,10 @@ public final class NettyLanes implements AutoCloseable {
     /** By address, and then by lane. */
     private final Map<String, List<Link>> links = new ConcurrentHashMap<>();
 
-    private record Link(NettyLane lane, Connection connection) {}
+    private @Nullable NettyLanes forLargeReads;
+private boolean closed;
+
+private record Link(NettyLane lane, Connection connection) {}
 
     /** @param transport whose cluster and certificates to use */
     public NettyLanes(NettyTransport transport, int threads) {
@@ -94,8 +97,14 @@ public final class NettyLanes implements AutoCloseable {
                 .toList();
     }
 
-    @Override
-    public void close() {
+    private synchronized Lane laneForLargeReads() {
+if (forLargeReads == null && !closed) { forLargeReads = new NettyLanes(transport, 1, detour); }
+return (forLargeReads == null ? this : forLargeReads).lanes.get(0); }
+
+@Override public void close() {
+NettyLanes apart;
+synchronized (this) { closed = true; apart = forLargeReads; }
+if (apart != null) { apart.close(); }
         lanes.forEach(lane -> lane.loop.shutdownGracefully());
         lanes.stream().filter(lane -> !lane.isCurrent()).forEach(lane -> Sockets.stop(lane.loop));
     }
@@ -131,8 +140,11 @@ public final class NettyLanes implements AutoCloseable {
             return loop.inEventLoop();
         }
 
-        @Override
-        public boolean isBehind() {
+        @Override public Lane forLargeReads() { return laneForLargeReads(); }
+
+@Override public long nowNanos() { return ElapsedClock.nowNanos(); }
+
+@Override public boolean isBehind() {
             return loop.isInLongTurn();
         }
 

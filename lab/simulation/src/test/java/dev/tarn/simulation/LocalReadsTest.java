@@ -3,7 +3,6 @@ package dev.tarn.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.ReadOptions;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.verify.history.Keys;
 import java.util.SplittableRandom;
@@ -42,7 +41,6 @@ class LocalReadsTest {
     }
 
     @Test
-    @KnownBug(value = "H117", failsWith = ABROAD)
     void theLossOfAnotherPartitionsReplicasSendsNoReadAbroad() {
         world.line("east", 1).forEach(server -> faults.crash(server, Faults.UNTIL_HEALED));
         world.scheduler.runFor(8_000);
@@ -50,7 +48,6 @@ class LocalReadsTest {
     }
 
     @Test
-    @KnownBug(value = "H117", failsWith = ABROAD)
     void norDoesAPausedController() {
         world.controllers.stream()
                 .filter(controller -> controller.config.region().equals("east"))

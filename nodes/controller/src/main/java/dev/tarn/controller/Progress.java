@@ -19,7 +19,10 @@ final class Progress {
     /** Once every partition has enough ready replicas, the other live ones get this long to join them. */
     private static final long STRAGGLER_MS = 3_000;
 
-    /** Leaves room for indexes and the stream. */
+    /** Clients take an answer with more lag for stale. */
+private static final long LAGGING_MS = 5_000;
+
+/** Leaves room for indexes and the stream. */
     private static final double USABLE_DISK = 0.9;
 
     private final String region;
@@ -82,6 +85,7 @@ final class Progress {
 
     private void assessPartitions(Dataset dataset, RegionProgress.Builder progress) {
         boolean behind = false;
+boolean lagging = false;
         boolean lost = false;
         for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
             List<ReplicaReport> live = new ArrayList<>();
@@ -92,7 +96,8 @@ final class Progress {
             }
             // A halted replica still answers, but clients should prefer any region that moves on.
             behind |= live.stream().noneMatch(replica -> replica.getServing() && !replica.getHalted());
-            OptionalLong held = live.stream()
+            lagging |= live.stream().filter(ReplicaReport::getServing).allMatch(replica -> replica.getLagMs() > LAGGING_MS);
+OptionalLong held = live.stream()
                     .filter(ReplicaReport::getLogLost)
                     .mapToLong(ReplicaReport::getPosition)
                     .max();
@@ -106,8 +111,7 @@ final class Progress {
             Shortages.add(dataset, live, progress);
         }
         if (behind) {
-            progress.addBehindDatasets(dataset.getId());
-        }
+            progress.addBehindDatasets(dataset.getId()); } else if (lagging) { progress.addLaggingDatasets(dataset.getId()); }
         if (lost) {
             progress.addLostDatasets(dataset.getId());
         }

@@ -29,15 +29,7 @@ public final class CacheUse {
         if (entry == null || entry.version != answers.version) {
             return false;
         }
-        if (cache.answersAlone()) {
-            long freshAsOfMs = entry.freshAsOfMs;
-            if (entry.reached >= batch.minPositions[key] && freshAsOfMs > nowMs - cache.maxLagMs) {
-                answers.set(key, entry);
-                answers.freshAsOfMs = Math.min(answers.freshAsOfMs, freshAsOfMs);
-                answers.streamFreshAsOfMs = Math.min(answers.streamFreshAsOfMs, freshAsOfMs);
-                return true;
-            }
-        }
+        if (cache.answersAlone() && entry.answerAlone(answers, batch, key, nowMs - cache.maxLagMs)) { return true; }
         if (view == null) {
             answers.set(key, entry);
         }
@@ -46,7 +38,7 @@ public final class CacheUse {
 
     public void onConfirmed(int key, long freshAsOfMs) {
         if (cache.answersAlone() && entries[key] != null) {
-            entries[key].confirmed(reached(entries[key], key), freshAsOfMs);
+            entries[key].confirmed(batch, key, freshAsOfMs);
         }
     }
 
@@ -57,14 +49,11 @@ public final class CacheUse {
         }
         if (cache.answersAlone() || (answers.arrays[key] != null && isWorthHolding(answers, key))) {
             CacheEntry entry = new CacheEntry(batch.dataset.getId(), view, batch.keys[key], answers, key);
-            cache.entries.put(entry.confirmed(reached(entry, key), freshAsOfMs), batch.hashes[key]);
+            cache.entries.put(entry.confirmed(batch, key, freshAsOfMs), batch.hashes[key]);
         }
     }
 
-    /** After a loss, only a replica that was asked for a position is sure to count in the log as it is now. */
-    private long reached(CacheEntry entry, int key) {
-        return Math.max(batch.minPositions[key], batch.dataset.getLossesAccepted() > 0 ? 0 : entry.position);
-    }
+    
 
     /** Values that are newer than those held are, and those of other keys that are known to repeat. */
     private boolean isWorthHolding(Answers answers, int key) {

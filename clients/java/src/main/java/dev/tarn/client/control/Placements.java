@@ -27,13 +27,5 @@ public final class Placements {
                 .toList();
     }
 
-    /** The healthy regions that are not behind on the dataset. */
-    public static List<String> servingRegions(ClusterState state, Dataset dataset) {
-        return States.healthyRegions(state).stream()
-                .filter(region -> !state.getRegionsOrThrow(region)
-                        .getProgress()
-                        .getBehindDatasetsList()
-                        .contains(dataset.getId()))
-                .toList();
-    }
+    
 }

@@ -1,5 +1,6 @@
 package dev.tarn.client.read;
 
+import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tarn.client.route.Peer;
@@ -50,7 +51,7 @@ public final class Codings {
     CompletableFuture<Known> of(Route route, long version, int partition) {
         return known.get(
                 new VersionId(route.dataset.getId(), version),
-                id -> new Fetch(id, partition, route.replicas[partition]).start());
+                id -> new Fetch(id, partition, route.ranked(partition, loop.nowMs())).start());
     }
 
     /** Asks one replica after another, the next as soon as one has failed or is late. The first answer counts. */
@@ -61,7 +62,7 @@ public final class Codings {
         private final Iterator<Replica> unasked;
         private int unfailed;
 
-        Fetch(VersionId id, int partition, Replica[] replicas) {
+        Fetch(VersionId id, int partition, List<Replica> replicas) {
             this.id = id;
             call = Call.newBuilder()
                     .setFetchCoding(FetchCoding.newBuilder()
@@ -69,11 +70,8 @@ public final class Codings {
                             .setPartition(partition)
                             .setVersion(id.version()))
                     .build();
-            unasked = Arrays.stream(replicas)
-                    .sorted(Comparator.comparingInt(Replica::rank))
-                    .toList()
-                    .iterator();
-            unfailed = replicas.length;
+            unasked = replicas.iterator();
+            unfailed = replicas.size();
         }
 
         CompletableFuture<Known> start() {
@@ -94,7 +92,7 @@ public final class Codings {
         private void ask(Peer peer) {
             Loop.Timer late = loop.schedule(peer.latency.patienceMs(), this::askNext);
             var unused = transport
-                    .call(peer.address, call, CALL_TIMEOUT_MS)
+                    .call(peer.address(), call, CALL_TIMEOUT_MS)
                     .whenCompleteAsync(
                             (reply, failure) -> {
                                 late.cancel();

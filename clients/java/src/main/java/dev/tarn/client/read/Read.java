@@ -1,6 +1,7 @@
 package dev.tarn.client.read;
 
-import dev.tarn.client.overload.ReadLimit;
+import dev.tarn.client.overload.FlowWindow;
+
 import dev.tarn.client.route.Health;
 import dev.tarn.client.route.Peer;
 import dev.tarn.client.route.Route;
@@ -19,9 +20,14 @@ import org.jspecify.annotations.Nullable;
  * Does what a {@link BatchGet} decides. Its caller's thread makes it, and from {@link #run} on one lane owns it: sending,
  * replies, timers and the end all happen there, so it needs no lock.
  *
- * <p>It waits for a place under the limit or for a read of the same hot key, is under way, and then has ended.
+ * <p>It waits for room in its {@link FlowWindow} or for a read of the same hot key, is under way, and then has ended.
  */
-final class Read implements Runnable, ReadLimit.Applicant {
+final class Read implements Runnable, FlowWindow.Applicant {
+/** What a read counts for in the window beside its keys, so that at most a thousand are under way. */
+private static final long READ_BYTES = 32 << 10;
+/** The way abroad holds many more replies without a queue. */
+private static final int DISCOUNT_ABROAD = 16;
+
     final ReadRequest<?> request;
     final BatchGet get;
 
@@ -35,9 +41,11 @@ final class Read implements Runnable, ReadLimit.Applicant {
     private final Reader reader;
     private final ReadLane owner;
     private final Lane lane;
-    private final List<Call> calls = new ArrayList<>();
+private final long bytes;
+    private final List<ServerCall> calls = new ArrayList<>();
 
-    private boolean hasPlace;
+    private final FlowWindow window;
+private long roomBytes;
     private boolean ended;
     private HotKeys.@Nullable Flight led;
     private Loop.@Nullable Timer timer;
@@ -49,6 +57,8 @@ final class Read implements Runnable, ReadLimit.Applicant {
         this.request = request;
         this.get = get;
         lane = owner.lane;
+window = get.route().load().windowOf(lane);
+bytes = READ_BYTES + get.route().load().expectedBytes(get.batch.keys.length);
     }
 
     @Override
@@ -60,88 +70,70 @@ final class Read implements Runnable, ReadLimit.Applicant {
             }
             led = owner.hotKeys.lead(this, nowMs);
         }
-        applyForPlace(nowMs);
-    }
+        enterWindow(nowMs); }
 
-    private void applyForPlace(long nowMs) {
-        if (get.limit().apply(this, nowMs, request.deadlineMs())) {
-            begin(nowMs);
-        }
-    }
+private void enterWindow(long nowMs) { window.enter(this, bytes, request.startMs(), request.patienceMs(), nowMs); }
 
-    @Override
-    public void admit() {
-        lane.execute(() -> begin(lane.nowMs()));
-    }
+@Override public void admit(long nowMs) { roomBytes = bytes; advance(nowMs); }
 
-    @Override
-    public void refuse() {
-        String message = "Reads of " + request.dataset() + " come faster than its servers or its quota allow";
-        lane.execute(() -> fail(TarnException.remote(ErrorCode.OVERLOADED, message), lane.nowMs()));
-    }
+@Override public void refuse(long nowMs) { fail(get.route().load().patience.giveUp(request.dataset(), request.patienceMs(), nowMs), nowMs); }
 
-    private void begin(long nowMs) {
-        hasPlace = true;
-        get.limit().retries.earn(advance(nowMs));
-    }
-
-    /** Does what follows from the latest event, and returns the number of parts sent. */
-    private int advance(long nowMs) {
+    /** Does what follows from the latest event. */
+private void advance(long nowMs) {
         try {
-            return step(nowMs);
+            step(nowMs);
         } catch (RuntimeException | Error e) {
             fail(e, nowMs);
-            return 0;
         }
     }
 
-    private int step(long nowMs) {
+    private void step(long nowMs) {
         if (get.read().complete()) {
             finish(nowMs);
-            return 0;
+            return;
         }
         Route latest = reader.router.find(request.dataset());
         if (request.result().isDone()) {
             // Cancelled, or the client is closed.
             end(nowMs);
             dismissFollowers(nowMs);
-            return 0;
+            return;
         }
         if (latest == null || latest.dataset.getId() != get.route().dataset.getId()) {
             end(nowMs);
             dismissFollowers(nowMs);
             reader.restart(request);
-            return 0;
+            return;
         }
         List<Part> parts = get.next(latest, nowMs);
         if (get.read().complete()) {
             // It has settled for a stale answer, or moved to a version of which the cache has every key.
             finish(nowMs);
-            return 0;
+            return;
         }
         wakeAt(get.wakeAtMs(), nowMs);
-        if (get.awaitsRecovery()) {
-            givePlaceBack(nowMs);
+        if (get.recovery.isHeldUp()) { keepRoom(0);
             dismissFollowers(nowMs);
         }
         send(parts, nowMs);
-        return parts.size();
+        
     }
 
     /** All requests are made before any is sent, since a failure may come at once, and move the read on. */
     private void send(List<Part> parts, long nowMs) {
         int first = calls.size();
         for (Part part : parts) {
-            calls.add(new Call(this, part));
-            if (part.replica.remote()) {
+            Peer peer = part.peer();
+part.large = owner.forLargeReads;
+part.connecting = !peer.remote && (part.large ? !peer.answeredLargeRead : peer.health() == Health.NEW);
+calls.add(new ServerCall(this, lane, part)); if (peer.remote) { keepRoom(bytes / DISCOUNT_ABROAD);
                 request.meters().remoteCalls.increment();
             }
         }
         if (!parts.isEmpty()) {
             request.meters().calls.add(parts.size());
             if (first > 0) {
-                request.meters().repeatedCalls.add(parts.size());
-            }
+                request.meters().repeatedCalls.add(parts.size()); } else { get.route().load().retries.earn(parts.size()); }
         }
         for (int call = first, end = calls.size(); call < end; call++) {
             calls.get(call).send(nowMs);
@@ -178,12 +170,12 @@ final class Read implements Runnable, ReadLimit.Applicant {
         }
     }
 
-    private void onEnd(VersionRead origin, Part part, GetReply reply, @Nullable TarnException failure, long nowMs) {
+    void onEnd(VersionRead origin, Part part, GetReply reply, @Nullable TarnException failure, long nowMs) {
         try {
             if (failure == null) {
                 get.onReply(origin, part, reply.seenFrom(reader.router.region), nowMs);
             } else {
-                get.onFailure(origin, part, failure, nowMs);
+                get.recovery.onFailure(origin, part, failure, nowMs);
             }
         } catch (RuntimeException | Error e) {
             fail(e, nowMs);
@@ -220,25 +212,15 @@ final class Read implements Runnable, ReadLimit.Applicant {
         }
         ended = true;
         cancelTimer();
-        for (Call call : calls) {
+        for (ServerCall call : calls) {
             call.detach();
         }
-        givePlaceBack(nowMs);
-        owner.remove(this);
+        keepRoom(0);
+get.recovery.end(get.read().complete());
+owner.remove(this);
     }
 
-    private void givePlaceBack(long nowMs) {
-        if (hasPlace) {
-            hasPlace = false;
-            if (get.read().complete() && !calls.isEmpty()) {
-                get.limit().leaveAnswered(nowMs - get.startMs(), get.distanceMs(), nowMs);
-            } else if (nowMs >= request.deadlineMs() && !calls.isEmpty()) {
-                get.limit().leaveTimedOut(nowMs - get.startMs(), nowMs);
-            } else {
-                get.limit().leave();
-            }
-        }
-    }
+    private void keepRoom(long atMostBytes) { if (roomBytes > atMostBytes) { window.release(roomBytes - atMostBytes); roomBytes = atMostBytes; } }
 
     private Queue<Read> takeFollowers(long nowMs) {
         return led == null ? HotKeys.NO_READS : led.end(nowMs);
@@ -247,78 +229,8 @@ final class Read implements Runnable, ReadLimit.Applicant {
     /** What fails or holds up this read, such as its session, may not concern them. */
     private void dismissFollowers(long nowMs) {
         for (Read follower : takeFollowers(nowMs)) {
-            follower.applyForPlace(nowMs);
+            follower.enterWindow(nowMs);
         }
     }
 
-    /**
-     * A part that awaits its server's answer. A hedge outlives its read, and its answer still tells about the server. It
-     * lets go of the read then, or a slow server would keep the values of every finished read on the heap.
-     */
-    private static final class Call {
-        private final Lane lane;
-        private final Part part;
-        private final long deadlineMs;
-        private GetRequest sent;
-        private @Nullable Read read;
-        private @Nullable VersionRead origin;
-
-        Call(Read read, Part part) {
-            this.read = read;
-            this.part = part;
-            lane = read.lane;
-            deadlineMs = read.request.deadlineMs();
-            origin = read.get.read();
-            sent = origin.requestFor(part, read.request);
-        }
-
-        void detach() {
-            read = null;
-            origin = null;
-        }
-
-        void send(long nowMs) {
-            part.peer().sent(nowMs);
-            var unused = lane.get(part.peer().address, sent, deadlineMs - nowMs).handle((reply, thrown) -> {
-                if (lane.isCurrent()) {
-                    onEnd(reply, thrown);
-                } else {
-                    lane.execute(() -> onEnd(reply, thrown));
-                }
-                return true;
-            });
-        }
-
-        private void onEnd(GetReply reply, @Nullable Throwable thrown) {
-            long nowMs = lane.nowMs();
-            TarnException failure = thrown == null ? null : TarnException.from(thrown);
-            judgePeer(failure, nowMs);
-            if (failure != null && failure.code() == ErrorCode.CORRUPT && sent.asStored()) {
-                // Even if nobody waits any more, since this is how the server learns of its damage.
-                sent = sent.checkedByServer();
-                send(nowMs);
-            } else if (read != null && origin != null) {
-                read.onEnd(origin, part, reply, failure, nowMs);
-            } else if (failure == null) {
-                reply.recycle();
-            }
-        }
-
-        private void judgePeer(@Nullable TarnException failure, long nowMs) {
-            Peer peer = part.peer();
-            peer.inFlight.decrementAndGet();
-            if (failure == null || failure.code() != ErrorCode.UNAVAILABLE) {
-                peer.heard(nowMs);
-            } else if (nowMs < deadlineMs) {
-                // A call that merely ran out of its caller's time says nothing about the server.
-                peer.suspect(Health.DOWN, nowMs);
-            }
-            if (failure == null && part.waitMs == 0) {
-                if (nowMs - part.sentMs > peer.latency.hiccupMs()) {
-                    peer.suspect(Health.SLOW, nowMs);
-                }
-                peer.latency.record(nowMs - part.sentMs, nowMs);
-            }
-        }
     }
-}

@@ -1,5 +1,6 @@
 package dev.tarn.client.read;
 
+import dev.tarn.client.cache.PopularKeys;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.client.Lifetime;
@@ -47,6 +48,7 @@ public final class Reader implements ReadSource {
     private final ControlView control;
     private final Lifetime lifetime;
     private final ReadLane[] lanes;
+private final LargeReads largeReads;
     private final @Nullable ReadCache ownCache;
     private final AtomicInteger salts;
     private final Map<String, ReadMeters> meters = new ConcurrentHashMap<>();
@@ -60,7 +62,8 @@ public final class Reader implements ReadSource {
             Lifetime lifetime,
             int salt) {
         this.loop = loop;
-        this.lanes = lanes.stream().map(ReadLane::new).toArray(ReadLane[]::new);
+        this.lanes = lanes.stream().map(lane -> new ReadLane(lane, false)).toArray(ReadLane[]::new);
+largeReads = new LargeReads(lanes.get(0));
         this.control = control;
         this.router = router;
         this.lifetime = lifetime;
@@ -146,7 +149,7 @@ public final class Reader implements ReadSource {
                 return true;
             }
         }
-        return loop.isCurrent();
+        return loop.isCurrent() || largeReads.isCurrent();
     }
 
     void restart(ReadRequest<?> request) {
@@ -173,7 +176,8 @@ public final class Reader implements ReadSource {
             delivery.deliver(request, get.route(), get.batch, get.finish(router, nowMs));
             return;
         }
-        ReadLane lane = chooseLane(blocking);
+        ReadLane apart = largeReads.laneFor(get.route().load().expectedBytes(get.batch.keys.length));
+ReadLane lane = apart != null ? apart : chooseLane(blocking);
         lane.start(new Read(this, lane, request, get), blocking);
         if (lifetime.closed()) {
             request.fail(Lifetime.closedError());
@@ -205,17 +209,16 @@ public final class Reader implements ReadSource {
         if (lifetime.closed()) {
             throw Lifetime.closedError();
         }
-        Route route = router.find(request.dataset());
-        if (route == null) {
-            throw new TarnException(ErrorCode.NOT_FOUND, "There is no dataset named " + request.dataset());
-        }
+        Route route = router.require(request.dataset());
         long held = request.options().heldPush();
         Dataset dataset = held == 0 ? route.dataset : PushSchemas.preview(route.dataset, held);
         Batch batch = new Batch(
                 dataset, request.keys().apply(dataset), request.options().session());
         ReadCache cache = cacheFor(request);
         CacheUse use = cache == null ? null : new CacheUse(cache, batch, request.view(), route.versions);
-        return new BatchGet(request, batch, use, route, nowMs, salts.getAndIncrement());
+        var unused = router.connect(route);
+PopularKeys.Use popular = held != 0 || request.view() instanceof View.Score || request.options().cache() != null ? null : route.popularKeys().count(batch, request.view(), route.load().slices());
+return new BatchGet(request, batch, use, popular, route, nowMs, salts.getAndIncrement());
     }
 
     private @Nullable ReadCache cacheFor(ReadRequest<?> request) {
@@ -246,7 +249,7 @@ public final class Reader implements ReadSource {
     /** Call it once the lifetime has ended. */
     public void close() {
         for (ReadLane lane : lanes) {
-            lane.failAll();
-        }
+            lane.failAll(); }
+largeReads.failAll();
     }
 }

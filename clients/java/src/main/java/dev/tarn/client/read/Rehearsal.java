@@ -1,5 +1,6 @@
 package dev.tarn.client.read;
 
+import org.jspecify.annotations.Nullable;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
@@ -24,7 +25,7 @@ public final class Rehearsal {
     private Rehearsal() {}
 
     /** Blocks. Only a process's first client needs the reads that go to stand-ins. */
-    public static void run(RawDataset real, Function<Transport, RawDataset> over, Duration timeout) {
+    public static void run(@Nullable RawDataset real, Function<Transport, RawDataset> over, Duration timeout) {
         if (!PROCESS_IS_WARM.getAndSet(true)) {
             RawDataset standIn = over.apply(new StandInServers());
             List<byte[]> keys = IntStream.range(0, KEYS)
@@ -35,7 +36,7 @@ public final class Rehearsal {
             }
             TarnClient.await(standIn.getAllAsync(keys, options(timeout)).handle((result, failure) -> true));
         }
-        read(real, List.of(new byte[1]), timeout);
+        if (real != null) { read(real, List.of(new byte[1]), timeout); }
     }
 
     private static void read(RawDataset dataset, List<byte[]> keys, Duration timeout) {

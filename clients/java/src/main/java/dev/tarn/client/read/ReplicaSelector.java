@@ -1,50 +1,80 @@
 package dev.tarn.client.read;
 
-import dev.tarn.client.route.Health;
-import dev.tarn.client.route.Latency;
-import dev.tarn.client.route.Peer;
+import java.util.List;
+import dev.tarn.client.route.Rank;
+import dev.tarn.client.route.Route;
 import dev.tarn.client.route.Replica;
 import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-
+import dev.tarn.client.route.Latency;
+import dev.tarn.client.route.Peer;
 /**
- * Shares groups of keys out among few servers. Of a group's best replicas it takes the one with the most keys so far,
- * and only if none has any, the one with the fewest calls in flight.
+ * Chooses the replicas of one read, and shares its groups of keys out among few servers. Of a group's best replicas by {@link
+ * Rank} it takes the one with the most keys so far, and only if none has any, the one with the fewest calls in flight.
  */
 final class ReplicaSelector {
-    private final List<Part> parts = new ArrayList<>();
-    /** Open addressing by peer id, never more than half full. */
-    private final @Nullable Part[] table;
+    private static final Part[] NO_PARTS = new Part[1];
 
-    private final int expectedGroups;
-    private final long nowMs;
+    private final long prefix;
     private final long deadlineMs;
-    private final List<Latency> unreached;
-    private final int salt;
+    /** Regions abroad that have been silent to this read. */
+    private List<Latency> unreached = List.of();
 
-    /** The salt breaks ties, so that idle replicas take turns. */
-    ReplicaSelector(int groups, int servers, long nowMs, long deadlineMs, List<Latency> unreached, int salt) {
-        table = new Part[4 * Integer.highestOneBit(Math.max(1, Math.min(groups, servers)))];
-        expectedGroups = Math.min(groups, 1 + 8 * groups / Math.max(1, servers));
-        this.nowMs = nowMs;
+    /** Breaks ties, so that idle replicas take turns. */
+    private int salt;
+
+    private long nowMs;
+    private int priority;
+    private boolean anyCutoff;
+    private int chosenRank;
+
+    // Of the present round.
+    private List<Part> parts = List.of();
+    /** Open addressing by peer id, never more than half full. */
+    private @Nullable Part[] table = NO_PARTS;
+
+    private int expectedGroups;
+
+    ReplicaSelector(long prefix, long deadlineMs, int salt) {
+        this.prefix = prefix;
         this.deadlineMs = deadlineMs;
-        this.unreached = unreached;
         this.salt = salt;
     }
 
-    List<Part> parts() {
+    /** Sets what the next choices rest on. */
+    ReplicaSelector at(Route route, int readPriority, long timeMs) {
+        nowMs = timeMs;
+        priority = readPriority;
+        anyCutoff = route.load().common.anyKnown(timeMs);
+        return this;
+    }
+
+    void onUnreached(Latency region) {
+        unreached = new ArrayList<>(unreached);
+        unreached.add(region);
+    }
+
+    void forgetUnreached() {
+        unreached = List.of();
+    }
+
+    /** Returns the list that {@link #assign} will fill. */
+    List<Part> startRound(int groups, int slices) {
+        salt++;
+        table = new Part[4 * Integer.highestOneBit(groups)];
+        expectedGroups = Math.min(groups, 1 + 2 * groups / Math.max(1, slices));
+        parts = new ArrayList<>();
         return parts;
     }
 
-    /** Gives the group to one of the replicas whose bit in {@code tried} is clear, and returns its index, or -1. */
-    int assign(int group, int keys, Replica[] replicas, long tried) {
+    /** The index of the best replica whose bit in {@code tried} is clear, or -1. */
+    int choose(Replica[] replicas, int partition, long tried) {
         int best = -1;
-        int bestRank = Integer.MAX_VALUE;
+        int bestRank = Rank.NONE;
         long bestAppeal = Long.MIN_VALUE;
-        for (int i = 0; i < replicas.length && replicas[i].bestRank() <= bestRank; i++) {
-            int rank = (tried & 1L << i) != 0 ? Integer.MAX_VALUE : rank(replicas[i]);
-            if (rank == Integer.MAX_VALUE || rank > bestRank) {
+        for (int i = 0; i < replicas.length && !(bestRank < Rank.ABROAD && replicas[i].remote()); i++) {
+            int rank = (tried & 1L << i) != 0 ? Rank.NONE : rank(replicas[i], partition);
+            if (rank == Rank.NONE || rank > bestRank) {
                 continue;
             }
             long appeal = appeal(replicas[i].peer());
@@ -54,24 +84,39 @@ final class ReplicaSelector {
                 bestAppeal = appeal;
             }
         }
-        if (best >= 0) {
-            partFor(replicas[best]).add(group, keys);
-        }
+        chosenRank = bestRank;
         return best;
     }
 
-    private int rank(Replica replica) {
-        Peer peer = replica.peer();
-        return replica.rank(replica.remote() && (unreached.contains(peer.latency) || isTooFar(peer)));
+    /** The {@link Rank#place} of the latest choice. */
+    int chosenPlace() {
+        return Rank.place(chosenRank);
     }
 
-    private boolean isTooFar(Peer peer) {
-        boolean tooFar = 2 * peer.latency.quickestMs() > deadlineMs - nowMs;
-        if (tooFar && !peer.latency.isMeasured()) {
-            // Its probes will tell how far it really is.
-            peer.suspect(Health.SLOW, nowMs);
+    /** Gives a group to the latest choice. */
+    Part assign(int group, int keys, Replica replica) {
+        int slot = slot(replica.peer());
+        Part part = table[slot];
+        if (part == null) {
+            part = new Part(replica, chosenPlace(), priority, expectedGroups);
+            table[slot] = part;
+            parts.add(part);
         }
-        return tooFar;
+        part.add(group, keys);
+        return part;
+    }
+
+    boolean wouldRefuse(Replica replica) {
+        return anyCutoff && priority < replica.cutoff().at(prefix, nowMs);
+    }
+
+    private int rank(Replica replica, int partition) {
+        int rank = replica.rank(partition, nowMs);
+        Latency way = replica.peer().latency;
+        if (replica.remote() && (unreached.contains(way) || 2 * way.distanceMs() > deadlineMs - nowMs)) {
+            rank = Rank.outOfReach(rank);
+        }
+        return wouldRefuse(replica) ? Rank.refusing(rank) : rank;
     }
 
     /** Positive for a server that is already chosen, and negative for one that isn't. */
@@ -84,17 +129,6 @@ final class ReplicaSelector {
         return -(((peer.inFlight.get() + 1L) << 16) + tieBreak);
     }
 
-    private Part partFor(Replica replica) {
-        int slot = slot(replica.peer());
-        Part part = table[slot];
-        if (part == null) {
-            part = new Part(replica, expectedGroups);
-            table[slot] = part;
-            parts.add(part);
-        }
-        return part;
-    }
-
     private int slot(Peer peer) {
         int mask = table.length - 1;
         for (int slot = peer.id & mask; ; slot = (slot + 1) & mask) {
@@ -105,7 +139,7 @@ final class ReplicaSelector {
         }
     }
 
-    private static int mix(int value) {
+    static int mix(int value) {
         int mixed = value * 0x9E3779B9;
         return (mixed ^ mixed >>> 15) * 0x85EBCA6B;
     }

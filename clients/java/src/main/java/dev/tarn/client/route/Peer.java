@@ -1,102 +1,156 @@
 package dev.tarn.client.route;
 
+import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.concurrent.atomic.AtomicInteger;
-
+import dev.tarn.proto.Server;
 /**
- * One server's {@link Health}, as this client sees it. Any thread may report. A hiccup is no trouble: hedges and the count
- * of calls in flight deal with it, while avoiding the server would overload its neighbours.
+ * One server, as the control state has it and as this client sees its {@link Health}. Any thread may report. A hiccup is no
+ * trouble: hedges and the count of calls in flight deal with it, while avoiding the server would overload its neighbours.
  */
 public final class Peer {
     private static final long MIN_PROBE_GAP_MS = 20;
     private static final long MAX_PROBE_GAP_MS = 1000;
+    private static final long STALLED_MS = 20;
+private static final long NOT_PROBING = Long.MAX_VALUE;
 
     public final int id;
-    public final String address;
+    public final String name;
+    public final String region;
+    public final boolean remote;
     /** Of its region, so that it is judged against the servers that could stand in for it. */
     public final Latency latency;
 
     public final AtomicInteger inFlight = new AtomicInteger();
+    /** Large reads have a connection of their own, which no probe opens. */
+    public volatile boolean answeredLargeRead;
 
-    private volatile Health health = Health.WELL;
+    volatile boolean up;
+    volatile boolean warming;
+    volatile boolean drained;
+
+    private final Consumer<Peer> onSuspected;
+    private volatile String address;
+    private volatile Health health;
     private volatile long heardMs = Long.MIN_VALUE;
-    private volatile long busySinceMs;
-
-    private long probeGapMs = MIN_PROBE_GAP_MS;
+    private volatile long silentSinceMs;
+private long probeGapMs = MIN_PROBE_GAP_MS;
     private long nextProbeMs = Long.MIN_VALUE;
     private long relapseBeforeMs = Long.MIN_VALUE;
-    private boolean probing;
+    private long probeSentMs = NOT_PROBING;
 
-    Peer(int id, String address, Latency latency) {
+    Peer(int id, Server server, boolean remote, Latency latency, Consumer<Peer> onSuspected) {
         this.id = id;
-        this.address = address;
+        this.remote = remote;
         this.latency = latency;
+        this.onSuspected = onSuspected;
+        name = server.getName();
+        region = server.getRegion();
+        address = server.getAddress();
+        health = remote ? Health.WELL : Health.NEW;
     }
 
-    Health health() {
+    public String address() {
+        return address;
+    }
+
+    public Health health() {
         return health;
     }
 
+    public boolean isDown() {
+        return !up || health == Health.DOWN;
+    }
+
+    /**
+     * Takes what the control state says, and returns whether the server has entered service in our region.
+     *
+     * @param newest is asked under the lock, so that no older state overwrites a newer one
+     */
+    synchronized boolean update(Function<String, Server> newest) {
+        Server server = newest.apply(name);
+        boolean enters = !remote && (!up || drained) && server.getUp() && !server.getDrained();
+        up = server.getUp();
+        warming = server.getWarming();
+        drained = server.getDrained();
+        address = server.getAddress().isEmpty() ? address : server.getAddress();
+        if (enters) {
+            health = Health.NEW;
+            answeredLargeRead = false;
+            probeGapMs = MIN_PROBE_GAP_MS;
+            nextProbeMs = Long.MIN_VALUE;
+            relapseBeforeMs = Long.MIN_VALUE;
+        }
+        return enters;
+    }
+
     /** For how long it has said nothing while it owed an answer. */
-    public long silenceMs(long askedMs, long nowMs) {
-        return nowMs - Math.max(heardMs, askedMs);
+    public synchronized long silenceMs(long askedMs, long nowMs) { return nowMs - Math.max(heardMs, Math.min(askedMs, probeSentMs));
     }
 
-    public void sent(long nowMs) {
-        if (inFlight.get() == 0 && busySinceMs != nowMs) {
-            busySinceMs = nowMs;
-        }
-        inFlight.incrementAndGet();
-    }
+    /** Whether it has been silent for so long that more calls would only lengthen its queue. */
+public boolean isStalled(long nowMs) { return health == Health.SILENT && nowMs - Math.max(heardMs, silentSinceMs) > STALLED_MS; }
 
-    void suspectIfSilent(long nowMs) {
-        if (inFlight.get() > 0 && silenceMs(busySinceMs, nowMs) > latency.hiccupMs()) {
-            suspect(Health.SILENT, nowMs);
-        }
-    }
-
-    public void heard(long nowMs) {
+public void heard(long nowMs) {
         if (heardMs != nowMs) {
             heardMs = nowMs;
+latency.heard(nowMs);
         }
         if (health == Health.SILENT || health == Health.DOWN) {
             health = Health.SLOW;
+        } else if (health == Health.NEW) { health = Health.WELL; latency.reached = true;
+        }
+    }
+
+    /** Its cutoff now shares out the load. If clients avoided it too, they would all swing from one replica to the next. */
+    void onCutoff() {
+        if (health == Health.SLOW) {
+            health = Health.WELL;
         }
     }
 
     /** Only ever makes it worse. A server that relapses soon after it was cleared waits longer each time. */
-    public synchronized void suspect(Health observed, long nowMs) {
-        if (health == Health.WELL) {
-            probeGapMs = nowMs < relapseBeforeMs ? probeGapMs : MIN_PROBE_GAP_MS;
-            putOffProbe(nowMs);
-        }
-        if (observed == Health.STALE) {
-            // A probe can't tell whether that has passed, and the read that finds out costs a second call.
-            nextProbeMs = nowMs + MAX_PROBE_GAP_MS;
-        }
-        if (observed.compareTo(health) > 0) {
+    public void suspect(Health observed, long nowMs) {
+        synchronized (this) {
+            if (health == Health.WELL) {
+                probeGapMs = nowMs < relapseBeforeMs ? probeGapMs : MIN_PROBE_GAP_MS;
+                putOffProbe(nowMs);
+            }
+            if (observed == Health.STALE) {
+                // A probe can't tell whether that has passed, and the read that finds out costs a second call.
+                nextProbeMs = nowMs + MAX_PROBE_GAP_MS;
+            }
+            if (observed.compareTo(health) <= 0) {
+                return;
+            }
             health = observed;
+silentSinceMs = nowMs;
         }
+        onSuspected.accept(this);
     }
 
     /** Whether to send a probe now. If so, {@link #probed} must follow. */
-    boolean startProbe(long nowMs) {
+    synchronized boolean startProbe(long nowMs) {
         if (health == Health.WELL) {
             return false;
         }
-        synchronized (this) {
-            boolean due = !probing && nowMs >= nextProbeMs;
-            probing |= due;
-            return due;
+        if (probeSentMs != NOT_PROBING) {
+            if (health != Health.NEW && health != Health.DOWN && silenceMs(probeSentMs, nowMs) > latency.hiccupMs()) {
+                health = silenceMs(probeSentMs, nowMs) < latency.deadAfterMs(silentSinceMs, nowMs) ? Health.SILENT : Health.DOWN;
+            }
+            return false;
         }
+        probeSentMs = nowMs >= nextProbeMs ? nowMs : NOT_PROBING;
+        return probeSentMs != NOT_PROBING;
     }
 
     synchronized void probed(boolean answered, long sentMs, long nowMs) {
-        probing = false;
+        probeSentMs = NOT_PROBING;
         if (!answered) {
-            health = Health.DOWN;
+            health = heardMs > sentMs ? health : Health.DOWN;
             putOffProbe(nowMs);
-        } else if (health == Health.STALE && nowMs < nextProbeMs) {
-            // It was found stale again while the probe was under way.
+        } else if (health == Health.NEW || health == Health.WELL || (health == Health.STALE && nowMs < nextProbeMs)) {
+            // Its time says nothing, or reads have told more meanwhile.
             heard(nowMs);
         } else if (nowMs - sentMs > latency.patienceMs()) {
             // The first answer after an outage is late, for it includes connecting, perhaps to a new process.
@@ -108,17 +162,8 @@ public final class Peer {
             putOffProbe(nowMs);
         } else {
             health = Health.WELL;
-            latency.recordRoundTrip(nowMs - sentMs);
             relapseBeforeMs = nowMs + MAX_PROBE_GAP_MS;
         }
-    }
-
-    /** Forgets what was observed. It is the last choice in its region until a probe has opened the connections. */
-    synchronized void enterService() {
-        health = Health.SLOW;
-        probeGapMs = MIN_PROBE_GAP_MS;
-        nextProbeMs = Long.MIN_VALUE;
-        relapseBeforeMs = Long.MIN_VALUE;
     }
 
     private void putOffProbe(long nowMs) {

@@ -1,103 +1,157 @@
 package dev.tarn.client.route;
 
-import dev.tarn.proto.ClusterState;
-import dev.tarn.proto.Server;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.Servers;
-import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.get.GetRequest;
-import dev.tarn.protocol.runtime.Lane;
-import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.proto.ClusterState;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.Objects;
+import dev.tarn.client.Lifetime;
 import java.util.Map;
+import dev.tarn.protocol.runtime.Lane;
+import com.google.common.collect.Maps;
 import java.util.Set;
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import java.util.Collection;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-
-/** The servers that this client knows. It probes those under suspicion, so that no request has to find them well. */
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.tarn.proto.Server;
+import dev.tarn.protocol.control.Servers;
+/** The servers that this client has had a use for. Any thread may look one up, and never waits for a change of the state. */
 public final class Peers {
-    public static final long PROBE_PERIOD_MS = 20;
-    private static final long PROBE_TIMEOUT_MS = 1000;
-    /** A get of no keys from no dataset. It takes the same path as a real one, and any answer shows life. */
-    private static final GetRequest PROBE = new GetRequest(0, 0, new byte[0][], new long[0], 0, null);
+    /** In a region with no more servers, connecting to all costs less than a first read's handshake. */
+    private static final int SMALL_REGION = 16;
+
+    /** So that a command that reads once connects to no other region. */
+    private static final long FIRST_SURVEY_MS = 500;
+
+    private static final long SURVEY_PERIOD_MS = 30_000;
+    private static final double CLEARLY_FARTHER = 1.2;
+    private static final long DISTANCE_NOISE_MS = 2;
 
     private final String region;
     private final Loop loop;
-    private final List<Lane> lanes;
-    private final Map<String, Peer> byAddress = new LinkedHashMap<>();
-    private final Map<String, Latency> latencies = new HashMap<>();
-    private Set<String> inService = Set.of();
-    private int nextId;
+    private final Supplier<ClusterState> state;
+    private final Lifetime lifetime;
+    private final Prober prober;
+    private final int salt;
+    private final Map<String, Peer> byName = new ConcurrentHashMap<>();
+    private final Map<String, Latency> latencies = new ConcurrentHashMap<>();
+    private final AtomicInteger ids = new AtomicInteger();
 
-    public Peers(String region, Loop loop, List<Lane> lanes) {
+    // These belong to the loop.
+    private final Set<Peer> inUse = new HashSet<>();
+    private Map<String, Server> servers = Map.of();
+    private boolean surveying;
+    private int surveyFailures;
+
+    /** The salt spreads clients over the servers. */
+    public Peers(String region, Loop loop, List<Lane> lanes, Supplier<ClusterState> state, Lifetime lifetime, int salt) {
         this.region = region;
         this.loop = loop;
-        this.lanes = lanes;
+        this.state = state;
+        this.lifetime = lifetime;
+        this.salt = salt;
+        prober = new Prober(loop, lanes, peer -> !lifetime.closed() && peer.equals(byName.get(peer.name)));
     }
 
-    synchronized Peer of(Server server) {
-        Latency latency = latencies.computeIfAbsent(server.getRegion(), name -> new Latency(name.equals(region)));
-        return byAddress.computeIfAbsent(server.getAddress(), address -> new Peer(nextId++, address, latency));
+    /** Null if the cluster has no such server. */
+    @Nullable Peer named(String name) {
+        Peer peer = byName.get(name);
+        if (peer != null) {
+            return peer;
+        }
+        Server server = newest(name);
+        if (server.getName().isEmpty()) {
+            return null;
+        }
+        boolean remote = !server.getRegion().equals(region);
+        Latency latency = latencies.computeIfAbsent(server.getRegion(), unused -> new Latency(!remote));
+        Peer made = new Peer(ids.getAndIncrement(), server, remote, latency, suspect -> loop.execute(() -> prober.watch(suspect)));
+        made.update(this::newest);
+        peer = byName.computeIfAbsent(name, unused -> made);
+        // Again, in case a change has just passed it by.
+        peer.update(this::newest);
+        return peer;
     }
 
-    /** Forgets servers that have left, and starts afresh with those of our region that enter service. */
-    synchronized void update(ClusterState state) {
-        byAddress
-                .keySet()
-                .retainAll(Servers.of(state).values().stream()
-                        .map(Server::getAddress)
-                        .collect(Collectors.toSet()));
-        Set<String> wasInService = inService;
-        inService = new HashSet<>();
-        for (Server server : localServers(state)) {
-            if (!server.getDrained()) {
-                inService.add(server.getAddress());
-                if (!wasInService.contains(server.getAddress())) {
-                    of(server).enterService();
-                }
+    private Server newest(String name) {
+        return Servers.named(state.get(), name);
+    }
+
+    /** Call it on the loop when the state has changed. */
+    public void update() {
+        Map<String, Server> before = servers;
+        servers = Servers.of(state.get());
+        if (servers.equals(before)) {
+            return;
+        }
+        for (Peer peer : byName.values()) {
+            if (peer.update(this::newest) && inUse.contains(peer)) {
+                var unused = prober.connect(peer);
             }
         }
-        loop.execute(this::probeSuspects);
+        byName.keySet().retainAll(servers.keySet());
+        inUse.removeIf(peer -> !servers.containsKey(peer.name));
+        var unused = connectIfSmall();
     }
 
-    /** Completes once each server of our region has answered a probe or failed to. */
-    public CompletableFuture<Void> greet(ClusterState state) {
-        return CompletableFuture.allOf(
-                localServers(state).stream().map(server -> probe(of(server))).toArray(CompletableFuture<?>[]::new));
+    public boolean isRegionSmall() {
+        return namesIn(region).size() <= SMALL_REGION;
     }
 
-    public void probeSuspects() {
-        List<Peer> due = new ArrayList<>();
-        long nowMs = loop.nowMs();
-        synchronized (this) {
-            for (Peer peer : byAddress.values()) {
-                peer.suspectIfSilent(nowMs);
-                if (peer.startProbe(nowMs)) {
-                    due.add(peer);
-                }
-            }
+    /** Call it on the loop. */
+    public CompletableFuture<Void> connectIfSmall() {
+        return connect(isRegionSmall() ? namesIn(region) : List.of());
+    }
+
+    /** For a dataset that is read. Call it on the loop. */
+    CompletableFuture<Void> use(Collection<String> names) {
+        if (!surveying) {
+            surveying = true;
+            loop.schedule(FIRST_SURVEY_MS, this::survey);
         }
-        due.forEach(this::probe);
+        return connect(names);
     }
 
-    /** On every lane, since each may have a connection of its own to open. */
-    private CompletableFuture<?> probe(Peer peer) {
-        long sentMs = loop.nowMs();
-        List<CompletableFuture<Boolean>> answers = lanes.stream()
-                .map(lane -> lane.get(peer.address, PROBE, PROBE_TIMEOUT_MS)
-                        .handle((reply, failure) ->
-                                failure == null || TarnException.from(failure).code() != ErrorCode.UNAVAILABLE))
+    /** Completes once each has answered or failed to. */
+    private CompletableFuture<Void> connect(Collection<String> names) {
+        List<Peer> peers = new ArrayList<>(names.stream().map(this::named).filter(Objects::nonNull).toList());
+        Collections.rotate(peers, salt);
+        inUse.addAll(peers);
+        return CompletableFuture.allOf(peers.stream().map(prober::connect).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private List<String> namesIn(String wanted) {
+        return Servers.of(state.get()).values().stream()
+                .filter(server -> server.getRegion().equals(wanted))
+                .map(Server::getName)
                 .toList();
-        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> peer.probed(answers.stream().allMatch(CompletableFuture::join), sentMs, loop.nowMs()));
     }
 
-    private List<Server> localServers(ClusterState state) {
-        return States.servers(state, region).stream().filter(Server::getUp).toList();
+    /** Measures the way to each other region, at one of its servers. */
+    private void survey() {
+        if (lifetime.closed()) {
+            return;
+        }
+        loop.schedule(SURVEY_PERIOD_MS, this::survey);
+        for (String other : state.get().getRegionsMap().keySet()) {
+            List<String> live = namesIn(other).stream().filter(name -> newest(name).getUp()).toList();
+            Peer peer = live.isEmpty() ? null : named(live.get(Math.floorMod(salt + surveyFailures, live.size())));
+            if (peer != null && peer.remote) {
+                var unused = prober.roundTripMs(peer).thenAcceptAsync(ms -> onSurveyed(peer.latency, ms), loop);
+            }
+        }
+    }
+
+    private void onSurveyed(Latency surveyed, OptionalLong roundTripMs) {
+        roundTripMs.ifPresentOrElse(surveyed::setDistance, () -> surveyFailures++);
+        Collection<Latency> abroad = Maps.filterKeys(latencies, name -> !name.equals(region)).values();
+        long nearestMs = abroad.stream().mapToLong(Latency::distanceMs).min().orElseThrow();
+        abroad.forEach(way -> way.far = way.distanceMs() > CLEARLY_FARTHER * nearestMs + DISTANCE_NOISE_MS);
     }
 }

@@ -1,43 +1,111 @@
 package dev.tarn.client.route;
 
-/**
- * A server that holds a partition, with what the control state says of it.
- *
- * @param avoided whether it is warming up, it or its region is drained, or the region is unhealthy or behind on the dataset
- */
-public record Replica(Peer peer, boolean up, boolean avoided, boolean remote) {
-    private static final int HEALTH_BITS = 3;
+import dev.tarn.protocol.get.ServerLoad;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.tarn.client.overload.Cutoff;
+import java.util.Map;
+/** One server's replicas of one dataset, with what its replies have said of them. Thread-safe. */
+public final class Replica {
+    /** After so long, a read finds out whether a partition's trouble has passed. */
+    private static final long TROUBLE_MS = 1000;
 
-    public boolean isDown() {
-        return !up || peer.health() == Health.DOWN;
+    private final Peer peer;
+    private final Cutoff cutoff;
+    private final Standing region;
+    private final Standing home;
+    private volatile @Nullable Map<Integer, Trouble> troubles;
+
+    /** @param unserved false if it only lags */
+    private record Trouble(boolean unserved, long untilMs) {}
+
+    Replica(Peer peer, Cutoff cutoff, Standing region, Standing home) {
+        this.peer = peer;
+        this.cutoff = cutoff;
+        this.region = region;
+        this.home = home;
     }
 
-    /** Whether it is in our region, and nothing says that its answer would be late in coming or stale. */
-    public boolean isFreshNeighbour() {
-        return !remote && !avoided && !isDown() && peer.health() != Health.STALE;
+    public Peer peer() {
+        return peer;
     }
 
-    /** No {@link #rank} is lower. */
-    public int bestRank() {
-        return rank(!up, false, Health.WELL);
+    public boolean remote() {
+        return peer.remote;
     }
 
-    public int rank() {
-        return rank(false);
+    public Cutoff cutoff() {
+        return cutoff;
     }
 
-    /**
-     * Orders replicas, best first, and rules none out. Each question counts for more than all later ones: is it down, out
-     * of this read's reach, avoided, remote, and how healthy is it? So only a server that is down sends reads abroad.
-     */
-    public int rank(boolean outOfReach) {
+    /** See {@link Rank}. */
+    public int rank(int partition, long nowMs) {
         Health health = peer.health();
-        return rank(!up || health == Health.DOWN, outOfReach, health);
+        int grade = Math.max(Rank.grade(health), peer.drained ? Rank.DRAINED : peer.warming ? Rank.WARMING : 0);
+        Trouble trouble = troubleOf(partition);
+        boolean troubled = trouble != null && nowMs < trouble.untilMs;
+        if (!peer.up || health == Health.DOWN || (trouble != null && troubled && trouble.unserved)) {
+            return Rank.FAILING + grade;
+        }
+        if (!peer.remote) {
+            // With the log down all regions lag, so lag alone is no reason to leave.
+            return (home.drained || (troubled && !home.keepsUp) ? Rank.HOME_AVOIDED : Rank.HOME) + grade;
+        }
+        // A whole region's reads would be too many for the nearest alone.
+        int distance = peer.latency.far && !home.drained ? Rank.FAR : 0;
+        return (region.keepsUp && !troubled ? Rank.ABROAD : Rank.ABROAD_AVOIDED) + grade + distance;
     }
 
-    @SuppressWarnings("EnumOrdinal")
-    private int rank(boolean down, boolean outOfReach, Health health) {
-        int place = (down ? 8 : 0) | (outOfReach ? 4 : 0) | (avoided ? 2 : 0) | (remote ? 1 : 0);
-        return place << HEALTH_BITS | health.ordinal();
+    /** Whether it is worth asking after another replica's answer was stale. */
+    public boolean mayBeFresh(int partition, long nowMs) {
+        int place = Rank.place(rank(partition, nowMs));
+        return peer.health() != Health.STALE && (place == Rank.HOME || (place == Rank.ABROAD && !home.keepsUp));
+    }
+
+    /** Whether its last word on the partition, however old, was that it doesn't serve it. */
+    public boolean lastRefused(int partition) {
+        Trouble trouble = troubleOf(partition);
+        return trouble != null && trouble.unserved;
+    }
+
+    public void onUnserved(int partition, long nowMs) {
+        note(partition, new Trouble(true, nowMs + TROUBLE_MS));
+    }
+
+    /** It is far behind in the stream, or lacks the current version. */
+    public void onLagging(int partition, long nowMs) {
+        note(partition, new Trouble(false, nowMs + TROUBLE_MS));
+    }
+
+    public void onServed(int partition) {
+        Map<Integer, Trouble> known = troubles;
+        if (known != null && known.remove(partition) != null && known.isEmpty()) {
+            troubles = null;
+        }
+    }
+
+    public void onLoad(ServerLoad load, long prefix, long tookMs, long nowMs) {
+        cutoff.learn(load, prefix, tookMs, nowMs);
+        if (load.isBusy()) {
+            peer.latency.onQueue(nowMs + 2 * tookMs);
+        }
+        if (load.cutoff() > 0) {
+            peer.onCutoff();
+        }
+    }
+
+    private @Nullable Trouble troubleOf(int partition) {
+        Map<Integer, Trouble> known = troubles;
+        return known == null ? null : known.get(partition);
+    }
+
+    /** Threads that race may lose a note, which costs a call. */
+    private void note(int partition, Trouble trouble) {
+        Map<Integer, Trouble> known = troubles;
+        if (known == null) {
+            known = new ConcurrentHashMap<>();
+            troubles = known;
+        }
+        known.put(partition, trouble);
     }
 }

@@ -17,20 +17,18 @@ import java.util.zip.CRC32C;
  * skipped, position) for each partition that has a position, and a CRC32C of all that. After the version floor,
  * format 3 has a zero and the offset of a horizon. The lowest format that will do is written.
  */
-public record SessionToken(long datasetId, long versionFloor, long horizonFloor, long[] positions) {
+public record SessionToken(long datasetId, long versionFloor, long horizonFloor, Positions positions) {
     private static final byte PLAIN = 1;
     private static final byte WITH_HORIZON = 3;
     private static final int MAX_HEADER_BYTES = 1 + 8 + 9 + 9 + 9;
     private static final int MAX_PAIR_BYTES = 2 + 9;
 
     public SessionToken(long datasetId, long versionFloor, long[] positions) {
-        this(datasetId, versionFloor, 0, positions);
-    }
+        this(datasetId, versionFloor, 0, Positions.of(positions)); }
 
     public String encode() {
-        int pairs =
-                (int) Arrays.stream(positions).filter(position -> position > 0).count();
-        byte[] bytes = new byte[MAX_HEADER_BYTES + pairs * MAX_PAIR_BYTES + Integer.BYTES];
+        
+        byte[] bytes = new byte[MAX_HEADER_BYTES + positions.size() * MAX_PAIR_BYTES + Integer.BYTES];
         CodedOutputStream out = CodedOutputStream.newInstance(bytes);
         try {
             writeFields(out);
@@ -52,13 +50,7 @@ public record SessionToken(long datasetId, long versionFloor, long horizonFloor,
             out.writeInt64NoTag(horizonFloor);
         }
         int next = 0;
-        for (int partition = 0; partition < positions.length; partition++) {
-            if (positions[partition] > 0) {
-                out.writeUInt32NoTag(partition - next);
-                out.writeInt64NoTag(positions[partition]);
-                next = partition + 1;
-            }
-        }
+        for (int partition : positions.partitions()) { out.writeUInt32NoTag(partition - next); out.writeInt64NoTag(positions.get(partition)); next = partition + 1; }
     }
 
     public static SessionToken parse(String token) {
@@ -89,7 +81,7 @@ public record SessionToken(long datasetId, long versionFloor, long horizonFloor,
                     "Release 0.2.0 shortened the session token, so it no longer names its writes. Start a new session");
         }
         long horizonFloor = format >= WITH_HORIZON ? in.readInt64() : 0;
-        long[] positions = new long[0];
+        Positions positions = new Positions();
         int next = 0;
         while (!in.isAtEnd()) {
             long skipped = in.readInt64();
@@ -98,17 +90,14 @@ public record SessionToken(long datasetId, long versionFloor, long horizonFloor,
                 throw malformed();
             }
             next += (int) skipped + 1;
-            if (next > positions.length) {
-                positions = Arrays.copyOf(positions, 2 * next);
-            }
-            positions[next - 1] = position;
+            positions.raise(next - 1, position);
         }
         if (versionFloor < 0
                 || horizonFloor < 0
                 || (datasetId == 0 && (versionFloor > 0 || horizonFloor > 0 || next > 0))) {
             throw malformed();
         }
-        return new SessionToken(datasetId, versionFloor, horizonFloor, Arrays.copyOf(positions, next));
+        return new SessionToken(datasetId, versionFloor, horizonFloor, positions);
     }
 
     private static int checksum(byte[] bytes, int length) {

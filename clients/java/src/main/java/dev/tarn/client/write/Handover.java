@@ -112,9 +112,8 @@ public final class Handover {
                 new long[] {round.position},
                 REPLICA_WAIT_MS,
                 null);
-        Arrays.stream(route.replicas[place.partition()])
-                .min(Comparator.comparingInt(Replica::rank))
-                .map(replica -> transport.get(replica.peer().address, request, 2L * REPLICA_WAIT_MS))
+        route.ranked(place.partition(), loop.nowMs()).stream().findFirst()
+                .map(replica -> transport.get(replica.peer().address(), request, 2L * REPLICA_WAIT_MS))
                 .ifPresent(asked -> {
                     var unused = asked.thenAccept(reply -> {
                         if (reply.outcomes()[0] == Outcome.ABSENT || reply.outcomes()[0] == Outcome.FOUND) {

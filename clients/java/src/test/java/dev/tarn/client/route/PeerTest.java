@@ -1,5 +1,6 @@
 package dev.tarn.client.route;
 
+import dev.tarn.proto.Server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -7,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class PeerTest {
     @Test
     void aServerWhoseFirstAnswerAfterAnOutageIsLateIsSoonProbedAgain() {
-        Peer peer = new Peer(0, "server:1", new Latency(true));
+        Peer peer = new Peer(0, Server.getDefaultInstance(), false, new Latency(true), suspect -> {});
         peer.suspect(Health.DOWN, 0);
         for (long nowMs = 1_000; nowMs < 10_000; nowMs += 1_000) {
             assertThat(peer.startProbe(nowMs)).isTrue();

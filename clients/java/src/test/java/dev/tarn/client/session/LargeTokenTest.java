@@ -154,7 +154,7 @@ class LargeTokenTest {
 
     @Test
     void aTokenWaitsForAHorizonThatTheClientDoesntKnowYet() {
-        token = new SessionToken(2, 1, gateways.get(0).admin().state().getNextOffset(), new long[0]).encode();
+        token = new SessionToken(2, 1, gateways.get(0).admin().state().getNextOffset(), new Positions()).encode();
         cluster.assertFails(start(gateways.get(0), keys(1), ReadOptions.DEFAULT), ErrorCode.SESSION_AHEAD);
 
         cluster.loop.schedule(300, () -> moveHorizon(POSITION));

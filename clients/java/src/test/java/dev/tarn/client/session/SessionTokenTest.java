@@ -1,5 +1,6 @@
 package dev.tarn.client.session;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,11 +18,13 @@ import org.junit.jupiter.api.Test;
 class SessionTokenTest {
     private final Random random = new Random(7);
 
-    private SessionToken randomToken() {
+    private static long[] dense(SessionToken token) { return IntStream.range(0, token.positions().end()).mapToLong(token.positions()::get).toArray(); }
+
+private SessionToken randomToken() {
         long[] positions = random.longs(random.nextInt(300))
                 .map(bits -> bits < 0 ? 0 : bits >>> random.nextInt(63))
                 .toArray();
-        return new SessionToken(random.nextLong() | 1, random.nextInt(1000), Math.max(0, random.nextLong()), positions);
+        return new SessionToken(random.nextLong() | 1, random.nextInt(1000), Math.max(0, random.nextLong()), Positions.of(positions));
     }
 
     private static String encode(byte[] bytes) {
@@ -45,8 +48,7 @@ class SessionTokenTest {
             assertThat(parsed.datasetId()).isEqualTo(token.datasetId());
             assertThat(parsed.horizonFloor()).isEqualTo(token.horizonFloor());
             assertThat(parsed.versionFloor()).isEqualTo(token.versionFloor());
-            assertThat(Arrays.copyOf(parsed.positions(), token.positions().length))
-                    .isEqualTo(token.positions());
+            assertThat(dense(parsed)).isEqualTo(dense(token));
         }
         assertThat(Session.fromToken(new Session().token()).token()).hasSize(19);
     }
@@ -55,8 +57,7 @@ class SessionTokenTest {
     void theLargestSessionFitsTheLimit() {
         long[] positions = new long[Limits.PARTITIONS];
         Arrays.fill(positions, Long.MAX_VALUE);
-        assertThat(SessionToken.parse(new SessionToken(-1, Long.MAX_VALUE, Long.MAX_VALUE, positions).encode())
-                        .positions())
+        assertThat(dense(SessionToken.parse(new SessionToken(-1, Long.MAX_VALUE, Long.MAX_VALUE, Positions.of(positions)).encode())))
                 .isEqualTo(positions);
     }
 
@@ -84,8 +85,8 @@ class SessionTokenTest {
                 SessionToken token = SessionToken.parse(withValidChecksum(bytes));
                 assertThat(token.versionFloor()).isNotNegative();
                 assertThat(token.horizonFloor()).isNotNegative();
-                assertThat(token.positions().length).isLessThanOrEqualTo(Limits.PARTITIONS);
-                assertThat(Arrays.stream(token.positions()).min().orElse(0)).isNotNegative();
+                assertThat(token.positions().end()).isLessThanOrEqualTo(Limits.PARTITIONS);
+                assertThat(Arrays.stream(dense(token)).min().orElse(0)).isNotNegative();
             } catch (TarnException e) {
                 assertThat(e.code()).isEqualTo(ErrorCode.INVALID);
             }

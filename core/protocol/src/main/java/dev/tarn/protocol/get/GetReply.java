@@ -49,8 +49,9 @@ public record GetReply(
         /** The replica is behind the session. */
         BEHIND,
         /** The value that the caller holds is still right. */
-        UNCHANGED
-    }
+        UNCHANGED;
+
+public boolean isRefusal() { return this == NOT_SERVING || this == NO_VERSION || this == BEHIND; } }
 
     /** From values that are set where the outcome is FOUND. */
     public static GetReply of(

@@ -23,7 +23,10 @@ public interface Lane extends Loop {
         execute(task);
     }
 
-    /** The same loop and transport, as a lane. */
+    /** A lane with a thread and connections of its own, on which large reads hold up no others. It is made when first asked for. */
+default Lane forLargeReads() { return this; }
+
+/** The same loop and transport, as a lane. */
     static Lane of(Loop loop, Transport transport) {
         return new Lane() {
             @Override
@@ -36,8 +39,9 @@ public interface Lane extends Loop {
                 return loop.nowMs();
             }
 
-            @Override
-            public Timer schedule(long delayMs, Runnable task) {
+            @Override public long nowNanos() { return loop.nowNanos(); }
+
+@Override public Timer schedule(long delayMs, Runnable task) {
                 return loop.schedule(delayMs, task);
             }
 

@@ -1,0 +1,54 @@
+package dev.tarn.client.overload;
+
+import dev.tarn.protocol.control.States;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import dev.tarn.protocol.runtime.Loop;
+/** What one client's reads of one dataset share to keep from overloading anything. Thread-safe. */
+public final class DatasetLoad {
+    /** What a key costs beside its value, as if in bytes. */
+    private static final int KEY_BYTES = 256;
+
+    public final CommonCutoff common = new CommonCutoff();
+    public final Patience patience = new Patience();
+    public final RetryBudget retries;
+
+    private final Map<Loop, FlowWindow> windows = new ConcurrentHashMap<>();
+    private volatile int slices;
+    private volatile long valueBytes = 1024;
+
+    public DatasetLoad(long nowMs) {
+        retries = new RetryBudget(nowMs);
+    }
+
+    /** Of our region. */
+    public void setServers(int servers, int replicas) {
+        // More than one slice's servers, since a hot slice says nothing of the others.
+        common.needWitnesses(Math.max(States.FEWEST_REPLICAS, Math.min(servers, replicas + 1)));
+        slices = servers / Math.max(1, replicas);
+    }
+
+    /** About how many groups of servers share the dataset's partitions. */
+    public int slices() {
+        return slices;
+    }
+
+    public FlowWindow windowOf(Loop lane) {
+        FlowWindow known = windows.get(lane);
+        return known != null ? known : windows.computeIfAbsent(lane, unused -> new FlowWindow(lane, patience));
+    }
+
+    /** About how large a read of so many keys will be. */
+    public long expectedBytes(int keys) {
+        return keys * (KEY_BYTES + valueBytes);
+    }
+
+    /** Follows the values' size roughly, so that threads seldom write to what they share. */
+    public void onAnswered(int keys, long bytes) {
+        long known = valueBytes;
+        long seen = bytes / Math.max(1, keys);
+        if (Math.abs(seen - known) > (known + KEY_BYTES) / 4) {
+            valueBytes = known + (seen - known) / 8;
+        }
+    }
+}

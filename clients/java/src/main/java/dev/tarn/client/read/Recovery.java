@@ -1,0 +1,192 @@
+package dev.tarn.client.read;
+
+import dev.tarn.protocol.TarnException;
+import dev.tarn.client.route.Health;
+import dev.tarn.client.route.Route;
+import dev.tarn.client.overload.DatasetLoad;
+import org.jspecify.annotations.Nullable;
+import dev.tarn.protocol.get.Priority;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.client.route.Peer;
+/**
+ * Decides what one read does when a part is late, fails or is shed: it hedges, fails over, waits, or gives up. Each call that
+ * this adds comes out of the dataset's {@link RetryBudget}.
+ */
+final class Recovery {
+    /** Past this age, a part has failed even if its server answers others. */
+    static final long STALL_MS = 2000;
+
+    private static final long CONNECT_MS = 1500;
+    private static final long FIRST_PAUSE_MS = 8;
+    private static final long MAX_PAUSE_MS = 256;
+    private static final long MAX_GRACE_MS = 50;
+    /** What a read gains by waiting out its patience, so that none waits for ever while the servers keep up. */
+    private static final int AGEING = Priority.HALVING;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final ReadRequest<?> request;
+    private final DatasetLoad load;
+    private final int salt;
+    private final int drawnPriority;
+
+    private long pauseMs = FIRST_PAUSE_MS;
+    private long resumeAtMs = NEVER;
+    /** Grows with each hedge: a request that is slow twice is probably slow everywhere, and copies only add load. */
+    private long graceMs;
+
+    private long keptBackSinceMs = NEVER;
+    private boolean keptBack;
+    private int unpaidRetries;
+    private int paidRetries;
+    private boolean metDeadServer;
+    private @Nullable TarnException lastFailure;
+
+    Recovery(ReadRequest<?> request, DatasetLoad load, int salt) {
+        this.request = request;
+        this.load = load;
+        this.salt = salt;
+        drawnPriority = Priority.draw(ReplicaSelector.mix(~salt));
+    }
+
+    int priority(long nowMs) {
+        long gained = keptBackSinceMs == NEVER ? 0 : AGEING * (nowMs - keptBackSinceMs) / Math.max(request.patienceMs(), 1000);
+        return (int) Math.min(Priority.CLOSED - 1, drawnPriority + gained);
+    }
+
+    long graceMs() {
+        return graceMs;
+    }
+
+    long resumeAtMs() {
+        return resumeAtMs;
+    }
+
+    boolean isKeptBack() {
+        return keptBack;
+    }
+
+    /** Whether its time goes to a fault or an overload, and not to replies on their way. */
+    boolean isHeldUp() {
+        return metDeadServer || resumeAtMs != NEVER;
+    }
+
+    /** Throws if no other replica would do better. */
+    void onFailure(VersionRead read, Part part, TarnException failure, long nowMs) {
+        lastFailure = failure;
+        switch (failure.code()) {
+            case INVALID, TOO_LARGE, UNAUTHENTICATED, FORBIDDEN -> throw failure;
+            case OVERLOADED -> {
+                unpaidRetries += part.released ? 0 : 1;
+                // Or it would run out of replicas at home, and go abroad.
+                read.startOver();
+                read.release(part);
+            }
+            case NOT_FOUND -> read.release(part);
+            default -> {
+                if (failure.code() != ErrorCode.UNAVAILABLE) {
+                    part.peer().suspect(Health.STALE, nowMs);
+                }
+                read.failOver(part);
+            }
+        }
+    }
+
+    void onOverdue(VersionRead read, Part part, Route route, ReplicaSelector replicas, long nowMs) {
+        Peer peer = part.peer();
+        long ageMs = nowMs - part.sentMs;
+        if (ageMs < STALL_MS && peer.latency.isLikeLatest(ageMs)) {
+            part.waitOn(nowMs);
+            return;
+        }
+        long silenceMs = peer.silenceMs(part.sentMs, nowMs);
+        boolean dead = silenceMs >= peer.latency.deadAfterMs(nowMs - silenceMs, nowMs);
+        boolean connecting = part.connecting && ageMs < CONNECT_MS && (!dead || peer.latency.isReached());
+        if (!connecting) {
+            boolean silent = silenceMs >= Math.min(ageMs, peer.latency.patienceMs());
+            if (dead || !part.large) {
+                peer.suspect(dead ? Health.DOWN : silent ? Health.SILENT : Health.SLOW, nowMs);
+            }
+            if (peer.isStalled(nowMs)) { load.common.knownUntil(nowMs + STALL_MS); }
+if (silent && peer.remote) {
+                replicas.onUnreached(peer.latency);
+            }
+            metDeadServer |= dead;
+        }
+        if ((ageMs >= STALL_MS && (dead || !peer.latency.hasQueues(nowMs))) || (dead && !connecting && read.hasUntried(part, route))) {
+            read.failOver(part);
+        } else if (read.canHedge(part, route, replicas, connecting && !dead, nowMs) && load.retries.mayRepeat(nowMs)) {
+            read.release(part);
+        } else {
+            part.waitOn(nowMs);
+            return;
+        }
+        graceMs = Math.max(graceMs, Math.min(MAX_GRACE_MS, 2 * ageMs));
+    }
+
+    /** Pays for sending again the parts that were shed. */
+    boolean payForRetries(long nowMs) {
+        // The first decides for all, or reads would each hoard a part of what none can afford.
+        boolean lastResort = keptBackSinceMs != NEVER && nowMs - keptBackSinceMs >= MAX_PAUSE_MS;
+if (unpaidRetries > 0 && !(lastResort ? load.retries.mayFailOver(nowMs) : load.retries.mayRepeat(nowMs))) {
+            return false;
+        }
+        for (boolean first = true; unpaidRetries > 0; unpaidRetries--, first = false) {
+            paidRetries += first || load.retries.mayFailOver(nowMs) ? 1 : 0;
+        }
+        return true;
+    }
+
+    /** Has the read wait since servers would refuse it. Throws once it has waited for long enough. */
+    void keepBack(long nowMs) {
+        if (keptBackSinceMs == NEVER) {
+            keptBackSinceMs = nowMs;
+            load.patience.count(1);
+        }
+        long giveUpAtMs = keptBackSinceMs + load.patience.limitMs(request.patienceMs(), nowMs);
+        if (nowMs >= giveUpAtMs) {
+            TarnException refusal = load.patience.giveUp(request.dataset(), request.patienceMs(), nowMs);
+            throw lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED ? lastFailure : refusal;
+        }
+        pauseWhole(nowMs);
+        resumeAtMs = Math.min(resumeAtMs, giveUpAtMs);
+    }
+
+    /** Sends none of its parts until the pause is over. */
+void pauseWhole(long nowMs) { keptBack = true; pause(nowMs); }
+
+void pause(long nowMs) {
+        if (resumeAtMs == NEVER) {
+            resumeAtMs = nowMs + pauseMs / 2 + Math.floorMod(salt, pauseMs / 2);
+            pauseMs = Math.min(MAX_PAUSE_MS, 2 * pauseMs);
+        }
+    }
+
+    void resume() {
+        resumeAtMs = NEVER;
+        keptBack = false;
+    }
+
+    /** Call it once. */
+    void end(boolean answered) {
+        if (keptBackSinceMs != NEVER) {
+            load.patience.count(-1);
+        }
+        for (; answered && paidRetries > 0; paidRetries--) {
+            load.retries.refund();
+        }
+    }
+
+    TarnException timeout(boolean sessionAhead) {
+        String name = request.dataset();
+        if (sessionAhead) {
+            return new TarnException(ErrorCode.SESSION_AHEAD,
+                    "No replica of " + name + " that could be reached in time has caught up with the session");
+        }
+        if (lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED) {
+            return lastFailure;
+        }
+        String cause = lastFailure == null ? "" : ". The last failure was: " + lastFailure.getMessage();
+        return new TarnException(ErrorCode.UNAVAILABLE, "No replica of " + name + " could answer in time" + cause, lastFailure);
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tarn.client.read;
+
+import dev.tarn.protocol.TarnException;
+import java.util.function.BiFunction;
+import dev.tarn.protocol.get.ShedException;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.get.ServerLoad;
+import dev.tarn.client.route.Peer;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetReply.Outcome;
+import dev.tarn.protocol.runtime.Lane;
+import dev.tarn.client.route.Health;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.client.ReadTrace;
+import static java.util.Objects.requireNonNull;
+/**
+ * A part that awaits its server's answer. A hedge outlives its read, and its answer still tells about the server. It lets go of
+ * the read then, or a slow server would keep the values of every finished read on the heap.
+ */
+final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Boolean> {
+    /** Behind a queue that is longer than the timeout, only late replies can tell of the cutoff. */
+private static final long LISTEN_MS = 3000;
+
+private final Lane lane;
+    private final Part part;
+    private final long deadlineMs;
+    private final long prefix;
+    private GetRequest sent;
+    private @Nullable Read read;
+    private @Nullable VersionRead origin;
+    private long sentNanos;
+
+    ServerCall(Read read, Lane lane, Part part) {
+        this.read = read;
+        this.lane = lane;
+        this.part = part;
+        deadlineMs = read.request.deadlineMs();
+        prefix = read.get.batch.prefix;
+        origin = read.get.read();
+        sent = origin.requestFor(part, read.request);
+        sentNanos = sent.traced() ? lane.nowNanos() : 0;
+    }
+
+    void detach() {
+        trace("UNANSWERED", ServerLoad.IDLE);
+        read = null;
+        origin = null;
+    }
+
+    void send(long nowMs) {
+        part.peer().inFlight.incrementAndGet();
+        var unused = lane.get(part.peer().address(), sent, Math.max(LISTEN_MS, deadlineMs - nowMs)).handle(this);
+    }
+
+    @Override
+    public Boolean apply(GetReply reply, @Nullable Throwable thrown) {
+        if (lane.isCurrent()) {
+            onEnd(reply, thrown);
+        } else {
+            lane.execute(() -> onEnd(reply, thrown));
+        }
+        return true;
+    }
+
+    private void onEnd(GetReply reply, @Nullable Throwable thrown) {
+        long nowMs = lane.nowMs();
+        TarnException failure = thrown == null ? null : TarnException.from(thrown);
+        part.peer().inFlight.decrementAndGet();
+        if (failure == null) {
+            onAnswer(reply, nowMs);
+        } else {
+            onFailure(failure, nowMs);
+        }
+        Read waiting = read;
+        if (failure != null && failure.code() == ErrorCode.CORRUPT && sent.asStored()) {
+            // Even if nobody waits any more, since this is how the server learns of its damage.
+            sent = sent.checkedByServer();
+            sentNanos = lane.nowNanos();
+            send(nowMs);
+        } else if (waiting != null && origin != null) {
+            read = null;
+            waiting.onEnd(origin, part, reply, failure, nowMs);
+        } else if (failure == null) {
+            reply.recycle();
+        }
+    }
+
+    private void onAnswer(GetReply reply, long nowMs) {
+        Peer peer = part.peer();
+        peer.heard(nowMs);
+        long tookMs = nowMs - part.sentMs;
+        if (part.large) {
+            peer.answeredLargeRead = true;
+        } else if (part.waitMs == 0 && !part.connecting) {
+            // If all answers are late, the cause is not this server.
+            if (tookMs > peer.latency.hiccupMs() && !peer.latency.isLikeLatest(tookMs)) {
+                peer.suspect(Health.SLOW, nowMs);
+            }
+            peer.latency.record(tookMs);
+        }
+        part.replica.onLoad(reply.load(), prefix, tookMs, nowMs);
+        if (sent.traced()) {
+            trace(Arrays.stream(reply.outcomes()).filter(Outcome::isRefusal).findFirst().map(Outcome::name).orElse("ANSWERED"), reply.load());
+        }
+    }
+
+    private void onFailure(TarnException failure, long nowMs) {
+        if (failure.code() != ErrorCode.UNAVAILABLE) {
+            part.peer().heard(nowMs);
+        } else if (nowMs < deadlineMs) {
+            // A call that merely ran out of its caller's time says nothing about the server.
+            part.peer().suspect(Health.DOWN, nowMs);
+        }
+        if (failure instanceof ShedException shed) {
+            part.replica.onLoad(shed.load(), prefix, nowMs - part.sentMs, nowMs);
+        }
+        if (failure.code() == ErrorCode.OVERLOADED) {
+            part.replica.cutoff().guessAbove(part.priority, prefix, nowMs);
+        }
+        trace(failure.code().name(), ServerLoad.IDLE);
+    }
+
+    private void trace(String outcome, ServerLoad load) {
+        if (sent.traced() && read != null) {
+            requireNonNull(read.request.options().trace()).add(new ReadTrace.Call(
+                    part.peer().name, part.peer().region, part.keys, outcome,
+                    (sentNanos - read.request.startNanos()) / 1000, (lane.nowNanos() - sentNanos) / 1000,
+                    load.queueMicros(), load.diskMicros(), load.workMicros()));
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package dev.tarn.client.route;
+
+import dev.tarn.protocol.TarnException;
+import java.util.function.Predicate;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.runtime.Loop;
+import java.util.List;
+import java.util.Map;
+import java.util.Deque;
+import java.util.HashMap;
+import dev.tarn.protocol.runtime.Lane;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.OptionalLong;
+import dev.tarn.protocol.get.GetRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayDeque;
+import static java.util.Objects.requireNonNull;
+/**
+ * Sends the gets that no read should have to: those that open connections, at a set pace, and those that find a suspect well
+ * again. Its state belongs to the client's loop, and it sleeps while it has nothing to do.
+ */
+final class Prober {
+    private static final long PERIOD_MS = 20;
+    /** So 1,500 servers take 2 s, and no read waits behind more handshakes than these. */
+    private static final int CONNECTS_PER_PERIOD = 16;
+
+    private static final int MOST_CONNECTING = 48;
+    private static final long TIMEOUT_MS = 1500;
+    /** A get of no keys from no dataset. It takes the same path as a real one, and any answer shows life. */
+    private static final GetRequest PROBE = new GetRequest(0, 0, new byte[0][], new long[0], 0, null);
+
+    private final Loop loop;
+    private final List<Lane> lanes;
+    private final Predicate<Peer> wanted;
+    private final Set<Peer> suspects = new LinkedHashSet<>();
+    private final Deque<Peer> unconnected = new ArrayDeque<>();
+    private final Map<Peer, CompletableFuture<Void>> connections = new HashMap<>();
+    private boolean ticking;
+
+    /** @param wanted false once the server has left, or the client is closed */
+    Prober(Loop loop, List<Lane> lanes, Predicate<Peer> wanted) {
+        this.loop = loop;
+        this.lanes = lanes;
+        this.wanted = wanted;
+    }
+
+    /** Completes once the server has answered or failed to. */
+    CompletableFuture<Void> connect(Peer peer) {
+        if (peer.health() != Health.NEW || !peer.up) {
+            return CompletableFuture.completedFuture(null);
+        }
+        tickIn(0);
+        return connections.computeIfAbsent(peer, unused -> {
+            unconnected.add(peer);
+            return new CompletableFuture<>();
+        });
+    }
+
+    void watch(Peer suspect) {
+        suspects.add(suspect);
+        tickIn(PERIOD_MS);
+    }
+
+    /** The second of two, since the first may include a handshake. Empty if the server didn't answer. */
+    CompletableFuture<OptionalLong> roundTripMs(Peer peer) {
+        return ask(lanes.get(0), peer).thenCompose(first -> {
+            long sentMs = loop.nowMs();
+            return (first ? ask(lanes.get(0), peer) : CompletableFuture.completedFuture(false))
+                    .thenApply(answered -> answered ? OptionalLong.of(loop.nowMs() - sentMs) : OptionalLong.empty());
+        });
+    }
+
+    private void tickIn(long delayMs) {
+        if (!ticking) {
+            ticking = true;
+            loop.schedule(delayMs, this::tick);
+        }
+    }
+
+    private void tick() {
+        ticking = false;
+        suspects.removeIf(peer -> peer.health() == Health.WELL || !wanted.test(peer));
+        for (Peer peer : suspects) {
+            var unused = probe(peer);
+        }
+        int room = Math.min(CONNECTS_PER_PERIOD, MOST_CONNECTING - (connections.size() - unconnected.size()));
+        for (; room > 0 && !unconnected.isEmpty(); room--) {
+            Peer peer = unconnected.remove();
+            var unused = probe(peer).thenRunAsync(() -> {
+                watch(peer);
+                requireNonNull(connections.remove(peer)).complete(null);
+            }, loop);
+        }
+        if (!suspects.isEmpty() || !unconnected.isEmpty()) {
+            tickIn(PERIOD_MS);
+        }
+    }
+
+    /** If one is due. It goes on every lane, since each may have a connection of its own to open. */
+    private CompletableFuture<?> probe(Peer peer) {
+        long sentMs = loop.nowMs();
+        if (!wanted.test(peer) || !peer.startProbe(sentMs)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<CompletableFuture<Boolean>> answers = lanes.stream().map(lane -> ask(lane, peer)).toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> peer.probed(answers.stream().allMatch(CompletableFuture::join), sentMs, loop.nowMs()));
+    }
+
+    private CompletableFuture<Boolean> ask(Lane lane, Peer peer) {
+        return lane.get(peer.address(), PROBE, Math.max(TIMEOUT_MS, peer.latency.deadAfterMs(loop.nowMs(), loop.nowMs())))
+                .handle((reply, failure) -> failure == null || TarnException.from(failure).code() != ErrorCode.UNAVAILABLE);
+    }
+}

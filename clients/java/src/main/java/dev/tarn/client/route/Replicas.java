@@ -1,0 +1,59 @@
+package dev.tarn.client.route;
+
+import dev.tarn.client.cache.PopularKeys;
+import dev.tarn.proto.ClusterState;
+import java.util.List;
+import java.util.ArrayList;
+import dev.tarn.protocol.control.States;
+import dev.tarn.client.overload.DatasetLoad;
+import dev.tarn.proto.Dataset;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import dev.tarn.client.overload.Cutoff;
+/** What a client has learned about one dataset's servers. It outlasts each {@link Route}. Thread-safe. */
+final class Replicas {
+    final DatasetLoad load;
+final PopularKeys popularKeys = new PopularKeys();
+
+    private final Peers peers;
+    private final String home;
+    private final Map<String, Replica> byServer = new ConcurrentHashMap<>();
+    private final Map<String, Standing> regions = new ConcurrentHashMap<>();
+
+    Replicas(Peers peers, String home, long nowMs) {
+        this.peers = peers;
+        this.home = home;
+        load = new DatasetLoad(nowMs);
+    }
+
+    void update(ClusterState state, long datasetId) {
+        state.getRegionsMap().keySet().forEach(region -> standing(region).update(state, region, datasetId));
+    }
+
+    /** Those of our region come first. */
+    Replica[] of(Dataset dataset, int partition) {
+        List<Replica> line = new ArrayList<>();
+        add(dataset, home, partition, line);
+        for (String region : dataset.getPlacementsMap().keySet()) {
+            if (!region.equals(home)) {
+                add(dataset, region, partition, line);
+            }
+        }
+        return line.toArray(new Replica[0]);
+    }
+
+    private void add(Dataset dataset, String region, int partition, List<Replica> line) {
+        for (String server : States.placement(dataset, region, partition).getReplicasList()) {
+            Peer peer = peers.named(server);
+            if (peer != null && line.size() < Route.MAX_REPLICAS) {
+                line.add(byServer.compute(server, (name, known) -> known != null && known.peer().equals(peer)
+                        ? known
+                        : new Replica(peer, new Cutoff(load.common), standing(region), standing(home))));
+            }
+        }
+    }
+
+    private Standing standing(String region) {
+        return regions.computeIfAbsent(region, unused -> new Standing());
+    }
+}
