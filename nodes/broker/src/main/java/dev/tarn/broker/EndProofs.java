@@ -54,8 +54,8 @@ final class EndProofs {
         ProvenEnds.Builder reply = ProvenEnds.newBuilder();
         asOfMs.ifPresent(ms -> reply.setFreshMs(ms - arrivedMs));
         for (StreamPartition asked : request.getPartitionsList()) {
-            TopicPartition partition =
-                    new TopicPartition(layout.name(Topic.stream(asked.getDatasetId())), asked.getPartition());
+            Topic topic = asked.getDatasetId() == 0 ? Topic.CONTROL : Topic.stream(asked.getDatasetId());
+TopicPartition partition = new TopicPartition(layout.name(topic), asked.getPartition());
             ProvenEnd.Builder answer = reply.addEndsBuilder();
             placement
                     .partition(partition)

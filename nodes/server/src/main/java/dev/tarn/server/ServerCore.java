@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import dev.tarn.server.feed.ControlWatch;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNote;
@@ -76,6 +77,7 @@ public final class ServerCore implements CallHandler {
     private final EmbeddedBudgets embedded;
     private final LogNodes logNodes;
     private final LogEnds logEnds;
+private final boolean relay;
     private final Replicas replicas;
     private final FeedServer feeds;
     private final Checkpointer checkpointer;
@@ -121,7 +123,8 @@ public final class ServerCore implements CallHandler {
                 resources.loop(),
                 resources.unlimitedBudgets(),
                 resources.sizes().bulkChunk());
-        logNodes = new LogNodes(cluster);
+        relay = StateSources.isRelay(cluster, node);
+logNodes = new LogNodes(cluster);
         logEnds = new LogEnds(resources, logNodes.get());
         replicas = new Replicas(new Host(
                 new Holder.Server(node.name(), node.region()),
@@ -190,6 +193,7 @@ public final class ServerCore implements CallHandler {
         });
         control.onFresher(this::followControl);
         control.start();
+if (relay) { new ControlWatch(resources, control, logEnds, activity).start(); }
         activity.repeat(MEASURE_MS, this::measure);
         reporter.start();
         checkpointer.start();
@@ -215,7 +219,7 @@ public final class ServerCore implements CallHandler {
     }
 
     private void followControl() {
-        replicas.follow(control.freshness());
+        replicas.follow(control.datasetsFreshness());
         ready = !warming
                 && Servers.has(control.state(), node.name())
                 && !Servers.named(control.state(), node.name()).getWarming()

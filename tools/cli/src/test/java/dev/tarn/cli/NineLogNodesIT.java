@@ -115,7 +115,8 @@ class NineLogNodesIT {
             });
 
             local.kill(local.nodes(node -> node.role() == Role.CONTROLLER));
-            soon().until(() -> rows.getAll(KEYS).lagMs() > 5_000);
+            Thread.sleep(6_000);
+soon().until(() -> rows.getAll(KEYS).lagMs() < 3_000);
             soon().until(() -> rows.getAll(KEYS).streamLagMs() < 3_000);
             local.up();
         }

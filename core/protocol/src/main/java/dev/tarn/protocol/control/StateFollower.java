@@ -121,7 +121,10 @@ public final class StateFollower implements AutoCloseable {
         return feed.freshness();
     }
 
-    /** See {@link StateFeed#awaitedOffset}. Ask on the loop. */
+    /** See {@link StateFeed#datasetsFreshness}. */
+public Freshness datasetsFreshness() { return feed.datasetsFreshness(); }
+
+/** See {@link StateFeed#awaitedOffset}. Ask on the loop. */
     public long awaitedOffset() {
         return feed.awaitedOffset();
     }
@@ -363,7 +366,8 @@ public final class StateFollower implements AutoCloseable {
         } catch (IOException e) {
             throw new TarnException(ErrorCode.CORRUPT, "The control state arrived malformed", e);
         }
-        if (!update.hasFreshMs()) {
+        if (update.hasDatasetsFreshMs() && state().getNextOffset() == update.getNextOffset()) { datasetsFreshness().advanceFromReply(sentMs, update.getDatasetsFreshMs()); }
+if (!update.hasFreshMs()) {
             return false;
         }
         freshness().advanceFromReply(sentMs, update.getFreshMs());
