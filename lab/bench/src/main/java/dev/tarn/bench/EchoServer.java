@@ -40,7 +40,7 @@ public final class EchoServer {
         return server.port() + 1;
     }
 
-    private static void serve(ByteBuf bytes, Exchange exchange) {
+    public static void serve(ByteBuf bytes, Exchange exchange) {
         RequestCodec request = REQUESTS.get();
         request.read(bytes);
         int keys = request.count();

@@ -73,7 +73,10 @@ public final class Load {
         p99LimitMicros = (long) (p99Ms * 1000);
     }
 
-    public boolean gaveUp() {
+    /** Ends the run with the window that is under way. */
+public void endWithWindow() { sleepUntil(nanosAt((int) (elapsed().toSeconds() / WINDOW_SECONDS + 1) * WINDOW_SECONDS) - 10_000_000); givenUp.countDown(); }
+
+public boolean gaveUp() {
         return givenUp.getCount() == 0;
     }
 

@@ -1,5 +1,7 @@
 package dev.tarn.verify.chaos.load;
 
+import dev.tarn.bench.clients.ClientCrowd;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static dev.tarn.local.Layout.REGIONS;
 
 import com.google.errorprone.annotations.FormatMethod;
@@ -36,7 +38,8 @@ final class Heavy implements AutoCloseable {
     private final String name;
     private final Corpus corpus;
     private final TarnTarget target;
-    private long pushes;
+    private final List<TarnClient> localClients = new CopyOnWriteArrayList<>();
+private long pushes;
 
     /** Creates the dataset, and pushes to it once. */
     Heavy(Run run, String name, Workload data, int clients, DatasetSpec.Builder spec) {
@@ -57,7 +60,9 @@ final class Heavy implements AutoCloseable {
     }
 
     TarnClient connect(String region) {
-        return run.await("Connecting", run.newClient(region).client().connected());
+        TarnClient client = run.await("Connecting", run.newClient(region).client().connected());
+if (region.equals(REGION)) { localClients.add(client); }
+return client;
     }
 
     String name() {
@@ -82,20 +87,10 @@ final class Heavy implements AutoCloseable {
 
     /** A load whose reads go through other readers. Making it takes a while, so it is launched apart. */
     Load prepare(Workload workload, List<? extends Target.Reader> readers) {
-        return new Load(workload, new ReadBy(readers, target), PATIENCE);
+        return new Load(workload, target.readBy(readers), PATIENCE);
     }
 
-    private record ReadBy(List<? extends Target.Reader> readers, Target whole) implements Target {
-        @Override
-        public CompletableFuture<?> write(byte[] key, byte[] value) {
-            return whole.write(key, value);
-        }
-
-        @Override
-        public long serverCpuNanos() {
-            return whole.serverCpuNanos();
-        }
-    }
+    
 
     CompletableFuture<List<WindowReport>> launch(Load load) {
         return launch(load, List.of());
@@ -125,7 +120,14 @@ final class Heavy implements AutoCloseable {
         demandUnder(when + ": read p99", P99_LIMIT_MS, windows, WindowReport::p99Ms);
     }
 
-    void demandNone(String what, List<WindowReport> windows, ToLongFunction<WindowReport> count) {
+    /** Bounds the calls that the first region's clients send abroad during the work, for each of their reads. */
+void demandAbroad(String when, double mostPerRead, Runnable work) {
+ClientCrowd.Calls before = ClientCrowd.callsOf(localClients, name);
+work.run();
+ClientCrowd.Calls calls = ClientCrowd.callsOf(localClients, name).minus(before);
+run.demand().that(format("%s: under %.1f%% of reads go abroad", when, 100 * mostPerRead), calls.reads() > 0 && calls.perRead(calls.abroad()) < mostPerRead, format("%,d calls for %,d reads", calls.abroad(), calls.reads())); }
+
+void demandNone(String what, List<WindowReport> windows, ToLongFunction<WindowReport> count) {
         long total = windows.stream().mapToLong(count).sum();
         run.demand().none(what, figures -> total);
     }

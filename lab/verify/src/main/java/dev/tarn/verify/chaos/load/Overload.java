@@ -72,16 +72,18 @@ final class Overload {
     }
 
     /** The region's servers share one core meanwhile, or no generator on the same machine could overload them. */
-    static void threefold(Run run) {
+    static void threefold(Run run) { threefold(run, CLIENTS); }
+
+static void threefold(Run run, int clients) {
         Workload data = Workload.of(DATA);
-        try (Heavy loud = new Heavy(run, "loud", data, CLIENTS);
+        try (Heavy loud = new Heavy(run, "loud", data, clients);
                 Heavy quiet = new Heavy(run, "quiet", data, 1);
                 Pinning pinning = new Pinning(run)) {
             loud.start(data.at(5 * FIRST_RATE, 10)).join();
             pinning.serversShareOneCore();
             WindowReport sustainable = findSustainable(run, loud, data);
             WindowReport peak = findPeak(run, loud, sustainable);
-            withoutQuota(run, loud, sustainable, peak);
+            loud.demandAbroad("Under overload", 0.001, () -> withoutQuota(run, loud, sustainable, peak));
             withQuota(run, loud, quiet, sustainable, peak);
         }
     }

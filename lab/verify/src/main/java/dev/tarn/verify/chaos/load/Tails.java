@@ -35,9 +35,13 @@ final class Tails {
 
     private Tails() {}
 
-    static void sickServer(Run run) {
+    static void sickServer(Run run) { sickServer(run, CLIENTS); }
+
+static void sickServer(Run run, int clients) {
         Workload workload = Workload.of(WORKLOAD, "reads_per_second = " + run.fullOrShort(3_000, 500));
-        try (Heavy heavy = new Heavy(run, "tails", workload, CLIENTS)) {
+        try (Heavy heavy = new Heavy(run, "tails", workload, clients)) { heavy.demandAbroad("Through all three", 0.001, () -> throughFaults(run, heavy, workload)); timeFirstReads(run, heavy); } }
+
+private static void throughFaults(Run run, Heavy heavy, Workload workload) {
             List<LocalNode> servers = Heavy.servers(run);
             CompletableFuture<List<WindowReport>> load = heavy.start(workload);
             long startMs = run.nowMs() + 1000L * workload.warmupSeconds();
@@ -53,10 +57,7 @@ final class Tails {
             for (int i = 0; i < windows.size(); i++) {
                 List<WindowReport> window = windows.subList(i, i + 1);
                 heavy.demandUnharmed(WINDOWS.get(i), window);
-                heavy.demandUnder(WINDOWS.get(i) + ": read p99.9", P999_LIMIT_MS, window, WindowReport::p999Ms);
-            }
-            timeFirstReads(run, heavy);
-        }
+                heavy.demandUnder(WINDOWS.get(i) + ": read p99.9", P999_LIMIT_MS, window, WindowReport::p999Ms); }
     }
 
     private static void awaitWindow(Run run, long startMs, int window) {

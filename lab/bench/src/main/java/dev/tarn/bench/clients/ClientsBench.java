@@ -1,0 +1,209 @@
+package dev.tarn.bench.clients;
+
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.UncheckedIOException;
+import com.google.common.util.concurrent.Futures;
+import dev.tarn.client.RawDataset;
+import com.google.common.io.MoreFiles;
+import dev.tarn.local.LocalNode;
+import java.nio.file.Path;
+import com.google.errorprone.annotations.FormatMethod;
+import java.time.Duration;
+import java.security.GeneralSecurityException;
+import org.HdrHistogram.Histogram;
+import java.util.List;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.client.ReadOptions;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.FutureTask;
+import dev.tarn.bench.WindowReport;
+import java.util.function.Consumer;
+import java.util.Set;
+import dev.tarn.bench.Load;
+import dev.tarn.bench.Target;
+import dev.tarn.bench.Workload;
+import dev.tarn.bench.clients.ClientCrowd.Calls;
+import dev.tarn.local.Layout;
+
+/** What Java clients get from real servers under overload, through faults, and with requests of uneven size. */
+public final class ClientsBench {
+    private static final Duration TIMEOUT = Duration.ofMillis(100);
+    private static final int BATCH_KEYS = 100;
+    private static final double P99_LIMIT_MS = 5;
+    private static final double GROWTH = 1.25;
+    private static final double SHARE_OF_PEAK = 0.55;
+    private static final int FAULT_CLIENTS = 100;
+    private static final Duration FAULT = Duration.ofSeconds(7);
+
+    public enum Part { OVERLOAD, FAULTS, RESTARTS, UNEVEN, COST, FLEET }
+
+    private final ClientRig rig;
+    private final Consumer<String> out;
+    private final double firstRate;
+
+    private ClientsBench(ClientRig rig, int serverCores, Consumer<String> out) {
+        this.rig = rig;
+        this.out = out;
+        firstRate = 2000 * serverCores;
+    }
+
+    /** @param crowds the numbers of clients for the overload */
+    public static void run(Path dir, Layout layout, int serverCores, Set<Part> parts, List<Integer> crowds, Consumer<String> out)
+            throws IOException, GeneralSecurityException {
+        if (parts.contains(Part.FLEET)) {
+            LargeRegion.run(dir.resolve("fleet"), out);
+        }
+        if (parts.equals(Set.of(Part.FLEET))) {
+            return;
+        }
+        try (ClientRig rig = new ClientRig(dir.resolve("cluster"), layout, serverCores)) {
+            ClientsBench bench = new ClientsBench(rig, serverCores, out);
+            bench.offer(rig.crowd(4, TIMEOUT), bench.firstRate, 8);
+            if (parts.contains(Part.COST)) {
+                bench.cost();
+            }
+            if (parts.contains(Part.UNEVEN)) {
+                bench.largeBesideSmall();
+            }
+            if (parts.contains(Part.OVERLOAD)) {
+                crowds.forEach(bench::overload);
+            }
+            if (parts.contains(Part.FAULTS) || parts.contains(Part.RESTARTS)) {
+                bench.faults(parts);
+            }
+        }
+    }
+
+    private WindowReport offer(ClientCrowd crowd, double rate, int seconds) {
+        return ClientRig.run(rig.load(crowd, rate(rate), "seconds = " + seconds));
+    }
+
+    /** The peak is the most that was answered at any rate up to the first that is clearly too much. */
+    private void overload(int clients) {
+        rig.closeClients();
+        ClientCrowd crowd = rig.crowd(clients, TIMEOUT);
+        offer(crowd, firstRate, 3);
+        double peak = 0;
+        for (double rate = 1.5 * firstRate; rate < 1.6 * peak || peak == 0; rate *= GROWTH) {
+            peak = Math.max(peak, answered(offer(crowd, rate, 2)));
+        }
+        for (int times : new int[] {3, 10}) {
+            Calls before = crowd.calls();
+            // The overload ends at second 8, so the second window begins 2 s after it.
+            String relief = "read_steps = [{at_second = 8, times = " + 0.3 / times + "}]";
+            List<WindowReport> windows = ClientRig.run(rig.load(crowd, rate(times * peak), "warmup_seconds = 3", "seconds = 13", relief), List.of());
+            Calls calls = crowd.calls().minus(before);
+            print("%d clients, %d x %,.0f/s (sent %.1f x): %.0f%% answered, %.3f repeats a read, %d abroad; 2 s after: %s",
+                    clients, times, peak, (calls.reads() - 1.5 * peak) / 11 / peak, 100 * answered(windows.getFirst()) / 0.8 / peak,
+                    calls.perRead(calls.repeated()), calls.abroad(), describe(windows.subList(1, 2)));
+        }
+    }
+
+    /** Here the peak is the highest rate that holds the limit on p99, in one of two tries. */
+    private void faults(Set<Part> parts) {
+        rig.closeClients();
+        ClientCrowd crowd = rig.crowd(FAULT_CLIENTS, TIMEOUT);
+        offer(crowd, firstRate, 3);
+        double peak = firstRate;
+        for (int misses = 0; misses < 2; ) {
+            boolean held = offer(crowd, peak * GROWTH, 2).p99Ms() < P99_LIMIT_MS;
+            peak *= held ? GROWTH : 1;
+            misses = held ? 0 : misses + 1;
+        }
+        double rate = SHARE_OF_PEAK * peak;
+        print("%d clients at %,.0f/s, of a peak of %,.0f:", FAULT_CLIENTS, rate, peak);
+        LocalNode victim = rig.servers.getFirst();
+        during("well", crowd, rate, () -> {});
+        if (parts.contains(Part.FAULTS)) {
+            during("half more readers", rig.crowd(FAULT_CLIENTS / 2, TIMEOUT).with(crowd), 1.5 * rate, () -> {});
+            during("paused", crowd, rate, () -> stall(victim, FAULT, Duration.ZERO));
+            during("stalls of 8 ms", crowd, rate, () -> stall(victim, Duration.ofMillis(8), Duration.ofMillis(42)));
+            during("stalls of 40 ms", crowd, rate, () -> stall(victim, Duration.ofMillis(40), Duration.ofMillis(10)));
+            during("killed", crowd, rate, victim::kill);
+            during("rebuilt", crowd, rate, () -> rebuild(victim));
+        }
+        if (parts.contains(Part.RESTARTS)) {
+            during("rolling restart", crowd, rate, () -> rig.servers.forEach(server -> {
+                rig.cluster.stop(List.of(server));
+                rig.cluster.up();
+            }));
+        }
+    }
+
+    /** Measures one window after another until the fault, which begins after a second, is over. */
+    private void during(String name, ClientCrowd crowd, double rate, Runnable fault) {
+        Calls before = crowd.calls();
+        Load load = rig.load(crowd, rate(rate), "seconds = 200");
+        FutureTask<Boolean> task = load.at(Duration.ofSeconds(1), () -> {
+            try {
+                fault.run();
+                return true;
+            } finally {
+                load.endWithWindow();
+            }
+        });
+        List<WindowReport> windows = ClientRig.run(load, List.of(task));
+        Futures.getUnchecked(task);
+        Calls calls = crowd.calls().minus(before);
+        print("  %s: %s, %.3f repeats a read, %d abroad", name, describe(windows), calls.perRead(calls.repeated()), calls.abroad());
+    }
+
+    private static void stall(LocalNode server, Duration each, Duration between) {
+        for (long endNanos = System.nanoTime() + FAULT.toNanos(); System.nanoTime() < endNanos; ) {
+            server.pause();
+            Uninterruptibles.sleepUninterruptibly(each);
+            server.resume();
+            Uninterruptibles.sleepUninterruptibly(between);
+        }
+    }
+
+    private void rebuild(LocalNode server) {
+        try {
+            MoreFiles.deleteRecursively(rig.cluster.file().resolveSibling(server.config().dir()), RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        rig.cluster.up();
+    }
+
+    private void largeBesideSmall() {
+        ClientCrowd one = rig.crowd(1, ReadOptions.DEFAULT.timeout());
+        String small = "batch_keys = 2\nreads_per_second = 3000\nwarmup_seconds = 3\nseconds = 6";
+        double alone = ClientRig.run(rig.load(one.readers(1), small)).p99Ms();
+        Load large = rig.load(one.readers(1), "batch_keys = 5000", "skew = 0", rate(5), "writes_per_second = 0", "seconds = 9");
+        FutureTask<WindowReport> beside = new FutureTask<>(() -> ClientRig.run(large));
+        double shared = ClientRig.run(rig.load(one.readers(1), small), List.of(beside)).getFirst().p99Ms();
+        print("Small reads' p99: %.2f ms alone, %.2f beside reads of 5,000 keys (whose p50 is %.1f)", alone, shared, Futures.getUnchecked(beside).p50Ms());
+    }
+
+    /** Reads stay unchecked here, since a check costs more than the client does. */
+    private void cost() {
+        RawDataset dataset = rig.connect().raw(ClientRig.DATASET);
+        ReadCost cost = new ReadCost(dataset, Workload.of(ClientRig.DATA));
+        cost.nanosPerKey(BATCH_KEYS, 16, Duration.ofSeconds(4));
+        long perKey = cost.nanosPerKey(BATCH_KEYS, 16, Duration.ofSeconds(4));
+        cost.blockingMicros(1, Duration.ofSeconds(3));
+        Histogram blocking = cost.blockingMicros(1, Duration.ofSeconds(3));
+        print("Client CPU: %d ns a key. A blocking get: p50 %d us, p99 %d", perKey, blocking.getValueAtPercentile(50), blocking.getValueAtPercentile(99));
+    }
+
+    private static String describe(List<WindowReport> windows) {
+        return String.format(Locale.ROOT, "p99 %.1f ms, %d failed",
+                windows.stream().mapToDouble(WindowReport::p99Ms).max().orElseThrow(),
+                windows.stream().mapToLong(WindowReport::failedReads).sum());
+    }
+
+    private static double answered(WindowReport window) {
+        return (double) window.keysPerSecond() / BATCH_KEYS;
+    }
+
+    private static String rate(double readsPerSecond) {
+        return "reads_per_second = " + readsPerSecond;
+    }
+
+    @FormatMethod
+    private void print(String pattern, Object... values) {
+        out.accept(String.format(Locale.ROOT, pattern, values));
+    }
+}

@@ -1,0 +1,161 @@
+package dev.tarn.bench.clients;
+
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.security.Authority;
+import java.util.concurrent.CompletableFuture;
+import dev.tarn.proto.RegionPlacement;
+import dev.tarn.net.ThreadLoop;
+import dev.tarn.proto.ClusterState;
+import java.nio.file.Path;
+import java.io.OutputStream;
+import java.util.stream.IntStream;
+import java.time.Duration;
+import dev.tarn.proto.Dataset;
+import dev.tarn.bench.EchoServer;
+import com.google.common.base.Stopwatch;
+import java.security.GeneralSecurityException;
+import dev.tarn.protocol.config.Role;
+import java.util.List;
+import java.util.LinkedHashMap;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.net.RpcServer;
+import dev.tarn.client.TarnClient;
+import java.io.IOException;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.net.NettyTransport;
+import java.util.SplittableRandom;
+import java.util.Map;
+import dev.tarn.net.NettyLanes;
+import java.util.function.Consumer;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.control.StateFeed;
+import dev.tarn.log.KafkaLog;
+import static java.util.Objects.requireNonNull;
+import dev.tarn.bench.Workload;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Placement;
+import dev.tarn.proto.Region;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.Servers;
+import dev.tarn.protocol.get.GetService;
+import org.HdrHistogram.Histogram;
+
+/**
+ * A new client in a cluster of 3 x 1,500 servers and 7,500 partitions, with TLS. It has a real connection for each server, but
+ * all lead to one stand-in process, and its control state is dictated.
+ */
+final class LargeRegion implements Transport {
+    private static final int SERVERS = 1500;
+    private static final int PARTITIONS = 7500;
+    private static final List<String> REGIONS = List.of("east", "central", "west");
+    private static final String DATASET = "wide";
+
+    private final StateFeed feed;
+
+    private LargeRegion(StateFeed feed) {
+        this.feed = feed;
+    }
+
+    /** The stand-in. It prints its port, and ends with its input. */
+    static void main(String[] args) throws IOException {
+        RpcServer.Services services = new RpcServer.Services(_ -> new CompletableFuture<>(), EchoServer::serve, _ -> DATASET);
+        try (RpcServer server = RpcServer.start(config(Path.of(args[0])).asNode("stand-in"), "127.0.0.1", 0, services)) {
+            System.out.println(server.port());
+            System.in.transferTo(OutputStream.nullOutputStream());
+        }
+    }
+
+    private static ClusterConfig config(Path dir) {
+        NodeConfig node = new NodeConfig("stand-in", Role.SERVER, "east", "z", "127.0.0.1", "127.0.0.1", 1, "stand-in");
+        return new ClusterConfig("fleet", List.of(node)).securedBy(dir);
+    }
+
+    static void run(Path dir, Consumer<String> out) throws IOException, GeneralSecurityException {
+        ClusterConfig cluster = config(dir);
+        new Authority(cluster).init();
+        Process standIn = new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), "-Xmx2g", "-cp",
+                        System.getProperty("java.class.path"), LargeRegion.class.getName(), dir.toString())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        String address = "127.0.0.1:" + standIn.inputReader().readLine();
+        try (ThreadLoop control = new ThreadLoop("control");
+                NettyTransport sockets = new NettyTransport(cluster, 1);
+                NettyLanes lanes = new NettyLanes(sockets, 2, _ -> address);
+                KafkaLog log = new KafkaLog(cluster, "east")) {
+            LargeRegion region = new LargeRegion(new StateFeed(control, state()));
+            control.repeat(100, () -> region.feed.freshness().advanceTo(control.nowMs()));
+            try (TarnClient client = TarnClient.start(cluster, "east", sockets.loop(), region, lanes.lanes(), log, new SplittableRandom(1))) {
+                region.measure(TarnClient.await(client.connected()), control, out);
+            }
+        } finally {
+            standIn.destroy();
+        }
+    }
+
+    private void measure(TarnClient client, Loop control, Consumer<String> out) {
+        ReadCost cost = new ReadCost(client.raw(DATASET), Workload.of(ClientRig.DATA));
+        Stopwatch watch = Stopwatch.createStarted();
+        TarnClient.await(client.prepare(DATASET));
+        long preparedMs = watch.elapsed().toMillis();
+        client.raw(DATASET).getAll(cost.nextKeys(100));
+        out.accept("1,500 servers: prepared in %d ms, first read of 100 keys in %d".formatted(preparedMs, watch.elapsed().toMillis() - preparedMs));
+
+        cost.nanosPerKey(100, 1, Duration.ofSeconds(6));
+        long perKey = cost.nanosPerKey(100, 1, Duration.ofSeconds(3));
+        cost.blockingMicros(5, Duration.ofSeconds(2));
+        Histogram calm = cost.blockingMicros(5, Duration.ofSeconds(4));
+        control.repeat(250, this::changeOneServer);
+        Histogram changing = cost.blockingMicros(5, Duration.ofSeconds(4));
+        out.accept("  %d ns of CPU a key. Reads of 5 keys: %s when calm; %s in 16 changes of a server; %d abroad"
+                .formatted(perKey, describe(calm), describe(changing), requireNonNull(client.metrics().get(DATASET)).remoteCalls()));
+    }
+
+    private static String describe(Histogram micros) {
+        return "p99 %d us, %d of %d over 5 ms".formatted(micros.getValueAtPercentile(99),
+                micros.getTotalCount() - micros.getCountBetweenValues(0, 5000), micros.getTotalCount());
+    }
+
+    /** The client gets a whole new state, which costs it more than a real change does. */
+    private void changeOneServer() {
+        Server server = Servers.named(feed.state(), "east-0");
+        feed.reset(Servers.put(feed.state().toBuilder(), server.getName(), server.toBuilder().setWarming(!server.getWarming()).build())
+                .setNextOffset(feed.state().getNextOffset() + 1).build());
+    }
+
+    private static ClusterState state() {
+        ClusterState.Builder state = ControlFold.EMPTY.toBuilder().setNextOffset(1);
+        // The echo takes the version for the size of its values.
+        Dataset.Builder dataset = Dataset.newBuilder().setId(1)
+                .setSpec(DatasetSpec.newBuilder().setName(DATASET).setPartitions(PARTITIONS))
+                .addVersions(Version.newBuilder().setNumber(100));
+        Map<String, Server> servers = new LinkedHashMap<>();
+        for (String region : REGIONS) {
+            List<String> names = IntStream.range(0, SERVERS).mapToObj(i -> region + "-" + i).toList();
+            names.forEach(name -> servers.put(name, Server.newBuilder().setName(name).setRegion(region).setAddress(name + ":1").setUp(true).build()));
+            RegionPlacement.Builder placed = RegionPlacement.newBuilder();
+            for (int partition = 0; partition < PARTITIONS; partition++) {
+                int first = 3 * partition % SERVERS;
+                placed.addPartitions(Placement.newBuilder().addAllReplicas(names.subList(first, first + 3)));
+            }
+            dataset.putPlacements(region, placed.build());
+            state.putRegions(region, Region.newBuilder().setTerm(1).build());
+        }
+        return Servers.putAll(state, servers).putDatasets(DATASET, dataset.build()).build();
+    }
+
+    @Override
+    public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
+        return feed.answer(call.getSyncState());
+    }
+
+    @Override
+    public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
+        throw new UnsupportedOperationException("Gets go through the lanes");
+    }
+}
