@@ -15,7 +15,8 @@ public record ReadOptions(
         @Nullable Session session,
         Duration timeout,
         @Nullable ReadCache cache,
-        long heldPush, @Nullable ReadTrace trace) {
+        long heldPush,
+        @Nullable ReadTrace trace) {
     private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
     /** No session, and a timeout that outlasts a failover of the log. */
@@ -25,9 +26,11 @@ public record ReadOptions(
         this(session, timeout, cache, 0);
     }
 
-    public ReadOptions(@Nullable Session session, Duration timeout, @Nullable ReadCache cache, long heldPush) { this(session, timeout, cache, heldPush, null); }
+    public ReadOptions(@Nullable Session session, Duration timeout, @Nullable ReadCache cache, long heldPush) {
+        this(session, timeout, cache, heldPush, null);
+    }
 
-public ReadOptions {
+    public ReadOptions {
         if (heldPush != 0 && (session != null || cache != null)) {
             throw new TarnException(ErrorCode.INVALID, "A held push is read without a session or a cache");
         }
@@ -47,9 +50,11 @@ public ReadOptions {
     }
 
     /** Has each call to a server noted in the trace, with that server's own times. */
-public ReadOptions withTrace(ReadTrace trace) { return new ReadOptions(session, timeout, cache, heldPush, trace); }
+    public ReadOptions withTrace(ReadTrace trace) {
+        return new ReadOptions(session, timeout, cache, heldPush, trace);
+    }
 
-public ReadOptions withTimeout(Duration timeout) {
+    public ReadOptions withTimeout(Duration timeout) {
         return new ReadOptions(session, timeout, cache, heldPush, trace);
     }
 

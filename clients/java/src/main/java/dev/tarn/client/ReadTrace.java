@@ -1,7 +1,8 @@
 package dev.tarn.client;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Collects where a read's time went. Pass it to {@link ReadOptions#withTrace}, and look at it once the read has ended, be it
  * answered or failed. Any thread may use it.
@@ -20,8 +21,16 @@ public final class ReadTrace {
      * @param queueMicros for how long it waited at the server for a thread, or for a replica to reach its session. The wait in the
      *     server's socket is an estimate
      */
-    public record Call(String server, String region, int keys, String outcome, long startMicros, long totalMicros,
-            long queueMicros, long diskMicros, long workMicros) {
+    public record Call(
+            String server,
+            String region,
+            int keys,
+            String outcome,
+            long startMicros,
+            long totalMicros,
+            long queueMicros,
+            long diskMicros,
+            long workMicros) {
         /** The rest of the total: the way there and back, and any wait for the client's own thread. */
         public long networkMicros() {
             return Math.max(0, totalMicros - queueMicros - diskMicros - workMicros);

@@ -7,7 +7,6 @@ import dev.tarn.proto.Horizon;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.HorizonRules;
-import java.util.Arrays;
 
 /**
  * What a reader has seen of one dataset, so that no key goes backward for it: the highest version, and per partition
@@ -55,12 +54,15 @@ public final class Session {
     public synchronized String token() {
         if (horizon.getOffset() == 0
                 || horizonsDatasetId != datasetId
-                || positions.size()
-                        <= HorizonRules.POSITIONS_ALWAYS_NAMED) {
+                || positions.size() <= HorizonRules.POSITIONS_ALWAYS_NAMED) {
             return new SessionToken(datasetId, versionFloor, horizonFloor, positions).encode();
         }
         Positions recent = new Positions();
-for (int partition : positions.partitions()) { if (positions.get(partition) > HorizonRules.position(horizon, partition)) { recent.raise(partition, positions.get(partition)); } }
+        for (int partition : positions.partitions()) {
+            if (positions.get(partition) > HorizonRules.position(horizon, partition)) {
+                recent.raise(partition, positions.get(partition));
+            }
+        }
         return new SessionToken(datasetId, versionFloor, Math.max(horizonFloor, horizon.getOffset()), recent).encode();
     }
 
@@ -145,7 +147,6 @@ for (int partition : positions.partitions()) { if (positions.get(partition) > Ho
     public synchronized void bind(Dataset dataset) {
         check(dataset);
         datasetId = dataset.getId();
-        
     }
 
     @Internal

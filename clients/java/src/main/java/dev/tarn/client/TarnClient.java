@@ -41,7 +41,7 @@ public final class TarnClient implements AutoCloseable {
     /** How long {@link #connect} waits for the slowest of the region's servers. */
     private static final long WARM_UP_MS = 200;
 
-private static final long PREPARE_MS = 5_000;
+    private static final long PREPARE_MS = 5_000;
 
     private final Lifetime lifetime = new Lifetime();
     private final ClusterConfig cluster;
@@ -50,7 +50,7 @@ private static final long PREPARE_MS = 5_000;
     private final Runnable closeParts;
     private final ControlView control;
     private final Peers peers;
-private final Router router;
+    private final Router router;
     private final Reader reader;
     private final Writer writer;
     private final String region;
@@ -72,8 +72,8 @@ private final Router router;
         this.region = region;
         control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
         long seed = random.nextLong();
-peers = new Peers(region, loop, lanes, control::state, lifetime, (int) seed);
-router = new Router(region, loop, peers, control, seed);
+        peers = new Peers(region, loop, lanes, control::state, lifetime, (int) seed);
+        router = new Router(region, loop, peers, control, seed);
         Commands commands = new Commands(control, loop, transport, lifetime, random);
         reader = new Reader(loop, lanes, control, router, new Codings(loop, transport), lifetime, random.nextInt());
         writer = new Writer(
@@ -87,7 +87,6 @@ router = new Router(region, loop, peers, control, seed);
             control.follower.onLogTime(log::tellTime);
         }
         control.follower.start();
-        
     }
 
     /** Returns once the client has the routing map. Throws UNAVAILABLE if no node answers. See also {@link #prepare}. */
@@ -114,15 +113,16 @@ router = new Router(region, loop, peers, control, seed);
     private void rehearse(String region) {
         control.state().getDatasetsMap().keySet().stream().findAny().ifPresent(name -> {
             Lifetime rehearsal = new Lifetime();
-Function<Transport, RawDataset> over = transport -> {
+            Function<Transport, RawDataset> over = transport -> {
                 List<Lane> lanes = List.of(Lane.of(loop, transport));
-                Router standIns = new Router(region, loop, new Peers(region, loop, lanes, control::state, rehearsal, 0), control, 0);
+                Router standIns = new Router(
+                        region, loop, new Peers(region, loop, lanes, control::state, rehearsal, 0), control, 0);
                 Codings codings = new Codings(loop, transport);
                 return new RawDataset(name, new Reader(loop, lanes, control, standIns, codings, lifetime, 0), writer);
             };
             // A real read would connect to the servers of a dataset that may never be used.
-Rehearsal.run(peers.isRegionSmall() ? raw(name) : null, over, Duration.ofMillis(WARM_UP_MS));
-rehearsal.close();
+            Rehearsal.run(peers.isRegionSmall() ? raw(name) : null, over, Duration.ofMillis(WARM_UP_MS));
+            rehearsal.close();
         });
     }
 
@@ -202,20 +202,24 @@ rehearsal.close();
     }
 
     /**
- * Connects to the dataset's servers in this region, so that no read has to. It completes once all have answered or failed to,
- * and after 5 s at the latest. Without it the first read starts the same work. Fails with NOT_FOUND if there is no such dataset.
- */
-public CompletableFuture<Void> prepare(String dataset) {
-CompletableFuture<Void> prepared = lifetime.bound(new CompletableFuture<>());
-long deadlineMs = loop.nowMs() + PREPARE_MS;
-var unused = control.syncFor(dataset, PREPARE_MS).thenCompose(state -> {
-CompletableFuture<Void> connected = router.connect(router.require(dataset));
-loop.schedule(Math.max(0, deadlineMs - loop.nowMs()), () -> prepared.complete(null));
-return connected; })
-.handle((done, failure) -> failure == null ? prepared.complete(null) : prepared.completeExceptionally(failure));
-return prepared; }
+     * Connects to the dataset's servers in this region, so that no read has to. It completes once all have answered or failed to,
+     * and after 5 s at the latest. Without it the first read starts the same work. Fails with NOT_FOUND if there is no such dataset.
+     */
+    public CompletableFuture<Void> prepare(String dataset) {
+        CompletableFuture<Void> prepared = lifetime.bound(new CompletableFuture<>());
+        long deadlineMs = loop.nowMs() + PREPARE_MS;
+        var unused = control.syncFor(dataset, PREPARE_MS)
+                .thenCompose(state -> {
+                    CompletableFuture<Void> connected = router.connect(router.require(dataset));
+                    loop.schedule(Math.max(0, deadlineMs - loop.nowMs()), () -> prepared.complete(null));
+                    return connected;
+                })
+                .handle((done, failure) ->
+                        failure == null ? prepared.complete(null) : prepared.completeExceptionally(failure));
+        return prepared;
+    }
 
-/** Whether the client has a routing map. */
+    /** Whether the client has a routing map. */
     public boolean ready() {
         return control.ready();
     }
@@ -283,8 +287,6 @@ return prepared; }
     public Log log() {
         return log;
     }
-
-    
 
     /** Fails the requests that are under way. Wait for writes first, or their outcome may be unknown. */
     @Override

@@ -1,8 +1,5 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.runtime.Loop;
-import dev.tarn.protocol.get.ServerLoad;
-import dev.tarn.protocol.get.ShedException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +36,9 @@ import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.ServerLoad;
+import dev.tarn.protocol.get.ShedException;
+import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -74,10 +74,13 @@ public final class FakeCluster implements Transport {
 
     private final int servers;
 
-public FakeCluster() { this(SERVERS); }
+    public FakeCluster() {
+        this(SERVERS);
+    }
 
-/** With more than four servers a region, they form slices of three. */
-FakeCluster(int servers) { this.servers = servers;
+    /** With more than four servers a region, they form slices of three. */
+    FakeCluster(int servers) {
+        this.servers = servers;
         for (String region : REGIONS) {
             String controller = add(region + "-controller", Role.CONTROLLER, region);
             RegionProgress.Builder progress = RegionProgress.newBuilder().setAppliedOffset(Long.MAX_VALUE);
@@ -130,7 +133,7 @@ FakeCluster(int servers) { this.servers = servers;
             RegionPlacement.Builder placement = RegionPlacement.newBuilder();
             for (int partition = 0; partition < partitions; partition++) {
                 int first = servers > SERVERS ? 3 * partition : partition;
-placement.addPartitions(Placement.newBuilder()
+                placement.addPartitions(Placement.newBuilder()
                         .addAllReplicas(IntStream.range(first, first + 3)
                                 .mapToObj(i -> region + "-" + i % servers)
                                 .toList()));
@@ -204,15 +207,18 @@ placement.addPartitions(Placement.newBuilder()
         FakeNode target = byAddress.get(address);
         target.gets += request.keys().length > 0 ? 1 : 0;
         target.probes += request.keys().length > 0 ? 0 : 1;
-FakeNode.Turn turn = request.keys().length > 0 ? target.enqueue(request, loop.nowMs()) : FakeNode.Turn.AT_ONCE;
-return deliver(address, turn.doneInMs(), timeoutMs, node -> {
-if (!turn.admitted()) { throw new ShedException("Shed", turn.load().cutoff(), false); }
+        FakeNode.Turn turn = request.keys().length > 0 ? target.enqueue(request, loop.nowMs()) : FakeNode.Turn.AT_ONCE;
+        return deliver(address, turn.doneInMs(), timeoutMs, node -> {
+            if (!turn.admitted()) {
+                throw new ShedException("Shed", turn.load().cutoff(), false);
+            }
             int quotaCutoff = node.chargeQuota(request.priority(), loop.nowMs());
             if (request.datasetId() != 0
                     && States.dataset(feed.state(), request.datasetId()).isEmpty()) {
                 throw new TarnException(ErrorCode.NOT_FOUND, "No such dataset");
             }
-            return completedFuture(node.answer(request, quotaCutoff > 0 ? new ServerLoad(quotaCutoff, false, 0, 0, 0) : turn.load()));
+            return completedFuture(
+                    node.answer(request, quotaCutoff > 0 ? new ServerLoad(quotaCutoff, false, 0, 0, 0) : turn.load()));
         });
     }
 
@@ -270,7 +276,8 @@ if (!turn.admitted()) { throw new ShedException("Shed", turn.load().cutoff(), fa
             String address, long queueMs, long timeoutMs, Function<FakeNode, CompletableFuture<T>> handler) {
         FakeNode node = byAddress.get(address);
         CompletableFuture<T> result = new CompletableFuture<>();
-        Loop.Timer timeout = loop.schedule(timeoutMs, () -> result.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "Timed out")));
+        Loop.Timer timeout = loop.schedule(
+                timeoutMs, () -> result.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "Timed out")));
         if (!node.silent) {
             loop.schedule(queueMs + node.delayMs + (node.region.equals("east") ? 1 : REMOTE_MS), () -> {
                 CompletableFuture<T> answer = node.failure == null
@@ -278,7 +285,8 @@ if (!turn.admitted()) { throw new ShedException("Shed", turn.load().cutoff(), fa
                         : CompletableFuture.failedFuture(new TarnException(node.failure, "Planted"));
                 var unused = answer.whenComplete((value, failure) -> {
                     timeout.cancel();
-if (failure == null) { result.complete(value);
+                    if (failure == null) {
+                        result.complete(value);
                     } else {
                         result.completeExceptionally(failure);
                     }

@@ -1,9 +1,5 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.get.Priority;
-import dev.tarn.protocol.get.ShedException;
-import dev.tarn.protocol.get.Shedder;
-import dev.tarn.protocol.get.ServerLoad;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tarn.proto.BaseCoding;
@@ -15,7 +11,11 @@ import dev.tarn.protocol.get.ArrayPool;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.ReplyCodec;
+import dev.tarn.protocol.get.ServerLoad;
+import dev.tarn.protocol.get.ShedException;
+import dev.tarn.protocol.get.Shedder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
@@ -33,10 +33,10 @@ public final class FakeNode {
     public boolean silent;
     /** Gets queue for this. */
     double workMsPerGet;
-/** What a refusal costs, as a share of that. */
-double refusalCost;
+    /** What a refusal costs, as a share of that. */
+    double refusalCost;
 
-int probes;
+    int probes;
 
     double allowedGetsPerSecond = Double.POSITIVE_INFINITY;
     Predicate<GetRequest> limits = request -> false;
@@ -76,8 +76,8 @@ int probes;
 
     private final ArrayPool pool = new ArrayPool(1 << 20);
     private final Shedder shedder = new Shedder();
-private double busyUntilMs;
-private double workedMs;
+    private double busyUntilMs;
+    private double workedMs;
     private double quotaPaidUntilMs = Double.NEGATIVE_INFINITY;
 
     FakeNode(String name, String region) {
@@ -93,28 +93,40 @@ private double workedMs;
     /** Takes on a get, and returns how long it will be until that is done. */
     long enqueue(long nowMs) {
         busyUntilMs = Math.max(busyUntilMs, (double) nowMs) + workMsPerGet;
-        return Math.round(busyUntilMs - nowMs); }
+        return Math.round(busyUntilMs - nowMs);
+    }
 
-/** What becomes of a get in the queue. */
-record Turn(long doneInMs, boolean admitted, ServerLoad load) { static final Turn AT_ONCE = new Turn(0, true, ServerLoad.IDLE); }
+    /** What becomes of a get in the queue. */
+    record Turn(long doneInMs, boolean admitted, ServerLoad load) {
+        static final Turn AT_ONCE = new Turn(0, true, ServerLoad.IDLE);
+    }
 
-/** Queues a get before the servers' real {@link Shedder}. */
-Turn enqueue(GetRequest request, long nowMs) {
-double startMs = Math.max(busyUntilMs, (double) nowMs);
-boolean admitted = shedder.admit(request.priority(), request.timeoutMs(), nanos(startMs - nowMs), nanos(workedMs), nanos(startMs));
-double workMs = workMsPerGet * (admitted ? 1 : refusalCost);
-workedMs += workMs;
-busyUntilMs = startMs + workMs;
-ServerLoad load = new ServerLoad(shedder.cutoff(), false, (int) (1000 * (startMs - nowMs)), 0, (int) (1000 * workMs));
-return new Turn(Math.round(busyUntilMs - nowMs), admitted, load.isBusy() || request.traced() ? load : ServerLoad.IDLE); }
+    /** Queues a get before the servers' real {@link Shedder}. */
+    Turn enqueue(GetRequest request, long nowMs) {
+        double startMs = Math.max(busyUntilMs, (double) nowMs);
+        boolean admitted = shedder.admit(
+                request.priority(), request.timeoutMs(), nanos(startMs - nowMs), nanos(workedMs), nanos(startMs));
+        double workMs = workMsPerGet * (admitted ? 1 : refusalCost);
+        workedMs += workMs;
+        busyUntilMs = startMs + workMs;
+        ServerLoad load =
+                new ServerLoad(shedder.cutoff(), false, (int) (1000 * (startMs - nowMs)), 0, (int) (1000 * workMs));
+        return new Turn(
+                Math.round(busyUntilMs - nowMs), admitted, load.isBusy() || request.traced() ? load : ServerLoad.IDLE);
+    }
 
-private static long nanos(double ms) { return (long) (ms * 1e6); }
+    private static long nanos(double ms) {
+        return (long) (ms * 1e6);
+    }
 
     /** By the servers' rule. Returns the cutoff. */
-int chargeQuota(int priority, long nowMs) { int cutoff = Priority.cutoff((quotaPaidUntilMs - nowMs - 1000) / 60);
-if (priority < cutoff && cutoff > 0) { throw new ShedException("Over the quota", cutoff, false); }
+    int chargeQuota(int priority, long nowMs) {
+        int cutoff = Priority.cutoff((quotaPaidUntilMs - nowMs - 1000) / 60);
+        if (priority < cutoff && cutoff > 0) {
+            throw new ShedException("Over the quota", cutoff, false);
+        }
         quotaPaidUntilMs = Math.max(quotaPaidUntilMs, (double) nowMs) + 1000 / allowedGetsPerSecond;
-return cutoff;
+        return cutoff;
     }
 
     GetReply answer(GetRequest request, ServerLoad load) {
@@ -157,7 +169,8 @@ return cutoff;
     }
 
     /** Into arrays that are used again, as a real reply's are. */
-    private GetReply overTheWire(GetRequest request, long lag, Outcome[] outcomes, byte[][] found, long[] positions, ServerLoad load) {
+    private GetReply overTheWire(
+            GetRequest request, long lag, Outcome[] outcomes, byte[][] found, long[] positions, ServerLoad load) {
         ByteBuf wire = Unpooled.buffer();
         ReplyCodec.writeHeader(wire, knownVersion, lag, outcomes.length, 0);
         for (int i = 0; i < outcomes.length; i++) {
@@ -170,6 +183,6 @@ return cutoff;
             }
         }
         ReplyCodec.writeTrailer(wire, lag, load.equals(ServerLoad.IDLE) ? null : load);
-return ReplyCodec.read(wire, request, pool);
+        return ReplyCodec.read(wire, request, pool);
     }
 }

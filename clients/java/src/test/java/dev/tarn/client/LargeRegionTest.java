@@ -1,17 +1,17 @@
 package dev.tarn.client;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import dev.tarn.client.session.SessionToken;
-import java.util.concurrent.CompletableFuture;
-import dev.tarn.protocol.ErrorCode;
-import java.util.Random;
-import java.util.Arrays;
-import dev.tarn.proto.DatasetSpec;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.tarn.protocol.control.Servers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.client.session.SessionToken;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.ErrorCode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** One client of a region of 1,500 servers, in simulated time. The dataset "d" is on 24 of them. */
 class LargeRegionTest {
@@ -28,7 +28,9 @@ class LargeRegionTest {
     }
 
     private long connected(String region) {
-        return cluster.nodes(region).stream().filter(node -> node.probes + node.gets > 0).count();
+        return cluster.nodes(region).stream()
+                .filter(node -> node.probes + node.gets > 0)
+                .count();
     }
 
     @Test
@@ -63,7 +65,9 @@ class LargeRegionTest {
     }
 
     private ReadResult<byte[]> readWithKeyZero(ReadOptions options) {
-        List<byte[]> keys = IntStream.concat(IntStream.of(0), random.ints(9, 1, KEYS.size())).mapToObj(KEYS::get).toList();
+        List<byte[]> keys = IntStream.concat(IntStream.of(0), random.ints(9, 1, KEYS.size()))
+                .mapToObj(KEYS::get)
+                .toList();
         return cluster.await(client.raw("wide").getAllAsync(keys, options));
     }
 
@@ -85,7 +89,8 @@ class LargeRegionTest {
         write(6, "b");
         long[] seen = new long[5 * SERVERS];
         Arrays.fill(seen, 6);
-        assertThat(keyZero(ReadOptions.in(Session.fromToken(new SessionToken(2, 1, seen).encode())))).isEqualTo("b@1");
+        assertThat(keyZero(ReadOptions.in(Session.fromToken(new SessionToken(2, 1, seen).encode()))))
+                .isEqualTo("b@1");
 
         cluster.nodes("").forEach(node -> node.knownVersion = 2);
         assertThat(keyZero(ReadOptions.DEFAULT)).isEqualTo("b@2");

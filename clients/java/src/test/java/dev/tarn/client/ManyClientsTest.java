@@ -1,18 +1,20 @@
 package dev.tarn.client;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.tarn.protocol.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.Supplier;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.util.ArrayList;
-import java.util.Random;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Real clients and the servers' real cutoff, in simulated time. Reads arrive at random, with a timeout of 100 ms. */
 class ManyClientsTest {
     private static final List<byte[]> KEYS = FakeCluster.keys(100_000);
@@ -25,14 +27,18 @@ class ManyClientsTest {
 
     private record Period(List<Long> answeredInMs, AtomicInteger failed, int gets, int getsAbroad) {
         long p99() {
-            return answeredInMs.stream().sorted().skip(answeredInMs.size() * 99L / 100).findFirst().orElseThrow();
+            return answeredInMs.stream()
+                    .sorted()
+                    .skip(answeredInMs.size() * 99L / 100)
+                    .findFirst()
+                    .orElseThrow();
         }
     }
 
     private void start(int servers, int clientCount, int batchKeys) {
         cluster = new FakeCluster(servers);
         cluster.nodes("central").forEach(node -> node.delayMs = 40);
-cluster.putDataset(2, DatasetSpec.newBuilder().setName("d").setPartitions(servers / 3));
+        cluster.putDataset(2, DatasetSpec.newBuilder().setName("d").setPartitions(servers / 3));
         clients = Stream.generate(() -> {
                     TarnClient client = cluster.connect();
                     cluster.await(client.prepare("d"));
@@ -40,7 +46,8 @@ cluster.putDataset(2, DatasetSpec.newBuilder().setName("d").setPartitions(server
                 })
                 .limit(clientCount)
                 .toList();
-        nextKeys = () -> random.ints(batchKeys, 0, KEYS.size()).mapToObj(KEYS::get).toList();
+        nextKeys =
+                () -> random.ints(batchKeys, 0, KEYS.size()).mapToObj(KEYS::get).toList();
     }
 
     private Period offer(double perSecond, double seconds) {
@@ -51,21 +58,24 @@ cluster.putDataset(2, DatasetSpec.newBuilder().setName("d").setPartitions(server
         for (double atMs = 0; atMs < 1000 * seconds; atMs += random.nextExponential() * 1000 / perSecond) {
             long startMs = beginMs + (long) atMs;
             cluster.loop.runFor(startMs - cluster.loop.nowMs());
-            var unused = clients.get(random.nextInt(clients.size())).getAllAsync(nextKeys.get(), options).whenComplete((result, failure) -> {
-                if (failure == null) {
-                    answered.add(cluster.loop.nowMs() - startMs);
-                } else {
-                    failed.incrementAndGet();
-                }
-            });
+            var unused = clients.get(random.nextInt(clients.size()))
+                    .getAllAsync(nextKeys.get(), options)
+                    .whenComplete((result, failure) -> {
+                        if (failure == null) {
+                            answered.add(cluster.loop.nowMs() - startMs);
+                        } else {
+                            failed.incrementAndGet();
+                        }
+                    });
         }
         return new Period(answered, failed, cluster.gets(""), cluster.gets("") - cluster.gets("east"));
     }
 
     /** A refusal costs a server half as much as an answer. */
     @ParameterizedTest(name = "{0} servers, {1} clients, {2} keys, {4} times the peak, a timeout of {5} ms")
-    @CsvSource({"6,100,8,3000,10,100","6,1000,8,6000,3,100","30,100,10,4000,3,100", "6,100,8,3000,3,2000"})
-    void mostOfThePeakIsAnsweredAtHomeAndTheOverloadIsSoonForgotten(int servers, int clientCount, int batchKeys, int peak, int times, int timeoutMs) {
+    @CsvSource({"6,100,8,3000,10,100", "6,1000,8,6000,3,100", "30,100,10,4000,3,100", "6,100,8,3000,3,2000"})
+    void mostOfThePeakIsAnsweredAtHomeAndTheOverloadIsSoonForgotten(
+            int servers, int clientCount, int batchKeys, int peak, int times, int timeoutMs) {
         start(servers, clientCount, batchKeys);
         options = options.withTimeout(Duration.ofMillis(timeoutMs));
         Period calm = offer(peak / 2.0, 0.5);
@@ -75,57 +85,75 @@ cluster.putDataset(2, DatasetSpec.newBuilder().setName("d").setPartitions(server
             node.refusalCost = 0.5;
         });
         Period onset = offer(times * peak, 2.5);
-Period lasting = offer(times * peak, 2);
-offer(0.4 * peak, 2);
-Period after = offer(0.4 * peak, 1);
+        Period lasting = offer(times * peak, 2);
+        offer(0.4 * peak, 2);
+        Period after = offer(0.4 * peak, 1);
 
-assertThat(lasting.answeredInMs().size() / 2.0).as("reads answered a second").isGreaterThan(0.85 * peak);
-assertThat(onset.gets() / getsPerRead).isLessThan(1.2 * times * peak * 2.5);
-assertThat(lasting.gets() / getsPerRead).as("reads that were sent").isLessThan(1.2 * peak * 2);
-assertThat(onset.getsAbroad() + lasting.getsAbroad()).isZero();
-assertThat(after.failed()).hasValue(0);
-assertThat(after.p99()).isLessThan(10);
-}
+        assertThat(lasting.answeredInMs().size() / 2.0)
+                .as("reads answered a second")
+                .isGreaterThan(0.85 * peak);
+        assertThat(onset.gets() / getsPerRead).isLessThan(1.2 * times * peak * 2.5);
+        assertThat(lasting.gets() / getsPerRead).as("reads that were sent").isLessThan(1.2 * peak * 2);
+        assertThat(onset.getsAbroad() + lasting.getsAbroad()).isZero();
+        assertThat(after.failed()).hasValue(0);
+        assertThat(after.p99()).isLessThan(10);
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void onlyADeadSlicesKeysLeaveAndGoToTheNearestRegion(boolean silently) {
-start(30, 100, 1);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyADeadSlicesKeysLeaveAndGoToTheNearestRegion(boolean silently) {
+        start(30, 100, 1);
 
-options = ReadOptions.DEFAULT;
-offer(2000, 2);
-for (String name : List.of("east-3", "east-4", "east-5")) { cluster.node(name).silent = silently; cluster.node(name).failure = ErrorCode.UNAVAILABLE; }
-Period outage = offer(2000, 8);
-assertThat(outage.failed()).hasValue(0);
-assertThat(outage.getsAbroad() / 16_000.0).isBetween(0.08, 0.12);
-assertThat(cluster.gets("central")).isZero();
-assertThat(outage.gets() / 16_000.0).isLessThan(1.2);
-}
+        options = ReadOptions.DEFAULT;
+        offer(2000, 2);
+        for (String name : List.of("east-3", "east-4", "east-5")) {
+            cluster.node(name).silent = silently;
+            cluster.node(name).failure = ErrorCode.UNAVAILABLE;
+        }
+        Period outage = offer(2000, 8);
+        assertThat(outage.failed()).hasValue(0);
+        assertThat(outage.getsAbroad() / 16_000.0).isBetween(0.08, 0.12);
+        assertThat(cluster.gets("central")).isZero();
+        assertThat(outage.gets() / 16_000.0).isLessThan(1.2);
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void readsThatNoReplicaCanServeAddFewCalls(boolean down) {
-start(6, 4, 8);
-options = options.withTimeout(Duration.ofSeconds(1));
-offer(1000, 1);
-cluster.nodes("").forEach(node -> { node.serving = false; node.failure = down ? ErrorCode.UNAVAILABLE : null; });
-assertThat(offer(1000, 5).gets() / 10_000.0).as("calls for each of a healthy read's").isLessThan(1.2);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsThatNoReplicaCanServeAddFewCalls(boolean down) {
+        start(6, 4, 8);
+        options = options.withTimeout(Duration.ofSeconds(1));
+        offer(1000, 1);
+        cluster.nodes("").forEach(node -> {
+            node.serving = false;
+            node.failure = down ? ErrorCode.UNAVAILABLE : null;
+        });
+        assertThat(offer(1000, 5).gets() / 10_000.0)
+                .as("calls for each of a healthy read's")
+                .isLessThan(1.2);
 
-cluster.nodes("").forEach(node -> { node.serving = true; node.failure = null; });
-offer(1000, 1.5);
-Period after = offer(1000, 1);
-assertThat(after.failed()).hasValue(0);
-assertThat(after.getsAbroad()).isZero();
-}
+        cluster.nodes("").forEach(node -> {
+            node.serving = true;
+            node.failure = null;
+        });
+        offer(1000, 1.5);
+        Period after = offer(1000, 1);
+        assertThat(after.failed()).hasValue(0);
+        assertThat(after.getsAbroad()).isZero();
+    }
 
-@ParameterizedTest
-@ValueSource(ints = {5, 20, 100})
-void aKeyThatIsInMostReadsGivesNoServerOfThreeHundredTwiceTheMeanLoad(int batchKeys) {
-start(300, 10, batchKeys - 1);
-Supplier<List<byte[]>> others = nextKeys;
-nextKeys = () -> Stream.concat(others.get().stream(), Stream.of(KEYS.get(random.nextInt(10) == 0 ? 1 : 0))).toList();
-offer(500, 1);
-Period period = offer(500, 100.0 / batchKeys + 1);
-assertThat(cluster.nodes("east").stream().mapToDouble(node -> node.gets).max().orElseThrow()).isLessThan(2.0 * period.gets() / 300);
-}
+    @ParameterizedTest
+    @ValueSource(ints = {5, 20, 100})
+    void aKeyThatIsInMostReadsGivesNoServerOfThreeHundredTwiceTheMeanLoad(int batchKeys) {
+        start(300, 10, batchKeys - 1);
+        Supplier<List<byte[]>> others = nextKeys;
+        nextKeys = () -> Stream.concat(others.get().stream(), Stream.of(KEYS.get(random.nextInt(10) == 0 ? 1 : 0)))
+                .toList();
+        offer(500, 1);
+        Period period = offer(500, 100.0 / batchKeys + 1);
+        assertThat(cluster.nodes("east").stream()
+                        .mapToDouble(node -> node.gets)
+                        .max()
+                        .orElseThrow())
+                .isLessThan(2.0 * period.gets() / 300);
+    }
 }

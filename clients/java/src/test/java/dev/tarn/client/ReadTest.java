@@ -168,8 +168,8 @@ class ReadTest {
         assertThat(cluster.gets("east-0")).isZero();
 
         setWarming("east", true);
-latencies(50);
-assertThat(cluster.gets("east")).isEqualTo(cluster.gets(""));
+        latencies(50);
+        assertThat(cluster.gets("east")).isEqualTo(cluster.gets(""));
 
         ReadOptions hasty = ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(FakeCluster.REMOTE_MS / 2));
         cluster.await(client.raw("d").getAllAsync(KEYS, hasty));
@@ -221,45 +221,61 @@ assertThat(cluster.gets("east")).isEqualTo(cluster.gets(""));
     }
 
     @Test
-void laggingReplicasAreLeftOnlyForARegionThatKeepsUp() {
-set("east", node -> node.lagMs = 60_000);
-latencies(20);
-reportLagging("central", "west", "east");
-latencies(20);
-assertThat(cluster.gets("east")).as("as when the log is down").isEqualTo(cluster.gets(""));
+    void laggingReplicasAreLeftOnlyForARegionThatKeepsUp() {
+        set("east", node -> node.lagMs = 60_000);
+        latencies(20);
+        reportLagging("central", "west", "east");
+        latencies(20);
+        assertThat(cluster.gets("east")).as("as when the log is down").isEqualTo(cluster.gets(""));
 
-reportLagging("central", "east");
-for (int i = 0; i < 50; i++) { assertThat(read().lagMs()).isLessThan(5_000); }
-assertThat(cluster.gets("central")).isZero();
+        reportLagging("central", "east");
+        for (int i = 0; i < 50; i++) {
+            assertThat(read().lagMs()).isLessThan(5_000);
+        }
+        assertThat(cluster.gets("central")).isZero();
 
-set("east", node -> node.lagMs = 100);
-loop.runFor(1000);
-assertThat(latencies(20).get(19)).as("before the controller says so").isEqualTo(1);
-}
+        set("east", node -> node.lagMs = 100);
+        loop.runFor(1000);
+        assertThat(latencies(20).get(19)).as("before the controller says so").isEqualTo(1);
+    }
 
-private void reportLagging(String... regions) {
-cluster.change(state -> List.copyOf(state.getRegionsMap().keySet()).forEach(name -> {
-var region = state.getRegionsOrThrow(name).toBuilder();
-region.getProgressBuilder().clearLaggingDatasets().addAllLaggingDatasets(List.of(regions).contains(name) ? List.of(1L) : List.of());
-state.putRegions(name, region.build()); }));
-loop.runFor(1000);
-}
+    private void reportLagging(String... regions) {
+        cluster.change(state -> List.copyOf(state.getRegionsMap().keySet()).forEach(name -> {
+            var region = state.getRegionsOrThrow(name).toBuilder();
+            region.getProgressBuilder()
+                    .clearLaggingDatasets()
+                    .addAllLaggingDatasets(List.of(regions).contains(name) ? List.of(1L) : List.of());
+            state.putRegions(name, region.build());
+        }));
+        loop.runFor(1000);
+    }
 
-@Test
-void aTraceShowsEachCallOfAReadThatIsAnsweredOrFails() {
-set("east", node -> node.workMsPerGet = 2);
-ReadTrace trace = new ReadTrace();
-cluster.await(client.raw("d").getAllAsync(KEYS, ReadOptions.DEFAULT.withTrace(trace)));
-assertThat(trace.calls().stream().mapToInt(ReadTrace.Call::keys).sum()).isEqualTo(KEYS.size());
-assertThat(trace.calls()).allMatch(call -> call.outcome().equals("ANSWERED") && call.workMicros() == 2000 && call.networkMicros() == 1000);
+    @Test
+    void aTraceShowsEachCallOfAReadThatIsAnsweredOrFails() {
+        set("east", node -> node.workMsPerGet = 2);
+        ReadTrace trace = new ReadTrace();
+        cluster.await(client.raw("d").getAllAsync(KEYS, ReadOptions.DEFAULT.withTrace(trace)));
+        assertThat(trace.calls().stream().mapToInt(ReadTrace.Call::keys).sum()).isEqualTo(KEYS.size());
+        assertThat(trace.calls())
+                .allMatch(call ->
+                        call.outcome().equals("ANSWERED") && call.workMicros() == 2000 && call.networkMicros() == 1000);
 
-set("", node -> node.silent = true);
-trace = new ReadTrace();
-cluster.assertFails(client.raw("d").getAsync(KEYS.get(0), ReadOptions.DEFAULT.withTrace(trace).withTimeout(Duration.ofMillis(100))), ErrorCode.UNAVAILABLE);
-assertThat(trace.calls()).hasSize(3).allMatch(call -> call.outcome().equals("UNANSWERED") && call.region().equals("east") && call.startMicros() + call.totalMicros() == 100_000);
-}
+        set("", node -> node.silent = true);
+        trace = new ReadTrace();
+        cluster.assertFails(
+                client.raw("d")
+                        .getAsync(
+                                KEYS.get(0),
+                                ReadOptions.DEFAULT.withTrace(trace).withTimeout(Duration.ofMillis(100))),
+                ErrorCode.UNAVAILABLE);
+        assertThat(trace.calls())
+                .hasSize(3)
+                .allMatch(call -> call.outcome().equals("UNANSWERED")
+                        && call.region().equals("east")
+                        && call.startMicros() + call.totalMicros() == 100_000);
+    }
 
-/** As on a starved machine, where a server with a full disk has the least to do. */
+    /** As on a starved machine, where a server with a full disk has the least to do. */
     @Test
     void aStaleAnswerDoesntWinAgainstSlowOnes() {
         latencies(100);

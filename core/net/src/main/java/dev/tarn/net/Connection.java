@@ -1,6 +1,5 @@
 package dev.tarn.net;
 
-import io.netty.channel.ChannelInitializer;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import dev.tarn.proto.Reply;
@@ -12,6 +11,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
@@ -108,7 +108,13 @@ final class Connection {
                 .resolver(hostNames)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 512 << 10))
-                .handler(new ChannelInitializer<>() { @Override protected void initChannel(Channel channel) { Sockets.preferCubic(channel); channel.pipeline().addLast(tls == null ? new Replies() : tls.callTo(target, new Replies())); } })
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        Sockets.preferCubic(channel);
+                        channel.pipeline().addLast(tls == null ? new Replies() : tls.callTo(target, new Replies()));
+                    }
+                })
                 .connect(target.getHost(), target.getPort());
         connecting = attempt;
         attempt.addListener(done -> {

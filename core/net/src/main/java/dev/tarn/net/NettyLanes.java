@@ -41,9 +41,9 @@ public final class NettyLanes implements AutoCloseable {
     private final Map<String, List<Link>> links = new ConcurrentHashMap<>();
 
     private @Nullable NettyLanes forLargeReads;
-private boolean closed;
+    private boolean closed;
 
-private record Link(NettyLane lane, Connection connection) {}
+    private record Link(NettyLane lane, Connection connection) {}
 
     /** @param transport whose cluster and certificates to use */
     public NettyLanes(NettyTransport transport, int threads) {
@@ -98,13 +98,22 @@ private record Link(NettyLane lane, Connection connection) {}
     }
 
     private synchronized Lane laneForLargeReads() {
-if (forLargeReads == null && !closed) { forLargeReads = new NettyLanes(transport, 1, detour); }
-return (forLargeReads == null ? this : forLargeReads).lanes.get(0); }
+        if (forLargeReads == null && !closed) {
+            forLargeReads = new NettyLanes(transport, 1, detour);
+        }
+        return (forLargeReads == null ? this : forLargeReads).lanes.get(0);
+    }
 
-@Override public void close() {
-NettyLanes apart;
-synchronized (this) { closed = true; apart = forLargeReads; }
-if (apart != null) { apart.close(); }
+    @Override
+    public void close() {
+        NettyLanes apart;
+        synchronized (this) {
+            closed = true;
+            apart = forLargeReads;
+        }
+        if (apart != null) {
+            apart.close();
+        }
         lanes.forEach(lane -> lane.loop.shutdownGracefully());
         lanes.stream().filter(lane -> !lane.isCurrent()).forEach(lane -> Sockets.stop(lane.loop));
     }
@@ -140,11 +149,18 @@ if (apart != null) { apart.close(); }
             return loop.inEventLoop();
         }
 
-        @Override public Lane forLargeReads() { return laneForLargeReads(); }
+        @Override
+        public Lane forLargeReads() {
+            return laneForLargeReads();
+        }
 
-@Override public long nowNanos() { return ElapsedClock.nowNanos(); }
+        @Override
+        public long nowNanos() {
+            return ElapsedClock.nowNanos();
+        }
 
-@Override public boolean isBehind() {
+        @Override
+        public boolean isBehind() {
             return loop.isInLongTurn();
         }
 

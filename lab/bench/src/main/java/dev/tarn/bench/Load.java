@@ -74,9 +74,12 @@ public final class Load {
     }
 
     /** Ends the run with the window that is under way. */
-public void endWithWindow() { sleepUntil(nanosAt((int) (elapsed().toSeconds() / WINDOW_SECONDS + 1) * WINDOW_SECONDS) - 10_000_000); givenUp.countDown(); }
+    public void endWithWindow() {
+        sleepUntil(nanosAt((int) (elapsed().toSeconds() / WINDOW_SECONDS + 1) * WINDOW_SECONDS) - 10_000_000);
+        givenUp.countDown();
+    }
 
-public boolean gaveUp() {
+    public boolean gaveUp() {
         return givenUp.getCount() == 0;
     }
 

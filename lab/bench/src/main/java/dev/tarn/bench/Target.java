@@ -17,14 +17,23 @@ public interface Target {
     long serverCpuNanos();
 
     /** The same store, read through other readers. */
-default Target readBy(List<? extends Reader> others) { return new ReadBy(others, this); }
+    default Target readBy(List<? extends Reader> others) {
+        return new ReadBy(others, this);
+    }
 
-record ReadBy(List<? extends Reader> readers, Target whole) implements Target {
-@Override public CompletableFuture<?> write(byte[] key, byte[] value) { return whole.write(key, value); }
+    record ReadBy(List<? extends Reader> readers, Target whole) implements Target {
+        @Override
+        public CompletableFuture<?> write(byte[] key, byte[] value) {
+            return whole.write(key, value);
+        }
 
-@Override public long serverCpuNanos() { return whole.serverCpuNanos(); } }
+        @Override
+        public long serverCpuNanos() {
+            return whole.serverCpuNanos();
+        }
+    }
 
-/** Blocks until its readers have the first version, which the servers have. */
+    /** Blocks until its readers have the first version, which the servers have. */
     default void awaitVersion(long version) {}
 
     /** If so, a driver spins until each read is due, since waking a thread takes longer than the read. */

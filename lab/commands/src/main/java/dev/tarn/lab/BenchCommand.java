@@ -42,7 +42,7 @@ import picocli.CommandLine.Parameters;
             PushSpeedCommand.class,
             PushCostCommand.class,
             CrowdBenchCommand.class,
-ClientsBenchCommand.class,
+            ClientsBenchCommand.class,
             SharedBenchCommand.Push.class,
             SharedBenchCommand.Join.class,
             SharedBenchCommand.Merge.class,

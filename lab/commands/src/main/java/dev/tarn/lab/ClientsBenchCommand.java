@@ -1,27 +1,29 @@
 package dev.tarn.lab;
 
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.clients.ClientsBench;
-import java.nio.file.Path;
+import dev.tarn.bench.peers.Cores;
 import dev.tarn.cli.Output;
-import java.util.EnumSet;
-import java.security.GeneralSecurityException;
-import java.util.List;
+import dev.tarn.cli.Subcommand;
+import dev.tarn.local.Layout;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import dev.tarn.cli.Subcommand;
-import java.util.ArrayList;
-import picocli.CommandLine.Parameters;
-import dev.tarn.bench.peers.Cores;
-import dev.tarn.local.Layout;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "clients", description = "Measure many Java clients under overload and faults, and what one client costs.")
+@Command(
+        name = "clients",
+        description = "Measure many Java clients under overload and faults, and what one client costs.")
 final class ClientsBenchCommand extends Subcommand {
     private static final int SERVERS = 3;
 
@@ -31,7 +33,10 @@ final class ClientsBenchCommand extends Subcommand {
     @Option(names = "--clients", paramLabel = "N", split = ",", description = "For the overload. Default: 100,1000.")
     private List<Integer> clients = List.of(100, 1000);
 
-    @Option(names = "--server-cores", paramLabel = "N", description = "The three measured servers share so many. Default: 3.")
+    @Option(
+            names = "--server-cores",
+            paramLabel = "N",
+            description = "The three measured servers share so many. Default: 3.")
     private int serverCores = SERVERS;
 
     @Option(names = "--regions", paramLabel = "N", description = "1 or 3. Default: 3.")
@@ -39,8 +44,11 @@ final class ClientsBenchCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException {
-        if (serverCores < 1 || serverCores > Math.min(SERVERS, Cores.allowed().size() - 2) || Collections.min(clients) < 1) {
-            throw wrongUsage("--server-cores must be from 1 to 3 and leave two cores free, and --clients must be at least 1");
+        if (serverCores < 1
+                || serverCores > Math.min(SERVERS, Cores.allowed().size() - 2)
+                || Collections.min(clients) < 1) {
+            throw wrongUsage(
+                    "--server-cores must be from 1 to 3 and leave two cores free, and --clients must be at least 1");
         }
         Path dir = Files.createTempDirectory("tarn-bench-clients");
         List<String> lines = new ArrayList<>();

@@ -55,7 +55,7 @@ final class EndProofs {
         asOfMs.ifPresent(ms -> reply.setFreshMs(ms - arrivedMs));
         for (StreamPartition asked : request.getPartitionsList()) {
             Topic topic = asked.getDatasetId() == 0 ? Topic.CONTROL : Topic.stream(asked.getDatasetId());
-TopicPartition partition = new TopicPartition(layout.name(topic), asked.getPartition());
+            TopicPartition partition = new TopicPartition(layout.name(topic), asked.getPartition());
             ProvenEnd.Builder answer = reply.addEndsBuilder();
             placement
                     .partition(partition)

@@ -20,9 +20,9 @@ final class Progress {
     private static final long STRAGGLER_MS = 3_000;
 
     /** Clients take an answer with more lag for stale. */
-private static final long LAGGING_MS = 5_000;
+    private static final long LAGGING_MS = 5_000;
 
-/** Leaves room for indexes and the stream. */
+    /** Leaves room for indexes and the stream. */
     private static final double USABLE_DISK = 0.9;
 
     private final String region;
@@ -85,7 +85,7 @@ private static final long LAGGING_MS = 5_000;
 
     private void assessPartitions(Dataset dataset, RegionProgress.Builder progress) {
         boolean behind = false;
-boolean lagging = false;
+        boolean lagging = false;
         boolean lost = false;
         for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
             List<ReplicaReport> live = new ArrayList<>();
@@ -96,8 +96,10 @@ boolean lagging = false;
             }
             // A halted replica still answers, but clients should prefer any region that moves on.
             behind |= live.stream().noneMatch(replica -> replica.getServing() && !replica.getHalted());
-            lagging |= live.stream().filter(ReplicaReport::getServing).allMatch(replica -> replica.getLagMs() > LAGGING_MS);
-OptionalLong held = live.stream()
+            lagging |= live.stream()
+                    .filter(ReplicaReport::getServing)
+                    .allMatch(replica -> replica.getLagMs() > LAGGING_MS);
+            OptionalLong held = live.stream()
                     .filter(ReplicaReport::getLogLost)
                     .mapToLong(ReplicaReport::getPosition)
                     .max();
@@ -111,7 +113,10 @@ OptionalLong held = live.stream()
             Shortages.add(dataset, live, progress);
         }
         if (behind) {
-            progress.addBehindDatasets(dataset.getId()); } else if (lagging) { progress.addLaggingDatasets(dataset.getId()); }
+            progress.addBehindDatasets(dataset.getId());
+        } else if (lagging) {
+            progress.addLaggingDatasets(dataset.getId());
+        }
         if (lost) {
             progress.addLostDatasets(dataset.getId());
         }

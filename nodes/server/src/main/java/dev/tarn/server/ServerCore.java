@@ -1,6 +1,5 @@
 package dev.tarn.server;
 
-import dev.tarn.server.feed.ControlWatch;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNote;
@@ -22,6 +21,7 @@ import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.StateSources;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.CallHandler;
+import dev.tarn.server.feed.ControlWatch;
 import dev.tarn.server.feed.EmbeddedBudgets;
 import dev.tarn.server.feed.FeedServer;
 import dev.tarn.server.feed.LogEnds;
@@ -77,7 +77,7 @@ public final class ServerCore implements CallHandler {
     private final EmbeddedBudgets embedded;
     private final LogNodes logNodes;
     private final LogEnds logEnds;
-private final boolean relay;
+    private final boolean relay;
     private final Replicas replicas;
     private final FeedServer feeds;
     private final Checkpointer checkpointer;
@@ -124,7 +124,7 @@ private final boolean relay;
                 resources.unlimitedBudgets(),
                 resources.sizes().bulkChunk());
         relay = StateSources.isRelay(cluster, node);
-logNodes = new LogNodes(cluster);
+        logNodes = new LogNodes(cluster);
         logEnds = new LogEnds(resources, logNodes.get());
         replicas = new Replicas(new Host(
                 new Holder.Server(node.name(), node.region()),
@@ -193,7 +193,9 @@ logNodes = new LogNodes(cluster);
         });
         control.onFresher(this::followControl);
         control.start();
-if (relay) { new ControlWatch(resources, control, logEnds, activity).start(); }
+        if (relay) {
+            new ControlWatch(resources, control, logEnds, activity).start();
+        }
         activity.repeat(MEASURE_MS, this::measure);
         reporter.start();
         checkpointer.start();

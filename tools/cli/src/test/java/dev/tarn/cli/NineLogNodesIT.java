@@ -116,7 +116,7 @@ class NineLogNodesIT {
 
             local.kill(local.nodes(node -> node.role() == Role.CONTROLLER));
             Thread.sleep(6_000);
-soon().until(() -> rows.getAll(KEYS).lagMs() < 3_000);
+            soon().until(() -> rows.getAll(KEYS).lagMs() < 3_000);
             soon().until(() -> rows.getAll(KEYS).streamLagMs() < 3_000);
             local.up();
         }

@@ -1,7 +1,7 @@
 package dev.tarn.client.cache;
 
-import dev.tarn.client.read.Batch;
 import dev.tarn.client.read.Answers;
+import dev.tarn.client.read.Batch;
 import dev.tarn.protocol.get.View;
 import java.util.Arrays;
 import java.util.Objects;
@@ -42,22 +42,25 @@ public final class CacheEntry {
 
     /** Each of the two is true by itself, so threads that race can only lose a hit. */
     CacheEntry confirmed(Batch batch, int key, long asOfMs) {
-// After a loss, only a replica that was asked for a position is sure to count in the log as it is now.
-reached = Math.max(batch.minPositions[key], batch.dataset.getLossesAccepted() > 0 ? 0 : position);
+        // After a loss, only a replica that was asked for a position is sure to count in the log as it is now.
+        reached = Math.max(batch.minPositions[key], batch.dataset.getLossesAccepted() > 0 ? 0 : position);
         freshAsOfMs = asOfMs;
         return this;
     }
 
     /** Gives the key this answer without a server, if it is of the version, suits the session, and is fresher than the time. */
-boolean answerAlone(Answers answers, Batch batch, int key, long fresherThanMs) {
-long asOfMs = freshAsOfMs;
-if (version != answers.version || reached < batch.minPositions[key] || asOfMs <= fresherThanMs) { return false; }
-answers.set(key, this);
-answers.freshAsOfMs = Math.min(answers.freshAsOfMs, asOfMs);
-answers.streamFreshAsOfMs = Math.min(answers.streamFreshAsOfMs, asOfMs);
-return true; }
+    boolean answerAlone(Answers answers, Batch batch, int key, long fresherThanMs) {
+        long asOfMs = freshAsOfMs;
+        if (version != answers.version || reached < batch.minPositions[key] || asOfMs <= fresherThanMs) {
+            return false;
+        }
+        answers.set(key, this);
+        answers.freshAsOfMs = Math.min(answers.freshAsOfMs, asOfMs);
+        answers.streamFreshAsOfMs = Math.min(answers.streamFreshAsOfMs, asOfMs);
+        return true;
+    }
 
-boolean isOf(long wantedDataset, @Nullable View wantedView, byte[] key) {
+    boolean isOf(long wantedDataset, @Nullable View wantedView, byte[] key) {
         return datasetId == wantedDataset
                 && Objects.equals(view, wantedView)
                 && Arrays.equals(keyAndValue, 0, keyLength, key, 0, key.length);

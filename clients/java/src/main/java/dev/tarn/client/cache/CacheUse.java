@@ -29,7 +29,9 @@ public final class CacheUse {
         if (entry == null || entry.version != answers.version) {
             return false;
         }
-        if (cache.answersAlone() && entry.answerAlone(answers, batch, key, nowMs - cache.maxLagMs)) { return true; }
+        if (cache.answersAlone() && entry.answerAlone(answers, batch, key, nowMs - cache.maxLagMs)) {
+            return true;
+        }
         if (view == null) {
             answers.set(key, entry);
         }
@@ -52,8 +54,6 @@ public final class CacheUse {
             cache.entries.put(entry.confirmed(batch, key, freshAsOfMs), batch.hashes[key]);
         }
     }
-
-    
 
     /** Values that are newer than those held are, and those of other keys that are known to repeat. */
     private boolean isWorthHolding(Answers answers, int key) {

@@ -1,12 +1,13 @@
 package dev.tarn.client.cache;
 
-import java.util.List;
-import java.util.BitSet;
-import dev.tarn.protocol.get.View;
 import dev.tarn.client.read.Answers;
-import org.jspecify.annotations.Nullable;
 import dev.tarn.client.read.Batch;
+import dev.tarn.protocol.get.View;
+import java.util.BitSet;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the keys that are in so many of a client's batch-gets that each alone brings its servers more than their share of the
  * load, and reuses their answers for a second. No server could spread that load, since only a key's replicas have it. The
@@ -38,8 +39,13 @@ public final class PopularKeys {
     /** Counts a read's keys. Null, as usual, if none is popular. */
     public @Nullable Use count(Batch batch, @Nullable View view, int slices) {
         int keys = batch.keys.length;
-        // A read with as many keys as slices reaches most servers anyway, and one of a single prefix has no call to spare.
-        if (slices < FEWEST_SLICES || keys < 2 || keys >= slices || batch.prefix != 0 || batch.dataset.getSpec().getTtlMs() > 0) {
+        // A read with as many keys as slices reaches most servers anyway, and one of a single prefix has no call to
+        // spare.
+        if (slices < FEWEST_SLICES
+                || keys < 2
+                || keys >= slices
+                || batch.prefix != 0
+                || batch.dataset.getSpec().getTtlMs() > 0) {
             return null;
         }
         int now = keysRead += keys;
@@ -51,7 +57,9 @@ public final class PopularKeys {
             }
         }
         // If most are, the caller repeats a read, and wants to see what has changed.
-        return popular == null || popular.cardinality() > Math.min(MOST_HELD, keys / 2) ? null : new Use(batch, view, popular);
+        return popular == null || popular.cardinality() > Math.min(MOST_HELD, keys / 2)
+                ? null
+                : new Use(batch, view, popular);
     }
 
     private int warm(long hash, int now, int slices) {
@@ -83,15 +91,19 @@ public final class PopularKeys {
         /** Whether the key needs no server. */
         public boolean fill(Answers answers, int key, long nowMs) {
             return popular.get(key)
-                    && held.stream().anyMatch(one -> nowMs < one.untilMs && isOf(one, key)
-                            && one.entry.answerAlone(answers, batch, key, nowMs - LONGEST_LAG_MS));
+                    && held.stream()
+                            .anyMatch(one -> nowMs < one.untilMs
+                                    && isOf(one, key)
+                                    && one.entry.answerAlone(answers, batch, key, nowMs - LONGEST_LAG_MS));
         }
 
         public void onAnswered(Answers answers, int key, long askedMs, long freshAsOfMs) {
             if (popular.get(key)) {
                 CacheEntry entry = new CacheEntry(batch.dataset.getId(), view, batch.keys[key], answers, key);
                 Held newest = new Held(entry.confirmed(batch, key, freshAsOfMs), askedMs + REUSE_MS);
-                held = Stream.concat(Stream.of(newest), held.stream().filter(one -> askedMs < one.untilMs && !isOf(one, key)))
+                held = Stream.concat(
+                                Stream.of(newest),
+                                held.stream().filter(one -> askedMs < one.untilMs && !isOf(one, key)))
                         .limit(MOST_HELD)
                         .toList();
             }

@@ -26,6 +26,4 @@ public final class Placements {
                 .flatMap(region -> replicas(state, dataset, region, partition).stream())
                 .toList();
     }
-
-    
 }

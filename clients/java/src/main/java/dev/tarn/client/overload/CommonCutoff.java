@@ -1,8 +1,9 @@
 package dev.tarn.client.overload;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.tarn.client.overload.Cutoff.Belief;
+import java.util.HashSet;
+import java.util.Set;
+
 /**
  * The cutoff to expect of a dataset's servers that haven't answered lately. Among a thousand servers that is most of them, and
  * a client that learned each one's by a refusal would keep nothing back. It is the lowest that a few different servers have

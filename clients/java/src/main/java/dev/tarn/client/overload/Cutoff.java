@@ -2,20 +2,23 @@ package dev.tarn.client.overload;
 
 import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.ServerLoad;
+
 /** The lowest {@link Priority} that one server is believed to take for one dataset. Thread-safe. */
 public final class Cutoff {
     /** A client that has kept everything back hears nothing new, so a cutoff fades over the end of this time. */
-private static final long MEMORY_MS = 1600;
+    private static final long MEMORY_MS = 1600;
 
-private static final long FADING_MS = 1000;
+    private static final long FADING_MS = 1000;
 
     private static final long GUESS_MEMORY_MS = 250;
-private static final int GUESS_STEP = Priority.HALVING / 2;
+    private static final int GUESS_STEP = Priority.HALVING / 2;
 
     record Belief(int cutoff, long prefix, long untilMs, long fadingMs) {
         static final Belief NONE = new Belief(0, 0, Long.MIN_VALUE, 1);
 
-static Belief told(int cutoff, long prefix, long fromMs) { return new Belief(cutoff, prefix, fromMs + (cutoff > 0 ? MEMORY_MS : GUESS_MEMORY_MS), FADING_MS); }
+        static Belief told(int cutoff, long prefix, long fromMs) {
+            return new Belief(cutoff, prefix, fromMs + (cutoff > 0 ? MEMORY_MS : GUESS_MEMORY_MS), FADING_MS);
+        }
 
         int at(long nowMs) {
             return nowMs < untilMs ? (int) (cutoff * Math.min(fadingMs, untilMs - nowMs) / fadingMs) : 0;
@@ -34,7 +37,9 @@ static Belief told(int cutoff, long prefix, long fromMs) { return new Belief(cut
     public int at(long prefix, long nowMs) {
         Belief own = general;
         Belief hot = ofPrefix;
-        return Math.max(nowMs + own.fadingMs < own.untilMs ? own.cutoff : Math.max(own.at(nowMs), common.at(nowMs)), hot.prefix == prefix ? hot.at(nowMs) : 0);
+        return Math.max(
+                nowMs + own.fadingMs < own.untilMs ? own.cutoff : Math.max(own.at(nowMs), common.at(nowMs)),
+                hot.prefix == prefix ? hot.at(nowMs) : 0);
     }
 
     /** Whether the server's last word was that gets queue there, or are shed. */
@@ -43,7 +48,7 @@ static Belief told(int cutoff, long prefix, long fromMs) { return new Belief(cut
     }
 
     /** @param tookMs how long the reply took. The next news will take as long */
-public void learn(ServerLoad load, long prefix, long tookMs, long nowMs) {
+    public void learn(ServerLoad load, long prefix, long tookMs, long nowMs) {
         if (!load.isBusy() && !common.anyKnown(nowMs)) {
             return;
         }

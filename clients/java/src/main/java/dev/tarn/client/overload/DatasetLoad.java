@@ -1,9 +1,10 @@
 package dev.tarn.client.overload;
 
 import dev.tarn.protocol.control.States;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.tarn.protocol.runtime.Loop;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** What one client's reads of one dataset share to keep from overloading anything. Thread-safe. */
 public final class DatasetLoad {
     /** What a key costs beside its value, as if in bytes. */

@@ -1,10 +1,11 @@
 package dev.tarn.client.overload;
 
-import java.util.List;
-import java.util.Deque;
-import java.util.ArrayList;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
 /**
  * Bounds the replies that one lane awaits for a dataset. Servers can't see that the client's own thread or link is the limit,
  * and replies that queued there would all come too late. Its size is fixed, so it mistakes no delay for overload. Only the lane
@@ -76,7 +77,8 @@ public final class FlowWindow {
     private void review() {
         long nowMs = lane.nowMs();
         List<Applicant> refused = new ArrayList<>();
-        queue.removeIf(waiting -> nowMs - waiting.sinceMs >= patience.limitMs(waiting.patienceMs, nowMs) && refused.add(waiting.applicant));
+        queue.removeIf(waiting -> nowMs - waiting.sinceMs >= patience.limitMs(waiting.patienceMs, nowMs)
+                && refused.add(waiting.applicant));
         patience.count(-refused.size());
         reviewScheduled = false;
         scheduleReview();

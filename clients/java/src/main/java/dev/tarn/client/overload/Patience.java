@@ -1,15 +1,15 @@
 package dev.tarn.client.overload;
 
-import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import java.util.concurrent.atomic.AtomicInteger;
+
 /**
  * Says for how long a dataset's reads may be kept back. A read waits for half of its timeout, so a burst or a stall fails
  * nothing. Once a read has waited that long the overload is known to last, and reads are refused after a short wait, until that
  * has been needless for a second. Thread-safe.
  */
 public final class Patience {
-    
 
     private static final long SHORT_MS = 8;
     private static final long MEMORY_MS = 1_000;
@@ -22,8 +22,6 @@ public final class Patience {
     private volatile long overloadEndMs = Long.MIN_VALUE;
 
     Patience() {}
-
-    
 
     /** Counts the reads that start or stop waiting. */
     public void count(int reads) {
@@ -42,6 +40,8 @@ public final class Patience {
     public synchronized TarnException giveUp(String dataset, long patienceMs, long nowMs) {
         outlastedMs = nowMs < overloadEndMs ? Math.max(outlastedMs, patienceMs) : patienceMs;
         overloadEndMs = nowMs + MEMORY_MS;
-        return TarnException.remote(ErrorCode.OVERLOADED, "Reads of " + dataset + " come faster than its servers, its quota or this client allow");
+        return TarnException.remote(
+                ErrorCode.OVERLOADED,
+                "Reads of " + dataset + " come faster than its servers, its quota or this client allow");
     }
 }

@@ -1,6 +1,7 @@
 package dev.tarn.client.overload;
 
 import java.util.concurrent.atomic.LongAdder;
+
 /**
  * Bounds the calls that hedges, retries and failovers add, to a share of the last few seconds' first calls. A larger reserve
  * would let a crowd of quiet clients multiply the start of every overload. Thread-safe.

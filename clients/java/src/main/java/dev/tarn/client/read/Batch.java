@@ -26,8 +26,8 @@ public final class Batch {
     public final int[] partitions;
     public final long[] minPositions;
     public final long versionFloor;
-/** A hash of the first key's prefix if the dataset is placed by one, or else 0. */
-public final long prefix;
+    /** A hash of the first key's prefix if the dataset is placed by one, or else 0. */
+    public final long prefix;
     /** For each of the caller's keys, its index among the distinct ones. Null if none repeats. */
     public final int @Nullable [] order;
 
@@ -59,8 +59,9 @@ public final long prefix;
         for (int key = 0; key < keys.length; key++) {
             partitions[key] = placement.partition(keys[key], 0, keys[key].length, hashes[key]);
         }
-        prefix = placement.columns() == 0 || keys.length == 0 ? 0 : placement.prefixHash(keys[0], 0, keys[0].length) | 1;
-minPositions = new long[keys.length];
+        prefix =
+                placement.columns() == 0 || keys.length == 0 ? 0 : placement.prefixHash(keys[0], 0, keys[0].length) | 1;
+        minPositions = new long[keys.length];
         versionFloor = session == null ? 0 : session.floors(dataset, partitions, minPositions);
     }
 

@@ -1,18 +1,20 @@
 package dev.tarn.client.read;
 
-import dev.tarn.client.cache.PopularKeys;
-import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.ErrorCode;
-import java.util.List;
-import dev.tarn.protocol.get.GetReply;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import dev.tarn.client.cache.CacheUse;
-import java.util.Arrays;
-import dev.tarn.client.route.Route;
-import org.jspecify.annotations.Nullable;
-import dev.tarn.client.route.Router;
 import static java.util.Objects.requireNonNull;
+
+import dev.tarn.client.cache.CacheUse;
+import dev.tarn.client.cache.PopularKeys;
+import dev.tarn.client.route.Route;
+import dev.tarn.client.route.Router;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetReply;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides how one batch-get goes on. Events go in, and {@link #next} says what to send. A {@link VersionSelector} chooses the
  * version, a {@link ReplicaSelector} the replicas, and a {@link Recovery} what follows a failure. Not thread-safe; {@link Read}
@@ -41,21 +43,32 @@ final class BatchGet {
     private long startMs = NEVER;
     private boolean sessionAhead;
 
-    BatchGet(ReadRequest<?> request, Batch batch, @Nullable CacheUse cache, PopularKeys.@Nullable Use popular, Route route, long nowMs, int salt) {
+    BatchGet(
+            ReadRequest<?> request,
+            Batch batch,
+            @Nullable CacheUse cache,
+            PopularKeys.@Nullable Use popular,
+            Route route,
+            long nowMs,
+            int salt) {
         this.request = request;
         this.batch = batch;
         this.cache = cache;
         this.popular = popular;
         this.route = route;
         deadlineMs = request.deadlineMs();
-        version = new VersionSelector(route, batch.versionFloor, request.options().heldPush(), nowMs);
+        version =
+                new VersionSelector(route, batch.versionFloor, request.options().heldPush(), nowMs);
         replicas = new ReplicaSelector(batch.prefix, deadlineMs, salt);
         recovery = new Recovery(request, route.load(), salt);
         read = new VersionRead(version.chosen(), batch, cache, popular, nowMs);
     }
 
     boolean isSingleValue() {
-        return batch.keys.length == 1 && request.view() == null && request.options().heldPush() == 0 && request.options().trace() == null;
+        return batch.keys.length == 1
+                && request.view() == null
+                && request.options().heldPush() == 0
+                && request.options().trace() == null;
     }
 
     /** Whether its answer would suit the other in every way, and come in time. A later version may be a canary. */
@@ -128,9 +141,16 @@ final class BatchGet {
         }
         replicas.at(route, recovery.priority(nowMs), nowMs);
         boolean troubled = route.load().common.anyKnown(nowMs);
-if (troubled && read.dependsOn(route, replicas, replica -> replica.peer().isStalled(nowMs))) { recovery.pauseWhole(nowMs); return List.of(); }
-// One refused part would waste the work on all the others.
-if ((troubled && read.dependsOn(route, replicas, replicas::wouldRefuse)) || !recovery.payForRetries(nowMs)) { recovery.keepBack(nowMs); return List.of(); }
+        if (troubled
+                && read.dependsOn(route, replicas, replica -> replica.peer().isStalled(nowMs))) {
+            recovery.pauseWhole(nowMs);
+            return List.of();
+        }
+        // One refused part would waste the work on all the others.
+        if ((troubled && read.dependsOn(route, replicas, replicas::wouldRefuse)) || !recovery.payForRetries(nowMs)) {
+            recovery.keepBack(nowMs);
+            return List.of();
+        }
         List<Part> parts = read.plan(route, replicas, recovery.graceMs(), nowMs);
         // Again for keys that went to a server that is down, since those don't wait.
         while (read.hasUnsent()) {
@@ -170,7 +190,8 @@ if ((troubled && read.dependsOn(route, replicas, replicas::wouldRefuse)) || !rec
         if (part.sentMs - reply.lagMs() > startMs && version.lacksTheSession(origin.version(), reply)) {
             throw new TarnException(
                     ErrorCode.SESSION_AHEAD,
-                    "The session claims a write or version that " + route.dataset.getSpec().getName()
+                    "The session claims a write or version that "
+                            + route.dataset.getSpec().getName()
                             + " doesn't have: its token is forged, or the log has lost data. Start a new session");
         }
         origin.judgeReplica(part, reply, nowMs);
@@ -196,6 +217,7 @@ if ((troubled && read.dependsOn(route, replicas, replicas::wouldRefuse)) || !rec
 
     /** A slow replica is worth a wait, but only a short one: a stale answer is better than none. */
     private boolean mayFindFresher(Part part, long nowMs) {
-        return nowMs - startMs < Math.min(Recovery.STALL_MS, (deadlineMs - startMs) / 2) && read.mayHaveFreshReplica(part, route, nowMs);
+        return nowMs - startMs < Math.min(Recovery.STALL_MS, (deadlineMs - startMs) / 2)
+                && read.mayHaveFreshReplica(part, route, nowMs);
     }
 }

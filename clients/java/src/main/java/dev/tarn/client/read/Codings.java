@@ -1,6 +1,5 @@
 package dev.tarn.client.read;
 
-import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tarn.client.route.Peer;
@@ -14,9 +13,8 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -2,6 +2,7 @@ package dev.tarn.client.read;
 
 import dev.tarn.protocol.runtime.Lane;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps reads that are far larger than a client's usual ones on a lane of their own. On the usual lanes their replies would hold
  * up small ones, in the socket and on the thread. If all of a client's reads are large, none counts as such. Thread-safe.
@@ -23,7 +24,8 @@ final class LargeReads {
     }
 
     /** Counts a read, and returns null unless it is large. */
-    @Nullable ReadLane laneFor(long bytes) {
+    @Nullable
+    ReadLane laneFor(long bytes) {
         int size = Long.SIZE - Long.numberOfLeadingZeros(bytes);
         float before = usual;
         if (Float.isNaN(before)) {

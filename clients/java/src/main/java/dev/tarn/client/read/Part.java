@@ -1,20 +1,20 @@
 package dev.tarn.client.read;
 
-import dev.tarn.protocol.get.GetReply;
-import dev.tarn.client.route.Rank;
 import dev.tarn.client.route.Peer;
+import dev.tarn.client.route.Rank;
 import dev.tarn.client.route.Replica;
+import dev.tarn.protocol.get.GetReply;
 import java.util.Arrays;
 
 /** The {@link PartitionGroups groups} of a batch-get that go to one server in one call. */
 final class Part {
     private static final long STALE_LAG_MS = 5000;
 
-final Replica replica;
-/** The {@link Rank#place} that the replica had as it was chosen. */
-final int place;
+    final Replica replica;
+    /** The {@link Rank#place} that the replica had as it was chosen. */
+    final int place;
 
-final int priority;
+    final int priority;
     int[] groups;
     int size;
     /** In all its groups. */
@@ -29,22 +29,26 @@ final int priority;
     boolean released;
 
     /** Whether some of its keys have come from a replica that failed. */
-boolean afterFailure;
-/** Whether its replica is expected to answer some of its keys, or they have had no call yet. */
-boolean promising;
-/** Whether it goes on the lane for large reads, where its time says little about its server. */
-boolean large;
-/** Whether it may have to wait for a handshake. */
-boolean connecting;
+    boolean afterFailure;
+    /** Whether its replica is expected to answer some of its keys, or they have had no call yet. */
+    boolean promising;
+    /** Whether it goes on the lane for large reads, where its time says little about its server. */
+    boolean large;
+    /** Whether it may have to wait for a handshake. */
+    boolean connecting;
 
-Part(Replica replica, int place, int priority, int expectedGroups) { this.place = place; this.priority = priority;
+    Part(Replica replica, int place, int priority, int expectedGroups) {
+        this.place = place;
+        this.priority = priority;
         this.replica = replica;
         groups = new int[expectedGroups];
     }
 
-    static boolean isStale(GetReply reply) { return reply.lagMs() > STALE_LAG_MS; }
+    static boolean isStale(GetReply reply) {
+        return reply.lagMs() > STALE_LAG_MS;
+    }
 
-Peer peer() {
+    Peer peer() {
         return replica.peer();
     }
 

@@ -1,14 +1,11 @@
 package dev.tarn.client.read;
 
 import dev.tarn.client.overload.FlowWindow;
-
 import dev.tarn.client.route.Health;
 import dev.tarn.client.route.Peer;
 import dev.tarn.client.route.Route;
-import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
-import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayList;
@@ -23,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * <p>It waits for room in its {@link FlowWindow} or for a read of the same hot key, is under way, and then has ended.
  */
 final class Read implements Runnable, FlowWindow.Applicant {
-/** What a read counts for in the window beside its keys, so that at most a thousand are under way. */
-private static final long READ_BYTES = 32 << 10;
-/** The way abroad holds many more replies without a queue. */
-private static final int DISCOUNT_ABROAD = 16;
+    /** What a read counts for in the window beside its keys, so that at most a thousand are under way. */
+    private static final long READ_BYTES = 32 << 10;
+    /** The way abroad holds many more replies without a queue. */
+    private static final int DISCOUNT_ABROAD = 16;
 
     final ReadRequest<?> request;
     final BatchGet get;
@@ -41,11 +38,11 @@ private static final int DISCOUNT_ABROAD = 16;
     private final Reader reader;
     private final ReadLane owner;
     private final Lane lane;
-private final long bytes;
+    private final long bytes;
     private final List<ServerCall> calls = new ArrayList<>();
 
     private final FlowWindow window;
-private long roomBytes;
+    private long roomBytes;
     private boolean ended;
     private HotKeys.@Nullable Flight led;
     private Loop.@Nullable Timer timer;
@@ -57,8 +54,8 @@ private long roomBytes;
         this.request = request;
         this.get = get;
         lane = owner.lane;
-window = get.route().load().windowOf(lane);
-bytes = READ_BYTES + get.route().load().expectedBytes(get.batch.keys.length);
+        window = get.route().load().windowOf(lane);
+        bytes = READ_BYTES + get.route().load().expectedBytes(get.batch.keys.length);
     }
 
     @Override
@@ -70,16 +67,26 @@ bytes = READ_BYTES + get.route().load().expectedBytes(get.batch.keys.length);
             }
             led = owner.hotKeys.lead(this, nowMs);
         }
-        enterWindow(nowMs); }
+        enterWindow(nowMs);
+    }
 
-private void enterWindow(long nowMs) { window.enter(this, bytes, request.startMs(), request.patienceMs(), nowMs); }
+    private void enterWindow(long nowMs) {
+        window.enter(this, bytes, request.startMs(), request.patienceMs(), nowMs);
+    }
 
-@Override public void admit(long nowMs) { roomBytes = bytes; advance(nowMs); }
+    @Override
+    public void admit(long nowMs) {
+        roomBytes = bytes;
+        advance(nowMs);
+    }
 
-@Override public void refuse(long nowMs) { fail(get.route().load().patience.giveUp(request.dataset(), request.patienceMs(), nowMs), nowMs); }
+    @Override
+    public void refuse(long nowMs) {
+        fail(get.route().load().patience.giveUp(request.dataset(), request.patienceMs(), nowMs), nowMs);
+    }
 
     /** Does what follows from the latest event. */
-private void advance(long nowMs) {
+    private void advance(long nowMs) {
         try {
             step(nowMs);
         } catch (RuntimeException | Error e) {
@@ -112,11 +119,11 @@ private void advance(long nowMs) {
             return;
         }
         wakeAt(get.wakeAtMs(), nowMs);
-        if (get.recovery.isHeldUp()) { keepRoom(0);
+        if (get.recovery.isHeldUp()) {
+            keepRoom(0);
             dismissFollowers(nowMs);
         }
         send(parts, nowMs);
-        
     }
 
     /** All requests are made before any is sent, since a failure may come at once, and move the read on. */
@@ -124,16 +131,21 @@ private void advance(long nowMs) {
         int first = calls.size();
         for (Part part : parts) {
             Peer peer = part.peer();
-part.large = owner.forLargeReads;
-part.connecting = !peer.remote && (part.large ? !peer.answeredLargeRead : peer.health() == Health.NEW);
-calls.add(new ServerCall(this, lane, part)); if (peer.remote) { keepRoom(bytes / DISCOUNT_ABROAD);
+            part.large = owner.forLargeReads;
+            part.connecting = !peer.remote && (part.large ? !peer.answeredLargeRead : peer.health() == Health.NEW);
+            calls.add(new ServerCall(this, lane, part));
+            if (peer.remote) {
+                keepRoom(bytes / DISCOUNT_ABROAD);
                 request.meters().remoteCalls.increment();
             }
         }
         if (!parts.isEmpty()) {
             request.meters().calls.add(parts.size());
             if (first > 0) {
-                request.meters().repeatedCalls.add(parts.size()); } else { get.route().load().retries.earn(parts.size()); }
+                request.meters().repeatedCalls.add(parts.size());
+            } else {
+                get.route().load().retries.earn(parts.size());
+            }
         }
         for (int call = first, end = calls.size(); call < end; call++) {
             calls.get(call).send(nowMs);
@@ -216,11 +228,16 @@ calls.add(new ServerCall(this, lane, part)); if (peer.remote) { keepRoom(bytes /
             call.detach();
         }
         keepRoom(0);
-get.recovery.end(get.read().complete());
-owner.remove(this);
+        get.recovery.end(get.read().complete());
+        owner.remove(this);
     }
 
-    private void keepRoom(long atMostBytes) { if (roomBytes > atMostBytes) { window.release(roomBytes - atMostBytes); roomBytes = atMostBytes; } }
+    private void keepRoom(long atMostBytes) {
+        if (roomBytes > atMostBytes) {
+            window.release(roomBytes - atMostBytes);
+            roomBytes = atMostBytes;
+        }
+    }
 
     private Queue<Read> takeFollowers(long nowMs) {
         return led == null ? HotKeys.NO_READS : led.end(nowMs);
@@ -232,5 +249,4 @@ owner.remove(this);
             follower.enterWindow(nowMs);
         }
     }
-
-    }
+}

@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** A lane and the reads that it owns. Any thread may hand it one. The lock covers only the list, which closing needs. */
 final class ReadLane {
     final Lane lane;
-final boolean forLargeReads;
+    final boolean forLargeReads;
     /** For the lane's own thread. */
     final HotKeys hotKeys = new HotKeys();
 
     private volatile @Nullable Read newest;
 
-    ReadLane(Lane lane, boolean forLargeReads) { this.forLargeReads = forLargeReads;
+    ReadLane(Lane lane, boolean forLargeReads) {
+        this.forLargeReads = forLargeReads;
         this.lane = lane;
     }
 

@@ -1,8 +1,8 @@
 package dev.tarn.client.read;
 
-import dev.tarn.client.overload.Patience;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ValueViews;
+import dev.tarn.client.overload.Patience;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
@@ -27,12 +27,16 @@ record ReadRequest<R>(
         ReadMeters meters,
         long startNanos) {
 
-    long startMs() { return deadlineMs - options.timeout().toMillis(); }
+    long startMs() {
+        return deadlineMs - options.timeout().toMillis();
+    }
 
-/** See {@link Patience}. */
-long patienceMs() { return options.timeout().toMillis() / 2; }
+    /** See {@link Patience}. */
+    long patienceMs() {
+        return options.timeout().toMillis() / 2;
+    }
 
-/** Each end is counted first, so that a caller who has its result finds it in the metrics. */
+    /** Each end is counted first, so that a caller who has its result finds it in the metrics. */
     void complete(ValueViews values, int distinctKeys, long nowNanos) {
         R shaped = shape.apply(values);
         if (!result.isDone()) {

@@ -1,6 +1,5 @@
 package dev.tarn.client.read;
 
-import dev.tarn.client.cache.PopularKeys;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.client.Lifetime;
@@ -14,6 +13,7 @@ import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.ValueViews;
 import dev.tarn.client.cache.CacheUse;
+import dev.tarn.client.cache.PopularKeys;
 import dev.tarn.client.control.ControlView;
 import dev.tarn.client.route.Route;
 import dev.tarn.client.route.Router;
@@ -48,7 +48,7 @@ public final class Reader implements ReadSource {
     private final ControlView control;
     private final Lifetime lifetime;
     private final ReadLane[] lanes;
-private final LargeReads largeReads;
+    private final LargeReads largeReads;
     private final @Nullable ReadCache ownCache;
     private final AtomicInteger salts;
     private final Map<String, ReadMeters> meters = new ConcurrentHashMap<>();
@@ -63,7 +63,7 @@ private final LargeReads largeReads;
             int salt) {
         this.loop = loop;
         this.lanes = lanes.stream().map(lane -> new ReadLane(lane, false)).toArray(ReadLane[]::new);
-largeReads = new LargeReads(lanes.get(0));
+        largeReads = new LargeReads(lanes.get(0));
         this.control = control;
         this.router = router;
         this.lifetime = lifetime;
@@ -177,7 +177,7 @@ largeReads = new LargeReads(lanes.get(0));
             return;
         }
         ReadLane apart = largeReads.laneFor(get.route().load().expectedBytes(get.batch.keys.length));
-ReadLane lane = apart != null ? apart : chooseLane(blocking);
+        ReadLane lane = apart != null ? apart : chooseLane(blocking);
         lane.start(new Read(this, lane, request, get), blocking);
         if (lifetime.closed()) {
             request.fail(Lifetime.closedError());
@@ -217,8 +217,12 @@ ReadLane lane = apart != null ? apart : chooseLane(blocking);
         ReadCache cache = cacheFor(request);
         CacheUse use = cache == null ? null : new CacheUse(cache, batch, request.view(), route.versions);
         var unused = router.connect(route);
-PopularKeys.Use popular = held != 0 || request.view() instanceof View.Score || request.options().cache() != null ? null : route.popularKeys().count(batch, request.view(), route.load().slices());
-return new BatchGet(request, batch, use, popular, route, nowMs, salts.getAndIncrement());
+        PopularKeys.Use popular = held != 0
+                        || request.view() instanceof View.Score
+                        || request.options().cache() != null
+                ? null
+                : route.popularKeys().count(batch, request.view(), route.load().slices());
+        return new BatchGet(request, batch, use, popular, route, nowMs, salts.getAndIncrement());
     }
 
     private @Nullable ReadCache cacheFor(ReadRequest<?> request) {
@@ -249,7 +253,8 @@ return new BatchGet(request, batch, use, popular, route, nowMs, salts.getAndIncr
     /** Call it once the lifetime has ended. */
     public void close() {
         for (ReadLane lane : lanes) {
-            lane.failAll(); }
-largeReads.failAll();
+            lane.failAll();
+        }
+        largeReads.failAll();
     }
 }

@@ -1,13 +1,14 @@
 package dev.tarn.client.read;
 
-import dev.tarn.protocol.TarnException;
-import dev.tarn.client.route.Health;
-import dev.tarn.client.route.Route;
 import dev.tarn.client.overload.DatasetLoad;
-import org.jspecify.annotations.Nullable;
-import dev.tarn.protocol.get.Priority;
-import dev.tarn.protocol.ErrorCode;
+import dev.tarn.client.route.Health;
 import dev.tarn.client.route.Peer;
+import dev.tarn.client.route.Route;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.Priority;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides what one read does when a part is late, fails or is shed: it hedges, fails over, waits, or gives up. Each call that
  * this adds comes out of the dataset's {@link RetryBudget}.
@@ -50,7 +51,9 @@ final class Recovery {
     }
 
     int priority(long nowMs) {
-        long gained = keptBackSinceMs == NEVER ? 0 : AGEING * (nowMs - keptBackSinceMs) / Math.max(request.patienceMs(), 1000);
+        long gained = keptBackSinceMs == NEVER
+                ? 0
+                : AGEING * (nowMs - keptBackSinceMs) / Math.max(request.patienceMs(), 1000);
         return (int) Math.min(Priority.CLOSED - 1, drawnPriority + gained);
     }
 
@@ -107,13 +110,16 @@ final class Recovery {
             if (dead || !part.large) {
                 peer.suspect(dead ? Health.DOWN : silent ? Health.SILENT : Health.SLOW, nowMs);
             }
-            if (peer.isStalled(nowMs)) { load.common.knownUntil(nowMs + STALL_MS); }
-if (silent && peer.remote) {
+            if (peer.isStalled(nowMs)) {
+                load.common.knownUntil(nowMs + STALL_MS);
+            }
+            if (silent && peer.remote) {
                 replicas.onUnreached(peer.latency);
             }
             metDeadServer |= dead;
         }
-        if ((ageMs >= STALL_MS && (dead || !peer.latency.hasQueues(nowMs))) || (dead && !connecting && read.hasUntried(part, route))) {
+        if ((ageMs >= STALL_MS && (dead || !peer.latency.hasQueues(nowMs)))
+                || (dead && !connecting && read.hasUntried(part, route))) {
             read.failOver(part);
         } else if (read.canHedge(part, route, replicas, connecting && !dead, nowMs) && load.retries.mayRepeat(nowMs)) {
             read.release(part);
@@ -128,7 +134,7 @@ if (silent && peer.remote) {
     boolean payForRetries(long nowMs) {
         // The first decides for all, or reads would each hoard a part of what none can afford.
         boolean lastResort = keptBackSinceMs != NEVER && nowMs - keptBackSinceMs >= MAX_PAUSE_MS;
-if (unpaidRetries > 0 && !(lastResort ? load.retries.mayFailOver(nowMs) : load.retries.mayRepeat(nowMs))) {
+        if (unpaidRetries > 0 && !(lastResort ? load.retries.mayFailOver(nowMs) : load.retries.mayRepeat(nowMs))) {
             return false;
         }
         for (boolean first = true; unpaidRetries > 0; unpaidRetries--, first = false) {
@@ -153,9 +159,12 @@ if (unpaidRetries > 0 && !(lastResort ? load.retries.mayFailOver(nowMs) : load.r
     }
 
     /** Sends none of its parts until the pause is over. */
-void pauseWhole(long nowMs) { keptBack = true; pause(nowMs); }
+    void pauseWhole(long nowMs) {
+        keptBack = true;
+        pause(nowMs);
+    }
 
-void pause(long nowMs) {
+    void pause(long nowMs) {
         if (resumeAtMs == NEVER) {
             resumeAtMs = nowMs + pauseMs / 2 + Math.floorMod(salt, pauseMs / 2);
             pauseMs = Math.min(MAX_PAUSE_MS, 2 * pauseMs);
@@ -180,13 +189,15 @@ void pause(long nowMs) {
     TarnException timeout(boolean sessionAhead) {
         String name = request.dataset();
         if (sessionAhead) {
-            return new TarnException(ErrorCode.SESSION_AHEAD,
+            return new TarnException(
+                    ErrorCode.SESSION_AHEAD,
                     "No replica of " + name + " that could be reached in time has caught up with the session");
         }
         if (lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED) {
             return lastFailure;
         }
         String cause = lastFailure == null ? "" : ". The last failure was: " + lastFailure.getMessage();
-        return new TarnException(ErrorCode.UNAVAILABLE, "No replica of " + name + " could answer in time" + cause, lastFailure);
+        return new TarnException(
+                ErrorCode.UNAVAILABLE, "No replica of " + name + " could answer in time" + cause, lastFailure);
     }
 }

@@ -1,6 +1,5 @@
 package dev.tarn.client.read;
 
-import org.jspecify.annotations.Nullable;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads whose outcome is ignored, so that the caller's first doesn't pay for loading classes and for the interpreter. */
 public final class Rehearsal {
@@ -36,7 +36,9 @@ public final class Rehearsal {
             }
             TarnClient.await(standIn.getAllAsync(keys, options(timeout)).handle((result, failure) -> true));
         }
-        if (real != null) { read(real, List.of(new byte[1]), timeout); }
+        if (real != null) {
+            read(real, List.of(new byte[1]), timeout);
+        }
     }
 
     private static void read(RawDataset dataset, List<byte[]> keys, Duration timeout) {

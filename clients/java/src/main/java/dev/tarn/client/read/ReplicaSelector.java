@@ -1,13 +1,14 @@
 package dev.tarn.client.read;
 
-import java.util.List;
-import dev.tarn.client.route.Rank;
-import dev.tarn.client.route.Route;
-import dev.tarn.client.route.Replica;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import dev.tarn.client.route.Latency;
 import dev.tarn.client.route.Peer;
+import dev.tarn.client.route.Rank;
+import dev.tarn.client.route.Replica;
+import dev.tarn.client.route.Route;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Chooses the replicas of one read, and shares its groups of keys out among few servers. Of a group's best replicas by {@link
  * Rank} it takes the one with the most keys so far, and only if none has any, the one with the fewest calls in flight.

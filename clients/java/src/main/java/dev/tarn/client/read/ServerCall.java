@@ -1,29 +1,31 @@
 package dev.tarn.client.read;
 
-import dev.tarn.protocol.TarnException;
-import java.util.function.BiFunction;
-import dev.tarn.protocol.get.ShedException;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.get.ServerLoad;
+import static java.util.Objects.requireNonNull;
+
+import dev.tarn.client.ReadTrace;
+import dev.tarn.client.route.Health;
 import dev.tarn.client.route.Peer;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
-import dev.tarn.protocol.runtime.Lane;
-import dev.tarn.client.route.Health;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import dev.tarn.protocol.get.GetRequest;
-import dev.tarn.client.ReadTrace;
-import static java.util.Objects.requireNonNull;
+import dev.tarn.protocol.get.ServerLoad;
+import dev.tarn.protocol.get.ShedException;
+import dev.tarn.protocol.runtime.Lane;
+import java.util.Arrays;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A part that awaits its server's answer. A hedge outlives its read, and its answer still tells about the server. It lets go of
  * the read then, or a slow server would keep the values of every finished read on the heap.
  */
 final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Boolean> {
     /** Behind a queue that is longer than the timeout, only late replies can tell of the cutoff. */
-private static final long LISTEN_MS = 3000;
+    private static final long LISTEN_MS = 3000;
 
-private final Lane lane;
+    private final Lane lane;
     private final Part part;
     private final long deadlineMs;
     private final long prefix;
@@ -51,7 +53,8 @@ private final Lane lane;
 
     void send(long nowMs) {
         part.peer().inFlight.incrementAndGet();
-        var unused = lane.get(part.peer().address(), sent, Math.max(LISTEN_MS, deadlineMs - nowMs)).handle(this);
+        var unused = lane.get(part.peer().address(), sent, Math.max(LISTEN_MS, deadlineMs - nowMs))
+                .handle(this);
     }
 
     @Override
@@ -102,7 +105,13 @@ private final Lane lane;
         }
         part.replica.onLoad(reply.load(), prefix, tookMs, nowMs);
         if (sent.traced()) {
-            trace(Arrays.stream(reply.outcomes()).filter(Outcome::isRefusal).findFirst().map(Outcome::name).orElse("ANSWERED"), reply.load());
+            trace(
+                    Arrays.stream(reply.outcomes())
+                            .filter(Outcome::isRefusal)
+                            .findFirst()
+                            .map(Outcome::name)
+                            .orElse("ANSWERED"),
+                    reply.load());
         }
     }
 
@@ -124,10 +133,17 @@ private final Lane lane;
 
     private void trace(String outcome, ServerLoad load) {
         if (sent.traced() && read != null) {
-            requireNonNull(read.request.options().trace()).add(new ReadTrace.Call(
-                    part.peer().name, part.peer().region, part.keys, outcome,
-                    (sentNanos - read.request.startNanos()) / 1000, (lane.nowNanos() - sentNanos) / 1000,
-                    load.queueMicros(), load.diskMicros(), load.workMicros()));
+            requireNonNull(read.request.options().trace())
+                    .add(new ReadTrace.Call(
+                            part.peer().name,
+                            part.peer().region,
+                            part.keys,
+                            outcome,
+                            (sentNanos - read.request.startNanos()) / 1000,
+                            (lane.nowNanos() - sentNanos) / 1000,
+                            load.queueMicros(),
+                            load.diskMicros(),
+                            load.workMicros()));
         }
     }
 }

@@ -1,13 +1,10 @@
 package dev.tarn.client.read;
 
-import java.util.function.Predicate;
+import dev.tarn.client.ValueViews;
+import dev.tarn.client.cache.CacheUse;
 import dev.tarn.client.cache.PopularKeys;
 import dev.tarn.client.route.Health;
 import dev.tarn.client.route.Rank;
-import java.util.function.Consumer;
-import dev.tarn.client.ValueViews;
-import dev.tarn.client.cache.CacheUse;
-import dev.tarn.client.route.Latency;
 import dev.tarn.client.route.Replica;
 import dev.tarn.client.route.Route;
 import dev.tarn.protocol.control.PushSchemas;
@@ -18,6 +15,8 @@ import dev.tarn.protocol.get.GetRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A batch-get's progress at one version. Not thread-safe. */
@@ -26,10 +25,9 @@ final class VersionRead {
     private static final int CATCH_UP_WAIT_MS = 20;
     /** A part's allowance for its size. */
     private static final int KEYS_PER_MS = 100;
-    
 
     // A group goes from UNSENT to SENT, and from there back, or on to ANSWERED. It is STUCK, in place of SENT,
-// if it has tried all its replicas, until the read starts over. A late answer can end any state.
+    // if it has tried all its replicas, until the read starts over. A late answer can end any state.
     private static final byte UNSENT = 0;
     private static final byte SENT = 1;
     private static final byte STUCK = 2;
@@ -38,13 +36,13 @@ final class VersionRead {
     // Why replicas have refused a group.
     private static final byte BEHIND = 4;
     private static final byte NO_VERSION = 8;
-private static final byte FAILED = 16;
+    private static final byte FAILED = 16;
 
-private static final byte ASKED = 32;
+    private static final byte ASKED = 32;
 
     final Answers answers;
     /** No part that keys wait for is due earlier. */
-long firstDueMs = Long.MAX_VALUE;
+    long firstDueMs = Long.MAX_VALUE;
     /** The keys that the cache has answered alone. */
     final int hits;
 
@@ -52,13 +50,13 @@ long firstDueMs = Long.MAX_VALUE;
     int confirmed;
 
     long confirmedBytes;
-long valueBytes;
+    long valueBytes;
 
     private final Batch batch;
     private final @Nullable CacheUse cache;
     private final PopularKeys.@Nullable Use popular;
-private final PartitionGroups groups;
-private final List<Part> waiting = new ArrayList<>();
+    private final PartitionGroups groups;
+    private final List<Part> waiting = new ArrayList<>();
     private final byte[] flags;
     /** Per group, a bit for each of its replicas in the route. */
     private final long[] tried;
@@ -66,18 +64,19 @@ private final List<Part> waiting = new ArrayList<>();
     private int unsent;
     private int stuck;
     private int unanswered;
-private boolean wasStuck;
-    
+    private boolean wasStuck;
 
-    VersionRead(long version, Batch batch, @Nullable CacheUse cache, PopularKeys.@Nullable Use popular, long nowMs) { this.popular = popular;
+    VersionRead(long version, Batch batch, @Nullable CacheUse cache, PopularKeys.@Nullable Use popular, long nowMs) {
+        this.popular = popular;
         this.batch = batch;
         this.cache = cache;
         answers = new Answers(version, batch.keys.length);
         int[] open = new int[batch.keys.length];
         int opened = 0;
         for (int key = 0; key < open.length; key++) {
-            boolean known = (popular != null && popular.fill(answers, key, nowMs)) || (cache != null && cache.fill(answers, key, nowMs));
-if (!known) {
+            boolean known = (popular != null && popular.fill(answers, key, nowMs))
+                    || (cache != null && cache.fill(answers, key, nowMs));
+            if (!known) {
                 open[opened++] = key;
             }
         }
@@ -105,7 +104,10 @@ if (!known) {
         return stuck > 0;
     }
 
-    boolean isSessionAhead() { return anyHas(BEHIND, BEHIND) || (anyHas(NO_VERSION, NO_VERSION) && version() > 0 && version() == batch.versionFloor); }
+    boolean isSessionAhead() {
+        return anyHas(BEHIND, BEHIND)
+                || (anyHas(NO_VERSION, NO_VERSION) && version() > 0 && version() == batch.versionFloor);
+    }
 
     /** Whether trying on is hopeless because replicas lack the version. */
     boolean isStuckOnVersion() {
@@ -113,52 +115,80 @@ if (!known) {
     }
 
     /** Whether the best replica of some unsent group is up, and meets the condition. */
-boolean dependsOn(Route route, ReplicaSelector selector, Predicate<Replica> condition) {
-for (int group = 0; group < flags.length; group++) {
-Replica best = state(group) == UNSENT ? bestUntried(group, route, selector) : null;
-if (best != null && selector.chosenPlace() != Rank.FAILING && condition.test(best)) { return true; } }
-return false; }
+    boolean dependsOn(Route route, ReplicaSelector selector, Predicate<Replica> condition) {
+        for (int group = 0; group < flags.length; group++) {
+            Replica best = state(group) == UNSENT ? bestUntried(group, route, selector) : null;
+            if (best != null && selector.chosenPlace() != Rank.FAILING && condition.test(best)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-private @Nullable Replica bestUntried(int group, Route route, ReplicaSelector selector) {
-Replica[] replicas = replicasOf(group, route);
-int chosen = selector.choose(replicas, groups.partition(group), tried[group]);
-return chosen < 0 ? null : replicas[chosen]; }
+    private @Nullable Replica bestUntried(int group, Route route, ReplicaSelector selector) {
+        Replica[] replicas = replicasOf(group, route);
+        int chosen = selector.choose(replicas, groups.partition(group), tried[group]);
+        return chosen < 0 ? null : replicas[chosen];
+    }
 
-/** Gives the unsent groups to replicas that they haven't tried. The grace is added to the time that each may take. */
-List<Part> plan(Route route, ReplicaSelector selector, long graceMs, long nowMs) {
-List<Part> parts = selector.startRound(unsent, route.load().slices());
-for (int group = 0; group < flags.length; group++) { if (state(group) == UNSENT) { assign(group, route, selector); } }
-List<Part> sent = new ArrayList<>(parts.size());
-for (Part part : parts) {
-part.sentMs = nowMs;
-part.dueMs = nowMs + graceMs + part.waitMs + part.peer().latency.patienceMs() + part.keys / KEYS_PER_MS;
-boolean paid = (part.afterFailure || !part.promising) && route.load().retries.mayFailOver(nowMs);
-boolean send = paid || part.promising;
-if (send) { sent.add(part); }
-if (send && !part.peer().isDown()) { waiting.add(part); firstDueMs = Math.min(firstDueMs, part.dueMs); } else {
-// It may be worth asking as a last resort, but isn't worth waiting for.
-release(part); } }
-return sent; }
+    /** Gives the unsent groups to replicas that they haven't tried. The grace is added to the time that each may take. */
+    List<Part> plan(Route route, ReplicaSelector selector, long graceMs, long nowMs) {
+        List<Part> parts = selector.startRound(unsent, route.load().slices());
+        for (int group = 0; group < flags.length; group++) {
+            if (state(group) == UNSENT) {
+                assign(group, route, selector);
+            }
+        }
+        List<Part> sent = new ArrayList<>(parts.size());
+        for (Part part : parts) {
+            part.sentMs = nowMs;
+            part.dueMs = nowMs + graceMs + part.waitMs + part.peer().latency.patienceMs() + part.keys / KEYS_PER_MS;
+            boolean paid = (part.afterFailure || !part.promising)
+                    && route.load().retries.mayFailOver(nowMs);
+            boolean send = paid || part.promising;
+            if (send) {
+                sent.add(part);
+            }
+            if (send && !part.peer().isDown()) {
+                waiting.add(part);
+                firstDueMs = Math.min(firstDueMs, part.dueMs);
+            } else {
+                // It may be worth asking as a last resort, but isn't worth waiting for.
+                release(part);
+            }
+        }
+        return sent;
+    }
 
-private void assign(int group, Route route, ReplicaSelector selector) {
-Replica[] replicas = replicasOf(group, route);
-int partition = groups.partition(group);
-int chosen = selector.choose(replicas, partition, tried[group]);
-if (chosen < 0) { setState(group, STUCK); wasStuck = true; return; }
-Part part = selector.assign(group, groups.end(group) - groups.start(group), replicas[chosen]);
-part.waitMs = isWorthWaiting(group) ? CATCH_UP_WAIT_MS : part.waitMs;
-part.afterFailure |= (flags[group] & FAILED) != 0;
-part.promising |= (flags[group] & ASKED) == 0 || (selector.chosenPlace() != Rank.FAILING && !(wasStuck && replicas[chosen].lastRefused(partition)));
-tried[group] |= 1L << chosen;
-flags[group] = (byte) ((flags[group] | ASKED) & ~FAILED);
-setState(group, SENT); }
+    private void assign(int group, Route route, ReplicaSelector selector) {
+        Replica[] replicas = replicasOf(group, route);
+        int partition = groups.partition(group);
+        int chosen = selector.choose(replicas, partition, tried[group]);
+        if (chosen < 0) {
+            setState(group, STUCK);
+            wasStuck = true;
+            return;
+        }
+        Part part = selector.assign(group, groups.end(group) - groups.start(group), replicas[chosen]);
+        part.waitMs = isWorthWaiting(group) ? CATCH_UP_WAIT_MS : part.waitMs;
+        part.afterFailure |= (flags[group] & FAILED) != 0;
+        part.promising |= (flags[group] & ASKED) == 0
+                || (selector.chosenPlace() != Rank.FAILING && !(wasStuck && replicas[chosen].lastRefused(partition)));
+        tried[group] |= 1L << chosen;
+        flags[group] = (byte) ((flags[group] | ASKED) & ~FAILED);
+        setState(group, SENT);
+    }
 
-void forEachOverdue(long nowMs, Consumer<Part> action) {
-firstDueMs = Long.MAX_VALUE;
-waiting.removeIf(part -> part.released);
-for (Part part : waiting) {
-if (nowMs >= part.dueMs) { action.accept(part); }
-firstDueMs = part.released ? firstDueMs : Math.min(firstDueMs, part.dueMs); } }
+    void forEachOverdue(long nowMs, Consumer<Part> action) {
+        firstDueMs = Long.MAX_VALUE;
+        waiting.removeIf(part -> part.released);
+        for (Part part : waiting) {
+            if (nowMs >= part.dueMs) {
+                action.accept(part);
+            }
+            firstDueMs = part.released ? firstDueMs : Math.min(firstDueMs, part.dueMs);
+        }
+    }
 
     /** Some replica has shown the session its write, so asking the others first is quicker than waiting at one. */
     private boolean isWorthWaiting(int group) {
@@ -193,23 +223,36 @@ firstDueMs = part.released ? firstDueMs : Math.min(firstDueMs, part.dueMs); } }
                 true,
                 (int) (request.deadlineMs() - part.sentMs),
                 request.view() == null ? 0 : PushSchemas.newestShown(batch.dataset),
-                part.replica.remote(), held, part.priority, request.options().trace() != null);
+                part.replica.remote(),
+                held,
+                part.priority,
+                request.options().trace() != null);
     }
 
     /** Notes what the reply says of each of its partitions, for later reads. */
-void judgeReplica(Part part, GetReply reply, long nowMs) {
-boolean stale = Part.isStale(reply);
-boolean unserved = false;
-for (int i = 0, first = 0; i < part.size; i++) {
-int group = part.groups[i];
-Outcome outcome = reply.outcomes()[first];
-if (outcome == Outcome.NOT_SERVING) { unserved = true; part.replica.onUnserved(groups.partition(group), nowMs);
-} else if (stale || (outcome == Outcome.NO_VERSION && version() > 0 && version() == reply.currentVersion())) { part.replica.onLagging(groups.partition(group), nowMs);
-} else { part.replica.onServed(groups.partition(group)); }
-first += groups.end(group) - groups.start(group); }
-if (stale || unserved) { part.peer().suspect(Health.STALE, nowMs); } }
+    void judgeReplica(Part part, GetReply reply, long nowMs) {
+        boolean stale = Part.isStale(reply);
+        boolean unserved = false;
+        for (int i = 0, first = 0; i < part.size; i++) {
+            int group = part.groups[i];
+            Outcome outcome = reply.outcomes()[first];
+            if (outcome == Outcome.NOT_SERVING) {
+                unserved = true;
+                part.replica.onUnserved(groups.partition(group), nowMs);
+            } else if (stale
+                    || (outcome == Outcome.NO_VERSION && version() > 0 && version() == reply.currentVersion())) {
+                part.replica.onLagging(groups.partition(group), nowMs);
+            } else {
+                part.replica.onServed(groups.partition(group));
+            }
+            first += groups.end(group) - groups.start(group);
+        }
+        if (stale || unserved) {
+            part.peer().suspect(Health.STALE, nowMs);
+        }
+    }
 
-/** Takes the groups that the reply is the first to answer whole. Throws once the values are past the limit. */
+    /** Takes the groups that the reply is the first to answer whole. Throws once the values are past the limit. */
     void accept(Part part, GetReply reply) {
         long freshAsOfMs = part.sentMs - reply.lagMs();
         int before = unanswered;
@@ -234,14 +277,16 @@ if (stale || unserved) { part.peer().suspect(Health.STALE, nowMs); } }
         for (int index = first; index < first + keys; index++) {
             Outcome outcome = outcomes[index];
             if (outcome.isRefusal()) {
-                flags[group] |= outcome == Outcome.BEHIND ? BEHIND : outcome == Outcome.NO_VERSION ? NO_VERSION : FAILED;
+                flags[group] |=
+                        outcome == Outcome.BEHIND ? BEHIND : outcome == Outcome.NO_VERSION ? NO_VERSION : FAILED;
                 return false;
             }
         }
         return true;
     }
 
-    private void take(int group, GetReply reply, int first, long sentMs) { long freshAsOfMs = sentMs - reply.lagMs();
+    private void take(int group, GetReply reply, int first, long sentMs) {
+        long freshAsOfMs = sentMs - reply.lagMs();
         for (int at = groups.start(group), index = first; at < groups.end(group); at++, index++) {
             int key = groups.keys[at];
             if (cache != null && reply.outcomes()[index] == Outcome.UNCHANGED) {
@@ -254,8 +299,10 @@ if (stale || unserved) { part.peer().suspect(Health.STALE, nowMs); } }
                     cache.onSent(answers, key, freshAsOfMs);
                 }
             }
-            if (popular != null) { popular.onAnswered(answers, key, sentMs, freshAsOfMs); }
-valueBytes += answers.lengths[key];
+            if (popular != null) {
+                popular.onAnswered(answers, key, sentMs, freshAsOfMs);
+            }
+            valueBytes += answers.lengths[key];
         }
         setState(group, ANSWERED);
         flags[group] = ANSWERED;
@@ -268,7 +315,7 @@ valueBytes += answers.lengths[key];
             return;
         }
         part.released = true;
-        
+
         for (int i = 0; i < part.size; i++) {
             if (state(part.groups[i]) == SENT) {
                 setState(part.groups[i], UNSENT);
@@ -277,18 +324,30 @@ valueBytes += answers.lengths[key];
     }
 
     /** The same for a part whose replica has failed. */
-void failOver(Part part) {
-for (int i = 0; i < part.size; i++) { flags[part.groups[i]] |= FAILED; }
-release(part); }
+    void failOver(Part part) {
+        for (int i = 0; i < part.size; i++) {
+            flags[part.groups[i]] |= FAILED;
+        }
+        release(part);
+    }
 
-/** Whether each unanswered group of the part has another replica that is as near, and not busy itself. */
-boolean canHedge(Part part, Route route, ReplicaSelector selector, boolean onlyIfConnected, long nowMs) {
-return Arrays.stream(part.groups, 0, part.size).filter(group -> state(group) != ANSWERED).allMatch(group -> {
-Replica other = bestUntried(group, route, selector);
-return other != null && (selector.chosenPlace() <= part.place || (part.replica.remote() && selector.chosenPlace() != Rank.FAILING))
-&& !other.cutoff().isBusy(nowMs) && !selector.wouldRefuse(other) && !(onlyIfConnected && (part.large || other.peer().health() == Health.NEW)); }); }
+    /** Whether each unanswered group of the part has another replica that is as near, and not busy itself. */
+    boolean canHedge(Part part, Route route, ReplicaSelector selector, boolean onlyIfConnected, long nowMs) {
+        return Arrays.stream(part.groups, 0, part.size)
+                .filter(group -> state(group) != ANSWERED)
+                .allMatch(group -> {
+                    Replica other = bestUntried(group, route, selector);
+                    return other != null
+                            && (selector.chosenPlace() <= part.place
+                                    || (part.replica.remote() && selector.chosenPlace() != Rank.FAILING))
+                            && !other.cutoff().isBusy(nowMs)
+                            && !selector.wouldRefuse(other)
+                            && !(onlyIfConnected && (part.large || other.peer().health() == Health.NEW));
+                });
+    }
 
-/** Whether some group of the part is unanswered, and has a replica left to try. */ boolean hasUntried(Part part, Route route) {
+    /** Whether some group of the part is unanswered, and has a replica left to try. */
+    boolean hasUntried(Part part, Route route) {
         return Arrays.stream(part.groups, 0, part.size)
                 .anyMatch(group ->
                         state(group) != ANSWERED && Long.bitCount(tried[group]) < replicasOf(group, route).length);
@@ -297,7 +356,8 @@ return other != null && (selector.chosenPlace() <= part.place || (part.replica.r
     boolean mayHaveFreshReplica(Part part, Route route, long nowMs) {
         return Arrays.stream(part.groups, 0, part.size)
                 .filter(group -> state(group) != ANSWERED)
-                .anyMatch(group -> Arrays.stream(replicasOf(group, route)).anyMatch(replica -> replica.mayBeFresh(groups.partition(group), nowMs)));
+                .anyMatch(group -> Arrays.stream(replicasOf(group, route))
+                        .anyMatch(replica -> replica.mayBeFresh(groups.partition(group), nowMs)));
     }
 
     /** Lets every group try all its replicas again. */

@@ -1,14 +1,15 @@
 package dev.tarn.client.read;
 
-import dev.tarn.protocol.TarnException;
-import java.util.Arrays;
 import dev.tarn.client.route.Route;
+import dev.tarn.client.route.VersionChoice;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.client.route.VersionChoice;
 import dev.tarn.protocol.get.GetReply.Outcome;
+import java.util.Arrays;
 import java.util.HexFormat;
+
 /**
  * Chooses the version of one read. That is the one which the client names, or a newer one that the session or a reply calls for.
  * If replicas lack it, the read may fall back to the one before, as far as its session allows.
@@ -36,9 +37,13 @@ final class VersionSelector {
         if (heldPush == 0) {
             return 0;
         }
-        if (States.push(route.dataset, heldPush).filter(push -> push.getHeld() && States.running(push)).isEmpty()) {
-            throw new TarnException(ErrorCode.NOT_FOUND,
-                    route.dataset.getSpec().getName() + " has no held push " + HexFormat.of().toHexDigits(heldPush));
+        if (States.push(route.dataset, heldPush)
+                .filter(push -> push.getHeld() && States.running(push))
+                .isEmpty()) {
+            throw new TarnException(
+                    ErrorCode.NOT_FOUND,
+                    route.dataset.getSpec().getName() + " has no held push "
+                            + HexFormat.of().toHexDigits(heldPush));
         }
         return States.previewNumber(heldPush);
     }

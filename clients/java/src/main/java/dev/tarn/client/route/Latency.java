@@ -11,8 +11,8 @@ public final class Latency {
     private static final long HICCUP_MS = 10;
 
     private static final long DEAD_AFTER_MS = 250;
-/** If all of our region falls silent at once, a sudden overload is the likelier cause. */
-private static final long ALL_DEAD_AFTER_MS = 1000;
+    /** If all of our region falls silent at once, a sudden overload is the likelier cause. */
+    private static final long ALL_DEAD_AFTER_MS = 1000;
     /** An overload can begin with such a queue. The controller notices a dead server in about as long. */
     private static final long DEAD_BESIDE_QUEUES_AFTER_MS = 3000;
 
@@ -23,14 +23,14 @@ private static final long ALL_DEAD_AFTER_MS = 1000;
 
     private volatile long distanceMs = UNMEASURED;
     private volatile long latestMs;
-private volatile long heardMs = Long.MIN_VALUE;
+    private volatile long heardMs = Long.MIN_VALUE;
     private volatile long queuesUntilMs = Long.MIN_VALUE;
     /** Whether another region abroad is clearly nearer. */
     volatile boolean far;
 
     volatile boolean reached;
 
-Latency(boolean local) {
+    Latency(boolean local) {
         usualMs = local ? 2 : 80;
     }
 
@@ -63,9 +63,11 @@ Latency(boolean local) {
     }
 
     /** Whether any of the region's servers has taken a connection. */
-public boolean isReached() { return reached; }
+    public boolean isReached() {
+        return reached;
+    }
 
-public boolean hasQueues(long nowMs) {
+    public boolean hasQueues(long nowMs) {
         return nowMs < queuesUntilMs;
     }
 
@@ -83,9 +85,17 @@ public boolean hasQueues(long nowMs) {
         return HICCUP_MS + patienceMs();
     }
 
-    void heard(long nowMs) { if (heardMs != nowMs) { heardMs = nowMs; } }
+    void heard(long nowMs) {
+        if (heardMs != nowMs) {
+            heardMs = nowMs;
+        }
+    }
 
-/** A server that owes an answer and says nothing for so long counts as down. */
-public long deadAfterMs(long silentSinceMs, long nowMs) {
-if (hasQueues(nowMs)) { return patienceMs() + latestMs + DEAD_BESIDE_QUEUES_AFTER_MS; } return patienceMs() + (reached && heardMs <= silentSinceMs ? ALL_DEAD_AFTER_MS : DEAD_AFTER_MS); }
+    /** A server that owes an answer and says nothing for so long counts as down. */
+    public long deadAfterMs(long silentSinceMs, long nowMs) {
+        if (hasQueues(nowMs)) {
+            return patienceMs() + latestMs + DEAD_BESIDE_QUEUES_AFTER_MS;
+        }
+        return patienceMs() + (reached && heardMs <= silentSinceMs ? ALL_DEAD_AFTER_MS : DEAD_AFTER_MS);
+    }
 }

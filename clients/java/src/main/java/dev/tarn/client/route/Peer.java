@@ -1,9 +1,10 @@
 package dev.tarn.client.route;
 
-import java.util.function.Function;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.tarn.proto.Server;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
 /**
  * One server, as the control state has it and as this client sees its {@link Health}. Any thread may report. A hiccup is no
  * trouble: hedges and the count of calls in flight deal with it, while avoiding the server would overload its neighbours.
@@ -12,7 +13,7 @@ public final class Peer {
     private static final long MIN_PROBE_GAP_MS = 20;
     private static final long MAX_PROBE_GAP_MS = 1000;
     private static final long STALLED_MS = 20;
-private static final long NOT_PROBING = Long.MAX_VALUE;
+    private static final long NOT_PROBING = Long.MAX_VALUE;
 
     public final int id;
     public final String name;
@@ -34,7 +35,7 @@ private static final long NOT_PROBING = Long.MAX_VALUE;
     private volatile Health health;
     private volatile long heardMs = Long.MIN_VALUE;
     private volatile long silentSinceMs;
-private long probeGapMs = MIN_PROBE_GAP_MS;
+    private long probeGapMs = MIN_PROBE_GAP_MS;
     private long nextProbeMs = Long.MIN_VALUE;
     private long relapseBeforeMs = Long.MIN_VALUE;
     private long probeSentMs = NOT_PROBING;
@@ -85,20 +86,25 @@ private long probeGapMs = MIN_PROBE_GAP_MS;
     }
 
     /** For how long it has said nothing while it owed an answer. */
-    public synchronized long silenceMs(long askedMs, long nowMs) { return nowMs - Math.max(heardMs, Math.min(askedMs, probeSentMs));
+    public synchronized long silenceMs(long askedMs, long nowMs) {
+        return nowMs - Math.max(heardMs, Math.min(askedMs, probeSentMs));
     }
 
     /** Whether it has been silent for so long that more calls would only lengthen its queue. */
-public boolean isStalled(long nowMs) { return health == Health.SILENT && nowMs - Math.max(heardMs, silentSinceMs) > STALLED_MS; }
+    public boolean isStalled(long nowMs) {
+        return health == Health.SILENT && nowMs - Math.max(heardMs, silentSinceMs) > STALLED_MS;
+    }
 
-public void heard(long nowMs) {
+    public void heard(long nowMs) {
         if (heardMs != nowMs) {
             heardMs = nowMs;
-latency.heard(nowMs);
+            latency.heard(nowMs);
         }
         if (health == Health.SILENT || health == Health.DOWN) {
             health = Health.SLOW;
-        } else if (health == Health.NEW) { health = Health.WELL; latency.reached = true;
+        } else if (health == Health.NEW) {
+            health = Health.WELL;
+            latency.reached = true;
         }
     }
 
@@ -124,7 +130,7 @@ latency.heard(nowMs);
                 return;
             }
             health = observed;
-silentSinceMs = nowMs;
+            silentSinceMs = nowMs;
         }
         onSuspected.accept(this);
     }
@@ -136,7 +142,9 @@ silentSinceMs = nowMs;
         }
         if (probeSentMs != NOT_PROBING) {
             if (health != Health.NEW && health != Health.DOWN && silenceMs(probeSentMs, nowMs) > latency.hiccupMs()) {
-                health = silenceMs(probeSentMs, nowMs) < latency.deadAfterMs(silentSinceMs, nowMs) ? Health.SILENT : Health.DOWN;
+                health = silenceMs(probeSentMs, nowMs) < latency.deadAfterMs(silentSinceMs, nowMs)
+                        ? Health.SILENT
+                        : Health.DOWN;
             }
             return false;
         }

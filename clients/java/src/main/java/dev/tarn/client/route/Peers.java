@@ -1,26 +1,27 @@
 package dev.tarn.client.route;
 
-import java.util.ArrayList;
-import dev.tarn.protocol.runtime.Loop;
-import dev.tarn.proto.ClusterState;
-import java.util.List;
-import java.util.function.Supplier;
-import java.util.Objects;
-import dev.tarn.client.Lifetime;
-import java.util.Map;
-import dev.tarn.protocol.runtime.Lane;
 import com.google.common.collect.Maps;
-import java.util.Set;
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import java.util.Collection;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import dev.tarn.client.Lifetime;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.control.Servers;
+import dev.tarn.protocol.runtime.Lane;
+import dev.tarn.protocol.runtime.Loop;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** The servers that this client has had a use for. Any thread may look one up, and never waits for a change of the state. */
 public final class Peers {
     /** In a region with no more servers, connecting to all costs less than a first read's handshake. */
@@ -50,7 +51,8 @@ public final class Peers {
     private int surveyFailures;
 
     /** The salt spreads clients over the servers. */
-    public Peers(String region, Loop loop, List<Lane> lanes, Supplier<ClusterState> state, Lifetime lifetime, int salt) {
+    public Peers(
+            String region, Loop loop, List<Lane> lanes, Supplier<ClusterState> state, Lifetime lifetime, int salt) {
         this.region = region;
         this.loop = loop;
         this.state = state;
@@ -60,7 +62,8 @@ public final class Peers {
     }
 
     /** Null if the cluster has no such server. */
-    @Nullable Peer named(String name) {
+    @Nullable
+    Peer named(String name) {
         Peer peer = byName.get(name);
         if (peer != null) {
             return peer;
@@ -71,7 +74,8 @@ public final class Peers {
         }
         boolean remote = !server.getRegion().equals(region);
         Latency latency = latencies.computeIfAbsent(server.getRegion(), unused -> new Latency(!remote));
-        Peer made = new Peer(ids.getAndIncrement(), server, remote, latency, suspect -> loop.execute(() -> prober.watch(suspect)));
+        Peer made = new Peer(
+                ids.getAndIncrement(), server, remote, latency, suspect -> loop.execute(() -> prober.watch(suspect)));
         made.update(this::newest);
         peer = byName.computeIfAbsent(name, unused -> made);
         // Again, in case a change has just passed it by.
@@ -120,7 +124,8 @@ public final class Peers {
 
     /** Completes once each has answered or failed to. */
     private CompletableFuture<Void> connect(Collection<String> names) {
-        List<Peer> peers = new ArrayList<>(names.stream().map(this::named).filter(Objects::nonNull).toList());
+        List<Peer> peers = new ArrayList<>(
+                names.stream().map(this::named).filter(Objects::nonNull).toList());
         Collections.rotate(peers, salt);
         inUse.addAll(peers);
         return CompletableFuture.allOf(peers.stream().map(prober::connect).toArray(CompletableFuture<?>[]::new));
@@ -140,7 +145,8 @@ public final class Peers {
         }
         loop.schedule(SURVEY_PERIOD_MS, this::survey);
         for (String other : state.get().getRegionsMap().keySet()) {
-            List<String> live = namesIn(other).stream().filter(name -> newest(name).getUp()).toList();
+            List<String> live =
+                    namesIn(other).stream().filter(name -> newest(name).getUp()).toList();
             Peer peer = live.isEmpty() ? null : named(live.get(Math.floorMod(salt + surveyFailures, live.size())));
             if (peer != null && peer.remote) {
                 var unused = prober.roundTripMs(peer).thenAcceptAsync(ms -> onSurveyed(peer.latency, ms), loop);
@@ -150,7 +156,8 @@ public final class Peers {
 
     private void onSurveyed(Latency surveyed, OptionalLong roundTripMs) {
         roundTripMs.ifPresentOrElse(surveyed::setDistance, () -> surveyFailures++);
-        Collection<Latency> abroad = Maps.filterKeys(latencies, name -> !name.equals(region)).values();
+        Collection<Latency> abroad =
+                Maps.filterKeys(latencies, name -> !name.equals(region)).values();
         long nearestMs = abroad.stream().mapToLong(Latency::distanceMs).min().orElseThrow();
         abroad.forEach(way -> way.far = way.distanceMs() > CLEARLY_FARTHER * nearestMs + DISTANCE_NOISE_MS);
     }

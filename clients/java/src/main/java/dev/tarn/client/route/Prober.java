@@ -1,21 +1,23 @@
 package dev.tarn.client.route;
 
-import dev.tarn.protocol.TarnException;
-import java.util.function.Predicate;
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
-import java.util.List;
-import java.util.Map;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import dev.tarn.protocol.runtime.Lane;
-import java.util.Set;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
-import dev.tarn.protocol.get.GetRequest;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.ArrayDeque;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Predicate;
+
 /**
  * Sends the gets that no read should have to: those that open connections, at a set pace, and those that find a suspect well
  * again. Its state belongs to the client's loop, and it sleeps while it has nothing to do.
@@ -87,10 +89,13 @@ final class Prober {
         int room = Math.min(CONNECTS_PER_PERIOD, MOST_CONNECTING - (connections.size() - unconnected.size()));
         for (; room > 0 && !unconnected.isEmpty(); room--) {
             Peer peer = unconnected.remove();
-            var unused = probe(peer).thenRunAsync(() -> {
-                watch(peer);
-                requireNonNull(connections.remove(peer)).complete(null);
-            }, loop);
+            var unused = probe(peer)
+                    .thenRunAsync(
+                            () -> {
+                                watch(peer);
+                                requireNonNull(connections.remove(peer)).complete(null);
+                            },
+                            loop);
         }
         if (!suspects.isEmpty() || !unconnected.isEmpty()) {
             tickIn(PERIOD_MS);
@@ -103,13 +108,18 @@ final class Prober {
         if (!wanted.test(peer) || !peer.startProbe(sentMs)) {
             return CompletableFuture.completedFuture(null);
         }
-        List<CompletableFuture<Boolean>> answers = lanes.stream().map(lane -> ask(lane, peer)).toList();
+        List<CompletableFuture<Boolean>> answers =
+                lanes.stream().map(lane -> ask(lane, peer)).toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .thenRun(() -> peer.probed(answers.stream().allMatch(CompletableFuture::join), sentMs, loop.nowMs()));
     }
 
     private CompletableFuture<Boolean> ask(Lane lane, Peer peer) {
-        return lane.get(peer.address(), PROBE, Math.max(TIMEOUT_MS, peer.latency.deadAfterMs(loop.nowMs(), loop.nowMs())))
-                .handle((reply, failure) -> failure == null || TarnException.from(failure).code() != ErrorCode.UNAVAILABLE);
+        return lane.get(
+                        peer.address(),
+                        PROBE,
+                        Math.max(TIMEOUT_MS, peer.latency.deadAfterMs(loop.nowMs(), loop.nowMs())))
+                .handle((reply, failure) ->
+                        failure == null || TarnException.from(failure).code() != ErrorCode.UNAVAILABLE);
     }
 }

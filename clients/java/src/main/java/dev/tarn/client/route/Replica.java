@@ -1,10 +1,11 @@
 package dev.tarn.client.route;
 
-import dev.tarn.protocol.get.ServerLoad;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.tarn.client.overload.Cutoff;
+import dev.tarn.protocol.get.ServerLoad;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /** One server's replicas of one dataset, with what its replies have said of them. Thread-safe. */
 public final class Replica {
     /** After so long, a read finds out whether a partition's trouble has passed. */

@@ -1,19 +1,20 @@
 package dev.tarn.client.route;
 
 import dev.tarn.client.cache.PopularKeys;
-import dev.tarn.proto.ClusterState;
-import java.util.List;
-import java.util.ArrayList;
-import dev.tarn.protocol.control.States;
-import dev.tarn.client.overload.DatasetLoad;
-import dev.tarn.proto.Dataset;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.tarn.client.overload.Cutoff;
+import dev.tarn.client.overload.DatasetLoad;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.control.States;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** What a client has learned about one dataset's servers. It outlasts each {@link Route}. Thread-safe. */
 final class Replicas {
     final DatasetLoad load;
-final PopularKeys popularKeys = new PopularKeys();
+    final PopularKeys popularKeys = new PopularKeys();
 
     private final Peers peers;
     private final String home;
@@ -46,9 +47,11 @@ final PopularKeys popularKeys = new PopularKeys();
         for (String server : States.placement(dataset, region, partition).getReplicasList()) {
             Peer peer = peers.named(server);
             if (peer != null && line.size() < Route.MAX_REPLICAS) {
-                line.add(byServer.compute(server, (name, known) -> known != null && known.peer().equals(peer)
-                        ? known
-                        : new Replica(peer, new Cutoff(load.common), standing(region), standing(home))));
+                line.add(byServer.compute(
+                        server,
+                        (name, known) -> known != null && known.peer().equals(peer)
+                                ? known
+                                : new Replica(peer, new Cutoff(load.common), standing(region), standing(home))));
             }
         }
     }

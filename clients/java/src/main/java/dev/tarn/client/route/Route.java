@@ -1,19 +1,19 @@
 package dev.tarn.client.route;
 
 import dev.tarn.client.cache.PopularKeys;
-import dev.tarn.protocol.runtime.Freshness;
-import dev.tarn.proto.ClusterState;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import dev.tarn.client.overload.DatasetLoad;
-import java.util.concurrent.CompletableFuture;
 import dev.tarn.client.session.Horizons;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Freshness;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /** Where one dataset's partitions can be read, as one state of that dataset has it. */
 public final class Route {
@@ -22,45 +22,69 @@ public final class Route {
 
     public final Dataset dataset;
     // These outlast the route, for as long as the dataset does.
-public final VersionChoice versions;
-public final Horizons horizons;
-final Replicas known;
+    public final VersionChoice versions;
+    public final Horizons horizons;
+    final Replicas known;
 
-/** The control state's own object, of which {@link #dataset} is our region's view. */
-final Dataset recorded;
-/** For older versions: the last time at which each is known to have been current. */
-final Map<Long, Long> currentAsOfMs;
+    /** The control state's own object, of which {@link #dataset} is our region's view. */
+    final Dataset recorded;
+    /** For older versions: the last time at which each is known to have been current. */
+    final Map<Long, Long> currentAsOfMs;
 
-/** The latest state that has this very dataset, and its freshness. */
-volatile @Nullable ClusterState checked;
+    /** The latest state that has this very dataset, and its freshness. */
+    volatile @Nullable ClusterState checked;
 
-volatile long checkedAsOfMs = Freshness.NEVER;
-volatile @Nullable CompletableFuture<Void> connected;
+    volatile long checkedAsOfMs = Freshness.NEVER;
+    volatile @Nullable CompletableFuture<Void> connected;
 
-private final AtomicReferenceArray<Replica[]> byPartition;
+    private final AtomicReferenceArray<Replica[]> byPartition;
 
-/** @param alike a route with the same placement */
-Route(Dataset recorded, Dataset dataset, Replicas known, Map<Long, Long> currentAsOfMs, VersionChoice versions, Horizons horizons, @Nullable Route alike) {
-this.recorded = recorded; this.dataset = dataset; this.known = known; this.currentAsOfMs = currentAsOfMs; this.versions = versions; this.horizons = horizons;
-byPartition = alike != null ? alike.byPartition : new AtomicReferenceArray<>(dataset.getSpec().getPartitions());
-connected = alike != null ? alike.connected : null;
-}
+    /** @param alike a route with the same placement */
+    Route(
+            Dataset recorded,
+            Dataset dataset,
+            Replicas known,
+            Map<Long, Long> currentAsOfMs,
+            VersionChoice versions,
+            Horizons horizons,
+            @Nullable Route alike) {
+        this.recorded = recorded;
+        this.dataset = dataset;
+        this.known = known;
+        this.currentAsOfMs = currentAsOfMs;
+        this.versions = versions;
+        this.horizons = horizons;
+        byPartition = alike != null
+                ? alike.byPartition
+                : new AtomicReferenceArray<>(dataset.getSpec().getPartitions());
+        connected = alike != null ? alike.connected : null;
+    }
 
-/** Those of our region come first. */
-public Replica[] replicas(int partition) {
-if (byPartition.get(partition) == null) { byPartition.compareAndSet(partition, null, known.of(dataset, partition)); }
-return byPartition.get(partition);
-}
+    /** Those of our region come first. */
+    public Replica[] replicas(int partition) {
+        if (byPartition.get(partition) == null) {
+            byPartition.compareAndSet(partition, null, known.of(dataset, partition));
+        }
+        return byPartition.get(partition);
+    }
 
-/** The same, best first. */
-public List<Replica> ranked(int partition, long nowMs) {
-// Ranks are taken once, since they may change during the sort.
-return Arrays.stream(replicas(partition)).map(replica -> Map.entry(replica.rank(partition, nowMs), replica)).sorted(Map.Entry.comparingByKey()).map(Map.Entry::getValue).toList();
-}
+    /** The same, best first. */
+    public List<Replica> ranked(int partition, long nowMs) {
+        // Ranks are taken once, since they may change during the sort.
+        return Arrays.stream(replicas(partition))
+                .map(replica -> Map.entry(replica.rank(partition, nowMs), replica))
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
+    }
 
-public DatasetLoad load() { return known.load; }
+    public DatasetLoad load() {
+        return known.load;
+    }
 
-public PopularKeys popularKeys() { return known.popularKeys; }
+    public PopularKeys popularKeys() {
+        return known.popularKeys;
+    }
 
     /**
      * The version to read where replicas lack this one, or -1. There is none for a rollback, whose predecessor is the

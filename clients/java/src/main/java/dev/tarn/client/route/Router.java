@@ -1,23 +1,24 @@
 package dev.tarn.client.route;
 
-import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.runtime.Freshness;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.proto.Version;
 import dev.tarn.client.control.ControlView;
-import dev.tarn.protocol.runtime.Loop;
-import dev.tarn.proto.ClusterState;
 import dev.tarn.client.session.Horizons;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
-import dev.tarn.protocol.control.States;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
-import java.util.concurrent.ConcurrentHashMap;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.protocol.runtime.Loop;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps a {@link Route} for each dataset that has been used. A change of the control state costs the next read the same few
  * steps in a cluster of any size: servers' flags are in their {@link Peer}, and a route finds its partitions' replicas one by one.
@@ -45,11 +46,15 @@ public final class Router {
         return route != null && route.checked == follower.state() ? route : refresh(name);
     }
 
-    public Route require(String name) { Route route = find(name);
-if (route == null) { throw new TarnException(ErrorCode.NOT_FOUND, "There is no dataset named " + name); }
-return route; }
+    public Route require(String name) {
+        Route route = find(name);
+        if (route == null) {
+            throw new TarnException(ErrorCode.NOT_FOUND, "There is no dataset named " + name);
+        }
+        return route;
+    }
 
-/** Completes once each of the dataset's servers in our region has answered or failed to. */
+    /** Completes once each of the dataset's servers in our region has answered or failed to. */
     public CompletableFuture<Void> connect(Route route) {
         CompletableFuture<Void> connected = route.connected;
         if (connected == null) {
@@ -68,7 +73,10 @@ return route; }
                 }
             }
         }
-        route.load().setServers(servers.size(), States.placement(route.dataset, region, 0).getReplicasCount());
+        route.load()
+                .setServers(
+                        servers.size(),
+                        States.placement(route.dataset, region, 0).getReplicasCount());
         return peers.use(servers);
     }
 
@@ -112,19 +120,37 @@ return route; }
     private Route build(Dataset recorded, @Nullable Route before) {
         Dataset dataset = States.asServedIn(recorded, region);
         if (before == null) {
-            return new Route(recorded, dataset, new Replicas(peers, region, loop.nowMs()), Map.of(), versions(null, dataset), new Horizons(), null);
+            return new Route(
+                    recorded,
+                    dataset,
+                    new Replicas(peers, region, loop.nowMs()),
+                    Map.of(),
+                    versions(null, dataset),
+                    new Horizons(),
+                    null);
         }
         boolean samePlaces = dataset.getPlacementsCount() == before.dataset.getPlacementsCount()
                 && dataset.getSpec().getPartitions() == before.dataset.getSpec().getPartitions()
                 && dataset.getPlacementsMap().entrySet().stream()
-                        .allMatch(placed -> placed.getValue() == before.dataset.getPlacementsMap().get(placed.getKey()));
-        return new Route(recorded, dataset, before.known, history(before, dataset), versions(before, dataset), before.horizons, samePlaces ? before : null);
+                        .allMatch(placed -> placed.getValue()
+                                == before.dataset.getPlacementsMap().get(placed.getKey()));
+        return new Route(
+                recorded,
+                dataset,
+                before.known,
+                history(before, dataset),
+                versions(before, dataset),
+                before.horizons,
+                samePlaces ? before : null);
     }
 
     private static Map<Long, Long> history(Route old, Dataset dataset) {
         Map<Long, Long> history = new HashMap<>(old.currentAsOfMs);
         history.put(States.currentVersion(old.dataset).getNumber(), old.checkedAsOfMs);
-        history.keySet().retainAll(dataset.getVersionsList().stream().map(Version::getNumber).toList());
+        history.keySet()
+                .retainAll(dataset.getVersionsList().stream()
+                        .map(Version::getNumber)
+                        .toList());
         return history;
     }
 

@@ -1,8 +1,9 @@
 package dev.tarn.client.route;
 
 import dev.tarn.proto.ClusterState;
-import dev.tarn.protocol.control.States;
 import dev.tarn.proto.Region;
+import dev.tarn.protocol.control.States;
+
 /** What the control state says of one dataset in one region. */
 final class Standing {
     volatile boolean drained;

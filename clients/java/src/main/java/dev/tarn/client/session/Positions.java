@@ -1,6 +1,7 @@
 package dev.tarn.client.session;
 
 import java.util.Arrays;
+
 /** Stream positions by partition, in room that grows with the partitions that have one. Not thread-safe. */
 public final class Positions {
     /** Open addressing, at most half full. A slot holds a partition plus one. */
@@ -30,7 +31,11 @@ public final class Positions {
 
     /** Those partitions, in order. */
     public int[] partitions() {
-        return Arrays.stream(slots).filter(slot -> slot > 0).map(slot -> slot - 1).sorted().toArray();
+        return Arrays.stream(slots)
+                .filter(slot -> slot > 0)
+                .map(slot -> slot - 1)
+                .sorted()
+                .toArray();
     }
 
     /** 0 if it has none. */

@@ -24,10 +24,11 @@ public record SessionToken(long datasetId, long versionFloor, long horizonFloor,
     private static final int MAX_PAIR_BYTES = 2 + 9;
 
     public SessionToken(long datasetId, long versionFloor, long[] positions) {
-        this(datasetId, versionFloor, 0, Positions.of(positions)); }
+        this(datasetId, versionFloor, 0, Positions.of(positions));
+    }
 
     public String encode() {
-        
+
         byte[] bytes = new byte[MAX_HEADER_BYTES + positions.size() * MAX_PAIR_BYTES + Integer.BYTES];
         CodedOutputStream out = CodedOutputStream.newInstance(bytes);
         try {
@@ -50,7 +51,11 @@ public record SessionToken(long datasetId, long versionFloor, long horizonFloor,
             out.writeInt64NoTag(horizonFloor);
         }
         int next = 0;
-        for (int partition : positions.partitions()) { out.writeUInt32NoTag(partition - next); out.writeInt64NoTag(positions.get(partition)); next = partition + 1; }
+        for (int partition : positions.partitions()) {
+            out.writeUInt32NoTag(partition - next);
+            out.writeInt64NoTag(positions.get(partition));
+            next = partition + 1;
+        }
     }
 
     public static SessionToken parse(String token) {

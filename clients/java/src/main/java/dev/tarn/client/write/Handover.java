@@ -3,7 +3,6 @@ package dev.tarn.client.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.client.Lifetime;
-import dev.tarn.client.route.Replica;
 import dev.tarn.client.route.Route;
 import dev.tarn.client.route.Router;
 import dev.tarn.log.Log;
@@ -18,8 +17,6 @@ import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -112,7 +109,8 @@ public final class Handover {
                 new long[] {round.position},
                 REPLICA_WAIT_MS,
                 null);
-        route.ranked(place.partition(), loop.nowMs()).stream().findFirst()
+        route.ranked(place.partition(), loop.nowMs()).stream()
+                .findFirst()
                 .map(replica -> transport.get(replica.peer().address(), request, 2L * REPLICA_WAIT_MS))
                 .ifPresent(asked -> {
                     var unused = asked.thenAccept(reply -> {

@@ -1,8 +1,8 @@
 package dev.tarn.client.route;
 
-import dev.tarn.proto.Server;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.proto.Server;
 import org.junit.jupiter.api.Test;
 
 class PeerTest {

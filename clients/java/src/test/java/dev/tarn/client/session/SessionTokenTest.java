@@ -1,6 +1,5 @@
 package dev.tarn.client.session;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,19 +11,25 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class SessionTokenTest {
     private final Random random = new Random(7);
 
-    private static long[] dense(SessionToken token) { return IntStream.range(0, token.positions().end()).mapToLong(token.positions()::get).toArray(); }
+    private static long[] dense(SessionToken token) {
+        return IntStream.range(0, token.positions().end())
+                .mapToLong(token.positions()::get)
+                .toArray();
+    }
 
-private SessionToken randomToken() {
+    private SessionToken randomToken() {
         long[] positions = random.longs(random.nextInt(300))
                 .map(bits -> bits < 0 ? 0 : bits >>> random.nextInt(63))
                 .toArray();
-        return new SessionToken(random.nextLong() | 1, random.nextInt(1000), Math.max(0, random.nextLong()), Positions.of(positions));
+        return new SessionToken(
+                random.nextLong() | 1, random.nextInt(1000), Math.max(0, random.nextLong()), Positions.of(positions));
     }
 
     private static String encode(byte[] bytes) {
@@ -57,7 +62,8 @@ private SessionToken randomToken() {
     void theLargestSessionFitsTheLimit() {
         long[] positions = new long[Limits.PARTITIONS];
         Arrays.fill(positions, Long.MAX_VALUE);
-        assertThat(dense(SessionToken.parse(new SessionToken(-1, Long.MAX_VALUE, Long.MAX_VALUE, Positions.of(positions)).encode())))
+        assertThat(dense(SessionToken.parse(
+                        new SessionToken(-1, Long.MAX_VALUE, Long.MAX_VALUE, Positions.of(positions)).encode())))
                 .isEqualTo(positions);
     }
 

@@ -52,7 +52,7 @@ public final class StateFeed {
     private final Loop loop;
     private final Fold fold;
     private final Freshness freshness = new Freshness();
-private final Freshness datasetsFreshness = new Freshness();
+    private final Freshness datasetsFreshness = new Freshness();
     private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
     private final Set<Waiter> waiters = new LinkedHashSet<>();
     private final Deque<OffsetRecord> tail = new ArrayDeque<>();
@@ -115,9 +115,12 @@ private final Freshness datasetsFreshness = new Freshness();
     }
 
     /** The same for the datasets alone, for which the log can vouch while no controller does. Ask on the loop. */
-public Freshness datasetsFreshness() { datasetsFreshness.advanceTo(freshness.asOfMs()); return datasetsFreshness; }
+    public Freshness datasetsFreshness() {
+        datasetsFreshness.advanceTo(freshness.asOfMs());
+        return datasetsFreshness;
+    }
 
-/** Someone may be waiting for servers to get this far. Nobody waits for heartbeats, progress and placement. */
+    /** Someone may be waiting for servers to get this far. Nobody waits for heartbeats, progress and placement. */
     public long awaitedOffset() {
         return awaitedOffset;
     }
@@ -307,8 +310,11 @@ public Freshness datasetsFreshness() { datasetsFreshness.advanceTo(freshness.asO
                 .setPosition(Lineage.position(state));
         logLost().ifPresent(update::setLogLost);
         if (freshness.known()) {
-            update.setFreshMs(freshness.relativeTo(arrivedMs)); }
-if (datasetsFreshness.asOfMs() > freshness.asOfMs()) { update.setDatasetsFreshMs(datasetsFreshness.relativeTo(arrivedMs)); }
+            update.setFreshMs(freshness.relativeTo(arrivedMs));
+        }
+        if (datasetsFreshness.asOfMs() > freshness.asOfMs()) {
+            update.setDatasetsFreshMs(datasetsFreshness.relativeTo(arrivedMs));
+        }
         if (state.getRaisedFormat() > sync.getPosition().getKnownFormat()) {
             // It would fold the records by older rules.
             if (from < changedOffset) {

@@ -122,9 +122,17 @@ public final class StateFollower implements AutoCloseable {
     }
 
     /** See {@link StateFeed#datasetsFreshness}. */
-public Freshness datasetsFreshness() { return feed.datasetsFreshness(); }
+    public Freshness datasetsFreshness() {
+        return feed.datasetsFreshness();
+    }
 
-/** See {@link StateFeed#awaitedOffset}. Ask on the loop. */
+    /** For a proof that no dataset had changed by that time. Call it on the loop. */
+    public void confirmDatasets(long asOfMs) {
+        datasetsFreshness().advanceTo(asOfMs);
+        onFresher.run();
+    }
+
+    /** See {@link StateFeed#awaitedOffset}. Ask on the loop. */
     public long awaitedOffset() {
         return feed.awaitedOffset();
     }
@@ -366,8 +374,10 @@ public Freshness datasetsFreshness() { return feed.datasetsFreshness(); }
         } catch (IOException e) {
             throw new TarnException(ErrorCode.CORRUPT, "The control state arrived malformed", e);
         }
-        if (update.hasDatasetsFreshMs() && state().getNextOffset() == update.getNextOffset()) { datasetsFreshness().advanceFromReply(sentMs, update.getDatasetsFreshMs()); }
-if (!update.hasFreshMs()) {
+        if (update.hasDatasetsFreshMs() && state().getNextOffset() == update.getNextOffset()) {
+            confirmDatasets(sentMs + update.getDatasetsFreshMs());
+        }
+        if (!update.hasFreshMs()) {
             return false;
         }
         freshness().advanceFromReply(sentMs, update.getFreshMs());

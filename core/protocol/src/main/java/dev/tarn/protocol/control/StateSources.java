@@ -45,9 +45,11 @@ public final class StateSources {
                 .toList();
     }
 
-    public static boolean isRelay(ClusterConfig cluster, NodeConfig server) { return relays(cluster, server.region()).contains(server); }
+    public static boolean isRelay(ClusterConfig cluster, NodeConfig server) {
+        return relays(cluster, server.region()).contains(server);
+    }
 
-/** How many of a region's servers are relays. */
+    /** How many of a region's servers are relays. */
     public static int relayCount(int servers) {
         return Math.min(servers, Math.max(FEWEST_RELAYS, IntMath.sqrt(servers, RoundingMode.CEILING)));
     }

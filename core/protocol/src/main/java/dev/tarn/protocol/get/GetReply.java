@@ -51,7 +51,10 @@ public record GetReply(
         /** The value that the caller holds is still right. */
         UNCHANGED;
 
-public boolean isRefusal() { return this == NOT_SERVING || this == NO_VERSION || this == BEHIND; } }
+        public boolean isRefusal() {
+            return this == NOT_SERVING || this == NO_VERSION || this == BEHIND;
+        }
+    }
 
     /** From values that are set where the outcome is FOUND. */
     public static GetReply of(

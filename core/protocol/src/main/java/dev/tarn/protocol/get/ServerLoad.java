@@ -12,5 +12,7 @@ package dev.tarn.protocol.get;
 public record ServerLoad(int cutoff, boolean ofPrefix, int queueMicros, int diskMicros, int workMicros) {
     public static final ServerLoad IDLE = new ServerLoad(0, false, 0, 0, 0);
 
-public boolean isBusy() { return cutoff > 0 || queueMicros * 1000L > Shedder.TARGET_NANOS; }
+    public boolean isBusy() {
+        return cutoff > 0 || queueMicros * 1000L > Shedder.TARGET_NANOS;
+    }
 }

@@ -18,18 +18,18 @@ public final class Shedder {
     private static final long INTERVAL_NANOS = 20 * NANOS_PER_MS;
     /** The time in which the cutoff makes up for an error. */
     private static final double RISE_NANOS = 200 * NANOS_PER_MS;
-/** Longer, since a rise acts at once, while clients that keep reads back are slow to hear of a fall. */
-private static final double FALL_NANOS = 500 * NANOS_PER_MS;
+    /** Longer, since a rise acts at once, while clients that keep reads back are slow to hear of a fall. */
+    private static final double FALL_NANOS = 500 * NANOS_PER_MS;
     /** The time in which a queue beyond the target is to be worked off. */
     private static final double DRAIN_NANOS = 200 * NANOS_PER_MS;
 
     private static final double COST_GROWTH = 1.01;
 
-// An overload begins once the queue has been too long for so many intervals, and by as much as 100 ms for 100 ms.
+    // An overload begins once the queue has been too long for so many intervals, and by as much as 100 ms for 100 ms.
     private static final int ONSET_INTERVALS = 3;
     private static final double ONSET_NANOS_SQUARED = 1e16;
-/** Or as soon as it grows as under twice the load that can be answered. */
-private static final double STEEP = 0.5;
+    /** Or as soon as it grows as under twice the load that can be answered. */
+    private static final double STEEP = 0.5;
     /** Longer than clients remember a cutoff, so that their return doesn't count as a new burst. */
     private static final long CALM_NANOS = 2_000 * NANOS_PER_MS;
 
@@ -42,7 +42,7 @@ private static final double STEEP = 0.5;
     private int longIntervals;
     private double excess;
     private double lastWaitNanos;
-private double nanosPerGet;
+    private double nanosPerGet;
 
     // Of the present interval.
     private long startNanos = NEVER;
@@ -51,7 +51,7 @@ private double nanosPerGet;
     private int arrived;
     private int passed;
     private int admitted;
-private int expired;
+    private int expired;
 
     public int cutoff() {
         return cutoff;
@@ -80,7 +80,7 @@ private int expired;
         passed += passes ? 1 : 0;
         admitted += admit ? 1 : 0;
         expired += wanted && !admit ? 1 : 0;
-return admit;
+        return admit;
     }
 
     private void startInterval(long workedNanos, long nowNanos) {
@@ -90,7 +90,7 @@ return admit;
         arrived = 0;
         passed = 0;
         admitted = 0;
-expired = 0;
+        expired = 0;
     }
 
     private void adjust(long nanos, long workedNanos, long nowNanos) {
@@ -98,21 +98,24 @@ expired = 0;
         double growth = (waitNanos - lastWaitNanos) / nanos;
         lastWaitNanos = waitNanos;
         if (admitted > 0) {
-// While gets queue, the time between turns is not idle: other threads or processes have the core.
-boolean neverIdle = waitNanos > TARGET_NANOS && 2 * waitNanos > nanos - workedNanos;
-double spent = (double) (neverIdle ? nanos : workedNanos) / admitted;
-// Time that went to dropping a backlog says little about what a get costs.
-nanosPerGet = expired > admitted ? Math.min(spent, COST_GROWTH * nanosPerGet + 1000) : spent; }
-boolean begins = overloadSinceNanos == NEVER;
-if (!isOverloaded(waitNanos, growth, nanos, nowNanos)) { return; }
-double load = passed * nanosPerGet / nanos / constrainToRange(1 - growth, 0.1, 2);
+            // While gets queue, the time between turns is not idle: other threads or processes have the core.
+            boolean neverIdle = waitNanos > TARGET_NANOS && 2 * waitNanos > nanos - workedNanos;
+            double spent = (double) (neverIdle ? nanos : workedNanos) / admitted;
+            // Time that went to dropping a backlog says little about what a get costs.
+            nanosPerGet = expired > admitted ? Math.min(spent, COST_GROWTH * nanosPerGet + 1000) : spent;
+        }
+        boolean begins = overloadSinceNanos == NEVER;
+        if (!isOverloaded(waitNanos, growth, nanos, nowNanos)) {
+            return;
+        }
+        double load = passed * nanosPerGet / nanos / constrainToRange(1 - growth, 0.1, 2);
         double wanted = Math.max(0.3, 1 - (waitNanos - TARGET_NANOS) / DRAIN_NANOS);
         double error = log2(constrainToRange(load / (begins ? 1 : wanted), 0.25, 16));
         // A long interval without work was idle, and one with work may have been a pause.
         double weight = error < 0 ? nanos / FALL_NANOS : begins ? 1 : Math.min(0.5, nanos / RISE_NANOS);
         halvings = constrainToRange(halvings + weight * error, 0, (double) Priority.CLOSED / Priority.HALVING);
         // The part that works off the queue goes with the queue, which damps the swings that late news would cause.
-cutoff = Priority.cutoff(halvings - log2(wanted));
+        cutoff = Priority.cutoff(halvings - log2(wanted));
     }
 
     private boolean isOverloaded(double waitNanos, double growth, long nanos, long nowNanos) {
@@ -122,7 +125,8 @@ cutoff = Priority.cutoff(halvings - log2(wanted));
         calmNanos = tooLong || cutoff > 0 ? 0 : calmNanos + nanos;
         if (calmNanos > CALM_NANOS) {
             overloadSinceNanos = NEVER;
-        } else if (longIntervals >= ONSET_INTERVALS && (excess > ONSET_NANOS_SQUARED || (growth > STEEP && waitNanos > 3 * TARGET_NANOS))) {
+        } else if (longIntervals >= ONSET_INTERVALS
+                && (excess > ONSET_NANOS_SQUARED || (growth > STEEP && waitNanos > 3 * TARGET_NANOS))) {
             overloadSinceNanos = Math.min(overloadSinceNanos, nowNanos);
         }
         return overloadSinceNanos != NEVER;

@@ -24,9 +24,11 @@ public interface Lane extends Loop {
     }
 
     /** A lane with a thread and connections of its own, on which large reads hold up no others. It is made when first asked for. */
-default Lane forLargeReads() { return this; }
+    default Lane forLargeReads() {
+        return this;
+    }
 
-/** The same loop and transport, as a lane. */
+    /** The same loop and transport, as a lane. */
     static Lane of(Loop loop, Transport transport) {
         return new Lane() {
             @Override
@@ -39,9 +41,13 @@ default Lane forLargeReads() { return this; }
                 return loop.nowMs();
             }
 
-            @Override public long nowNanos() { return loop.nowNanos(); }
+            @Override
+            public long nowNanos() {
+                return loop.nowNanos();
+            }
 
-@Override public Timer schedule(long delayMs, Runnable task) {
+            @Override
+            public Timer schedule(long delayMs, Runnable task) {
                 return loop.schedule(delayMs, task);
             }
 

@@ -1,16 +1,16 @@
 package dev.tarn.bench.clients;
 
-import java.util.List;
-import java.util.stream.Stream;
-import dev.tarn.client.ReadMetrics;
-import dev.tarn.client.TarnClient;
-import java.util.concurrent.ThreadLocalRandom;
-import dev.tarn.client.ReadOptions;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
 import dev.tarn.bench.Target;
+import dev.tarn.client.ReadMetrics;
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
+import dev.tarn.client.TarnClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /** Many clients behind a few of a load's drivers. Each read goes to one of them at random. */
 public final class ClientCrowd {
@@ -24,16 +24,20 @@ public final class ClientCrowd {
         this.timeout = timeout;
     }
 
-    ClientCrowd with(ClientCrowd others) { return new ClientCrowd(Stream.concat(clients.stream(), others.clients.stream()).toList(), dataset, timeout); }
+    ClientCrowd with(ClientCrowd others) {
+        return new ClientCrowd(
+                Stream.concat(clients.stream(), others.clients.stream()).toList(), dataset, timeout);
+    }
 
-public List<Target.Reader> readers(int drivers) {
+    public List<Target.Reader> readers(int drivers) {
         return Stream.<Target.Reader>generate(Driver::new).limit(drivers).toList();
     }
 
     /** Totals since the clients started. */
     public record Calls(long reads, long calls, long repeated, long abroad) {
         public Calls minus(Calls earlier) {
-            return new Calls(reads - earlier.reads, calls - earlier.calls, repeated - earlier.repeated, abroad - earlier.abroad);
+            return new Calls(
+                    reads - earlier.reads, calls - earlier.calls, repeated - earlier.repeated, abroad - earlier.abroad);
         }
 
         /** For each read that ended, be it answered or not. */
@@ -47,9 +51,14 @@ public List<Target.Reader> readers(int drivers) {
     }
 
     public static Calls callsOf(List<TarnClient> clients, String dataset) {
-        List<ReadMetrics> all = clients.stream().map(client -> client.metrics().get(dataset)).filter(Objects::nonNull).toList();
+        List<ReadMetrics> all = clients.stream()
+                .map(client -> client.metrics().get(dataset))
+                .filter(Objects::nonNull)
+                .toList();
         return new Calls(
-                all.stream().mapToLong(one -> one.failures().values().stream().reduce(one.reads(), Long::sum)).sum(),
+                all.stream()
+                        .mapToLong(one -> one.failures().values().stream().reduce(one.reads(), Long::sum))
+                        .sum(),
                 all.stream().mapToLong(ReadMetrics::calls).sum(),
                 all.stream().mapToLong(ReadMetrics::repeatedCalls).sum(),
                 all.stream().mapToLong(ReadMetrics::remoteCalls).sum());

@@ -1,27 +1,27 @@
 package dev.tarn.bench.clients;
 
-import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.local.LocalCluster;
-import dev.tarn.local.LocalNode;
-import java.nio.file.Path;
-import dev.tarn.bench.TarnTarget;
-import dev.tarn.local.NodeOptions;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import java.util.List;
-import dev.tarn.protocol.config.Role;
-import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.protocol.config.ClusterConfig;
-import dev.tarn.client.TarnClient;
-import java.util.concurrent.CopyOnWriteArrayList;
-import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Load;
 import dev.tarn.bench.Target;
+import dev.tarn.bench.TarnTarget;
+import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
-import dev.tarn.local.Layout;
 import dev.tarn.bench.peers.Cores;
+import dev.tarn.client.TarnClient;
+import dev.tarn.local.Layout;
+import dev.tarn.local.LocalCluster;
+import dev.tarn.local.LocalNode;
+import dev.tarn.local.NodeOptions;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 
 /** Three measured servers with a pushed dataset, and one server in each other region. This process keeps off their cores. */
 final class ClientRig implements AutoCloseable {
@@ -76,9 +76,13 @@ final class ClientRig implements AutoCloseable {
     }
 
     private static ClusterConfig withoutSpares(ClusterConfig full) {
-        return new ClusterConfig(full.id(), full.nodes().stream()
-                .filter(node -> isMeasured(node) || node.equals(full.nodes(node.role(), node.region()).getFirst()))
-                .toList());
+        return new ClusterConfig(
+                full.id(),
+                full.nodes().stream()
+                        .filter(node -> isMeasured(node)
+                                || node.equals(
+                                        full.nodes(node.role(), node.region()).getFirst()))
+                        .toList());
     }
 
     /** With one network thread. */
@@ -89,7 +93,8 @@ final class ClientRig implements AutoCloseable {
     }
 
     ClientCrowd crowd(int size, Duration timeout) {
-        return new ClientCrowd(IntStream.range(0, size).parallel().mapToObj(_ -> connect()).toList(), DATASET, timeout);
+        return new ClientCrowd(
+                IntStream.range(0, size).parallel().mapToObj(_ -> connect()).toList(), DATASET, timeout);
     }
 
     Load load(ClientCrowd crowd, String... settings) {

@@ -1,30 +1,29 @@
 package dev.tarn.bench.clients;
 
-import com.google.common.io.RecursiveDeleteOption;
-import java.io.UncheckedIOException;
-import com.google.common.util.concurrent.Futures;
-import dev.tarn.client.RawDataset;
 import com.google.common.io.MoreFiles;
-import dev.tarn.local.LocalNode;
-import java.nio.file.Path;
-import com.google.errorprone.annotations.FormatMethod;
-import java.time.Duration;
-import java.security.GeneralSecurityException;
-import org.HdrHistogram.Histogram;
-import java.util.List;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tarn.client.ReadOptions;
-import java.io.IOException;
-import java.util.Locale;
-import java.util.concurrent.FutureTask;
-import dev.tarn.bench.WindowReport;
-import java.util.function.Consumer;
-import java.util.Set;
+import com.google.errorprone.annotations.FormatMethod;
 import dev.tarn.bench.Load;
-import dev.tarn.bench.Target;
+import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
 import dev.tarn.bench.clients.ClientCrowd.Calls;
+import dev.tarn.client.RawDataset;
+import dev.tarn.client.ReadOptions;
 import dev.tarn.local.Layout;
+import dev.tarn.local.LocalNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
 
 /** What Java clients get from real servers under overload, through faults, and with requests of uneven size. */
 public final class ClientsBench {
@@ -36,7 +35,14 @@ public final class ClientsBench {
     private static final int FAULT_CLIENTS = 100;
     private static final Duration FAULT = Duration.ofSeconds(7);
 
-    public enum Part { OVERLOAD, FAULTS, RESTARTS, UNEVEN, COST, FLEET }
+    public enum Part {
+        OVERLOAD,
+        FAULTS,
+        RESTARTS,
+        UNEVEN,
+        COST,
+        FLEET
+    }
 
     private final ClientRig rig;
     private final Consumer<String> out;
@@ -49,7 +55,8 @@ public final class ClientsBench {
     }
 
     /** @param crowds the numbers of clients for the overload */
-    public static void run(Path dir, Layout layout, int serverCores, Set<Part> parts, List<Integer> crowds, Consumer<String> out)
+    public static void run(
+            Path dir, Layout layout, int serverCores, Set<Part> parts, List<Integer> crowds, Consumer<String> out)
             throws IOException, GeneralSecurityException {
         if (parts.contains(Part.FLEET)) {
             LargeRegion.run(dir.resolve("fleet"), out);
@@ -92,11 +99,19 @@ public final class ClientsBench {
             Calls before = crowd.calls();
             // The overload ends at second 8, so the second window begins 2 s after it.
             String relief = "read_steps = [{at_second = 8, times = " + 0.3 / times + "}]";
-            List<WindowReport> windows = ClientRig.run(rig.load(crowd, rate(times * peak), "warmup_seconds = 3", "seconds = 13", relief), List.of());
+            List<WindowReport> windows = ClientRig.run(
+                    rig.load(crowd, rate(times * peak), "warmup_seconds = 3", "seconds = 13", relief), List.of());
             Calls calls = crowd.calls().minus(before);
-            print("%d clients, %d x %,.0f/s (sent %.1f x): %.0f%% answered, %.3f repeats a read, %d abroad; 2 s after: %s",
-                    clients, times, peak, (calls.reads() - 1.5 * peak) / 11 / peak, 100 * answered(windows.getFirst()) / 0.8 / peak,
-                    calls.perRead(calls.repeated()), calls.abroad(), describe(windows.subList(1, 2)));
+            print(
+                    "%d clients, %d x %,.0f/s (sent %.1f x): %.0f%% answered, %.3f repeats a read, %d abroad; 2 s after: %s",
+                    clients,
+                    times,
+                    peak,
+                    (calls.reads() - 1.5 * peak) / 11 / peak,
+                    100 * answered(windows.getFirst()) / 0.8 / peak,
+                    calls.perRead(calls.repeated()),
+                    calls.abroad(),
+                    describe(windows.subList(1, 2)));
         }
     }
 
@@ -124,10 +139,14 @@ public final class ClientsBench {
             during("rebuilt", crowd, rate, () -> rebuild(victim));
         }
         if (parts.contains(Part.RESTARTS)) {
-            during("rolling restart", crowd, rate, () -> rig.servers.forEach(server -> {
-                rig.cluster.stop(List.of(server));
-                rig.cluster.up();
-            }));
+            during(
+                    "rolling restart",
+                    crowd,
+                    rate,
+                    () -> rig.servers.forEach(server -> {
+                        rig.cluster.stop(List.of(server));
+                        rig.cluster.up();
+                    }));
         }
     }
 
@@ -146,7 +165,9 @@ public final class ClientsBench {
         List<WindowReport> windows = ClientRig.run(load, List.of(task));
         Futures.getUnchecked(task);
         Calls calls = crowd.calls().minus(before);
-        print("  %s: %s, %.3f repeats a read, %d abroad", name, describe(windows), calls.perRead(calls.repeated()), calls.abroad());
+        print(
+                "  %s: %s, %.3f repeats a read, %d abroad",
+                name, describe(windows), calls.perRead(calls.repeated()), calls.abroad());
     }
 
     private static void stall(LocalNode server, Duration each, Duration between) {
@@ -160,7 +181,8 @@ public final class ClientsBench {
 
     private void rebuild(LocalNode server) {
         try {
-            MoreFiles.deleteRecursively(rig.cluster.file().resolveSibling(server.config().dir()), RecursiveDeleteOption.ALLOW_INSECURE);
+            MoreFiles.deleteRecursively(
+                    rig.cluster.file().resolveSibling(server.config().dir()), RecursiveDeleteOption.ALLOW_INSECURE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -171,10 +193,15 @@ public final class ClientsBench {
         ClientCrowd one = rig.crowd(1, ReadOptions.DEFAULT.timeout());
         String small = "batch_keys = 2\nreads_per_second = 3000\nwarmup_seconds = 3\nseconds = 6";
         double alone = ClientRig.run(rig.load(one.readers(1), small)).p99Ms();
-        Load large = rig.load(one.readers(1), "batch_keys = 5000", "skew = 0", rate(5), "writes_per_second = 0", "seconds = 9");
+        Load large = rig.load(
+                one.readers(1), "batch_keys = 5000", "skew = 0", rate(5), "writes_per_second = 0", "seconds = 9");
         FutureTask<WindowReport> beside = new FutureTask<>(() -> ClientRig.run(large));
-        double shared = ClientRig.run(rig.load(one.readers(1), small), List.of(beside)).getFirst().p99Ms();
-        print("Small reads' p99: %.2f ms alone, %.2f beside reads of 5,000 keys (whose p50 is %.1f)", alone, shared, Futures.getUnchecked(beside).p50Ms());
+        double shared = ClientRig.run(rig.load(one.readers(1), small), List.of(beside))
+                .getFirst()
+                .p99Ms();
+        print(
+                "Small reads' p99: %.2f ms alone, %.2f beside reads of 5,000 keys (whose p50 is %.1f)",
+                alone, shared, Futures.getUnchecked(beside).p50Ms());
     }
 
     /** Reads stay unchecked here, since a check costs more than the client does. */
@@ -185,11 +212,15 @@ public final class ClientsBench {
         long perKey = cost.nanosPerKey(BATCH_KEYS, 16, Duration.ofSeconds(4));
         cost.blockingMicros(1, Duration.ofSeconds(3));
         Histogram blocking = cost.blockingMicros(1, Duration.ofSeconds(3));
-        print("Client CPU: %d ns a key. A blocking get: p50 %d us, p99 %d", perKey, blocking.getValueAtPercentile(50), blocking.getValueAtPercentile(99));
+        print(
+                "Client CPU: %d ns a key. A blocking get: p50 %d us, p99 %d",
+                perKey, blocking.getValueAtPercentile(50), blocking.getValueAtPercentile(99));
     }
 
     private static String describe(List<WindowReport> windows) {
-        return String.format(Locale.ROOT, "p99 %.1f ms, %d failed",
+        return String.format(
+                Locale.ROOT,
+                "p99 %.1f ms, %d failed",
                 windows.stream().mapToDouble(WindowReport::p99Ms).max().orElseThrow(),
                 windows.stream().mapToLong(WindowReport::failedReads).sum());
     }

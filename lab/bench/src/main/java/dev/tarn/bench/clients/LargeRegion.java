@@ -1,49 +1,49 @@
 package dev.tarn.bench.clients;
 
-import dev.tarn.protocol.runtime.Loop;
-import dev.tarn.protocol.runtime.Transport;
-import dev.tarn.security.Authority;
-import java.util.concurrent.CompletableFuture;
-import dev.tarn.proto.RegionPlacement;
-import dev.tarn.net.ThreadLoop;
-import dev.tarn.proto.ClusterState;
-import java.nio.file.Path;
-import java.io.OutputStream;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import dev.tarn.proto.Dataset;
-import dev.tarn.bench.EchoServer;
-import com.google.common.base.Stopwatch;
-import java.security.GeneralSecurityException;
-import dev.tarn.protocol.config.Role;
-import java.util.List;
-import java.util.LinkedHashMap;
-import dev.tarn.protocol.control.ControlFold;
-import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.protocol.config.ClusterConfig;
-import dev.tarn.net.RpcServer;
-import dev.tarn.client.TarnClient;
-import java.io.IOException;
-import dev.tarn.protocol.get.GetReply;
-import dev.tarn.protocol.get.GetRequest;
-import dev.tarn.net.NettyTransport;
-import java.util.SplittableRandom;
-import java.util.Map;
-import dev.tarn.net.NettyLanes;
-import java.util.function.Consumer;
-import dev.tarn.proto.DatasetSpec;
-import dev.tarn.protocol.control.StateFeed;
-import dev.tarn.log.KafkaLog;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import dev.tarn.bench.EchoServer;
 import dev.tarn.bench.Workload;
+import dev.tarn.client.TarnClient;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.net.NettyLanes;
+import dev.tarn.net.NettyTransport;
+import dev.tarn.net.RpcServer;
+import dev.tarn.net.ThreadLoop;
 import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.Region;
+import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Servers;
-import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.control.StateFeed;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.security.Authority;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -64,8 +64,10 @@ final class LargeRegion implements Transport {
 
     /** The stand-in. It prints its port, and ends with its input. */
     static void main(String[] args) throws IOException {
-        RpcServer.Services services = new RpcServer.Services(_ -> new CompletableFuture<>(), EchoServer::serve, _ -> DATASET);
-        try (RpcServer server = RpcServer.start(config(Path.of(args[0])).asNode("stand-in"), "127.0.0.1", 0, services)) {
+        RpcServer.Services services =
+                new RpcServer.Services(_ -> new CompletableFuture<>(), EchoServer::serve, _ -> DATASET);
+        try (RpcServer server =
+                RpcServer.start(config(Path.of(args[0])).asNode("stand-in"), "127.0.0.1", 0, services)) {
             System.out.println(server.port());
             System.in.transferTo(OutputStream.nullOutputStream());
         }
@@ -79,8 +81,13 @@ final class LargeRegion implements Transport {
     static void run(Path dir, Consumer<String> out) throws IOException, GeneralSecurityException {
         ClusterConfig cluster = config(dir);
         new Authority(cluster).init();
-        Process standIn = new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), "-Xmx2g", "-cp",
-                        System.getProperty("java.class.path"), LargeRegion.class.getName(), dir.toString())
+        Process standIn = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-Xmx2g",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        LargeRegion.class.getName(),
+                        dir.toString())
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         String address = "127.0.0.1:" + standIn.inputReader().readLine();
@@ -90,7 +97,8 @@ final class LargeRegion implements Transport {
                 KafkaLog log = new KafkaLog(cluster, "east")) {
             LargeRegion region = new LargeRegion(new StateFeed(control, state()));
             control.repeat(100, () -> region.feed.freshness().advanceTo(control.nowMs()));
-            try (TarnClient client = TarnClient.start(cluster, "east", sockets.loop(), region, lanes.lanes(), log, new SplittableRandom(1))) {
+            try (TarnClient client = TarnClient.start(
+                    cluster, "east", sockets.loop(), region, lanes.lanes(), log, new SplittableRandom(1))) {
                 region.measure(TarnClient.await(client.connected()), control, out);
             }
         } finally {
@@ -104,7 +112,8 @@ final class LargeRegion implements Transport {
         TarnClient.await(client.prepare(DATASET));
         long preparedMs = watch.elapsed().toMillis();
         client.raw(DATASET).getAll(cost.nextKeys(100));
-        out.accept("1,500 servers: prepared in %d ms, first read of 100 keys in %d".formatted(preparedMs, watch.elapsed().toMillis() - preparedMs));
+        out.accept("1,500 servers: prepared in %d ms, first read of 100 keys in %d"
+                .formatted(preparedMs, watch.elapsed().toMillis() - preparedMs));
 
         cost.nanosPerKey(100, 1, Duration.ofSeconds(6));
         long perKey = cost.nanosPerKey(100, 1, Duration.ofSeconds(3));
@@ -113,31 +122,51 @@ final class LargeRegion implements Transport {
         control.repeat(250, this::changeOneServer);
         Histogram changing = cost.blockingMicros(5, Duration.ofSeconds(4));
         out.accept("  %d ns of CPU a key. Reads of 5 keys: %s when calm; %s in 16 changes of a server; %d abroad"
-                .formatted(perKey, describe(calm), describe(changing), requireNonNull(client.metrics().get(DATASET)).remoteCalls()));
+                .formatted(
+                        perKey,
+                        describe(calm),
+                        describe(changing),
+                        requireNonNull(client.metrics().get(DATASET)).remoteCalls()));
     }
 
     private static String describe(Histogram micros) {
-        return "p99 %d us, %d of %d over 5 ms".formatted(micros.getValueAtPercentile(99),
-                micros.getTotalCount() - micros.getCountBetweenValues(0, 5000), micros.getTotalCount());
+        return "p99 %d us, %d of %d over 5 ms"
+                .formatted(
+                        micros.getValueAtPercentile(99),
+                        micros.getTotalCount() - micros.getCountBetweenValues(0, 5000),
+                        micros.getTotalCount());
     }
 
     /** The client gets a whole new state, which costs it more than a real change does. */
     private void changeOneServer() {
         Server server = Servers.named(feed.state(), "east-0");
-        feed.reset(Servers.put(feed.state().toBuilder(), server.getName(), server.toBuilder().setWarming(!server.getWarming()).build())
-                .setNextOffset(feed.state().getNextOffset() + 1).build());
+        feed.reset(Servers.put(
+                        feed.state().toBuilder(),
+                        server.getName(),
+                        server.toBuilder().setWarming(!server.getWarming()).build())
+                .setNextOffset(feed.state().getNextOffset() + 1)
+                .build());
     }
 
     private static ClusterState state() {
         ClusterState.Builder state = ControlFold.EMPTY.toBuilder().setNextOffset(1);
         // The echo takes the version for the size of its values.
-        Dataset.Builder dataset = Dataset.newBuilder().setId(1)
+        Dataset.Builder dataset = Dataset.newBuilder()
+                .setId(1)
                 .setSpec(DatasetSpec.newBuilder().setName(DATASET).setPartitions(PARTITIONS))
                 .addVersions(Version.newBuilder().setNumber(100));
         Map<String, Server> servers = new LinkedHashMap<>();
         for (String region : REGIONS) {
-            List<String> names = IntStream.range(0, SERVERS).mapToObj(i -> region + "-" + i).toList();
-            names.forEach(name -> servers.put(name, Server.newBuilder().setName(name).setRegion(region).setAddress(name + ":1").setUp(true).build()));
+            List<String> names =
+                    IntStream.range(0, SERVERS).mapToObj(i -> region + "-" + i).toList();
+            names.forEach(name -> servers.put(
+                    name,
+                    Server.newBuilder()
+                            .setName(name)
+                            .setRegion(region)
+                            .setAddress(name + ":1")
+                            .setUp(true)
+                            .build()));
             RegionPlacement.Builder placed = RegionPlacement.newBuilder();
             for (int partition = 0; partition < PARTITIONS; partition++) {
                 int first = 3 * partition % SERVERS;
@@ -146,7 +175,9 @@ final class LargeRegion implements Transport {
             dataset.putPlacements(region, placed.build());
             state.putRegions(region, Region.newBuilder().setTerm(1).build());
         }
-        return Servers.putAll(state, servers).putDatasets(DATASET, dataset.build()).build();
+        return Servers.putAll(state, servers)
+                .putDatasets(DATASET, dataset.build())
+                .build();
     }
 
     @Override

@@ -1,18 +1,18 @@
 package dev.tarn.bench.clients;
 
-import java.util.List;
-import java.util.Arrays;
-import dev.tarn.client.ValueViews;
+import dev.tarn.bench.Corpus;
+import dev.tarn.bench.Workload;
 import dev.tarn.client.RawDataset;
-import java.util.concurrent.CompletableFuture;
 import dev.tarn.client.ReadOptions;
-import java.util.stream.LongStream;
+import dev.tarn.client.ValueViews;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
-import dev.tarn.bench.Corpus;
-import java.lang.management.ManagementFactory;
-import dev.tarn.bench.Workload;
-import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
 /** Times one caller's reads in a closed loop. */
@@ -25,7 +25,8 @@ final class ReadCost {
 
     ReadCost(RawDataset dataset, Workload data) {
         this.dataset = dataset;
-        keys = new ArrayList<>(LongStream.range(0, data.keys()).mapToObj(Corpus::key).toList());
+        keys = new ArrayList<>(
+                LongStream.range(0, data.keys()).mapToObj(Corpus::key).toList());
     }
 
     List<byte[]> nextKeys(int count) {
@@ -39,7 +40,10 @@ final class ReadCost {
         long read = 0;
         for (long endNanos = System.nanoTime() + time.toNanos(); System.nanoTime() < endNanos; read += readsAtOnce) {
             CompletableFuture<?>[] reads = new CompletableFuture<?>[readsAtOnce];
-            Arrays.setAll(reads, _ -> dataset.getViewsAsync(nextKeys(batchKeys), ReadOptions.DEFAULT).thenAccept(ValueViews::close));
+            Arrays.setAll(
+                    reads,
+                    _ -> dataset.getViewsAsync(nextKeys(batchKeys), ReadOptions.DEFAULT)
+                            .thenAccept(ValueViews::close));
             CompletableFuture.allOf(reads).join();
         }
         return (cpuNanos() - cpuBefore) / (read * batchKeys);
@@ -56,6 +60,8 @@ final class ReadCost {
     }
 
     static long cpuNanos() {
-        return Arrays.stream(THREADS.getAllThreadIds()).map(THREADS::getThreadCpuTime).sum();
+        return Arrays.stream(THREADS.getAllThreadIds())
+                .map(THREADS::getThreadCpuTime)
+                .sum();
     }
 }

@@ -1,19 +1,19 @@
 package dev.tarn.server.feed;
 
-import dev.tarn.proto.ClusterState;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.tarn.server.work.Resources;
-import dev.tarn.protocol.control.States;
-import dev.tarn.proto.ControlRecord;
-import dev.tarn.protocol.control.ControlFold;
-import org.jspecify.annotations.Nullable;
-import dev.tarn.log.Topic;
-import dev.tarn.proto.StreamPartition;
-import dev.tarn.protocol.control.StateFollower;
-import dev.tarn.protocol.TarnException;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.StreamPartition;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.control.States;
 import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Resources;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps lag low while no controller answers. A newer version could only come through the control log, so a server that has no
@@ -72,7 +72,8 @@ public final class ControlWatch {
         Look(ClusterState start) {
             this.start = start;
             reached = start;
-            watch = ends.new Watch(StreamPartition.newBuilder().setTopicId(start.getLogId()).build(), life, this::proven);
+            watch = ends
+            .new Watch(StreamPartition.newBuilder().setTopicId(start.getLogId()).build(), life, this::proven);
         }
 
         void ask() {
@@ -91,26 +92,39 @@ public final class ControlWatch {
             provenAsOfMs = asOfMs;
             confirmIfReached();
             if (cursor == null && reached.getNextOffset() < end) {
-                cursor = resources.log().open(Topic.CONTROL.withIdentity(start.getLogId()), 0, reached.getNextOffset(), LogRecord.NO_EPOCH);
+                cursor = resources
+                        .log()
+                        .open(
+                                Topic.CONTROL.withIdentity(start.getLogId()),
+                                0,
+                                reached.getNextOffset(),
+                                LogRecord.NO_EPOCH);
                 read(cursor);
             }
         }
 
         private void read(Log.Cursor from) {
-            life.when(from.next(), records -> {
-                if (records.stream().allMatch(this::foldHarmless)) {
-                    confirmIfReached();
-                    read(from);
-                } else {
-                    end();
-                }
-            }, _ -> end());
+            life.when(
+                    from.next(),
+                    records -> {
+                        if (records.stream().allMatch(this::foldHarmless)) {
+                            confirmIfReached();
+                            read(from);
+                        } else {
+                            end();
+                        }
+                    },
+                    _ -> end());
         }
 
         private boolean foldHarmless(LogRecord record) {
             try {
-                ControlFold.Outcome outcome = ControlFold.apply(reached, record.offset(),
-                        ControlRecord.parseFrom(record.value()).toBuilder().setLogEpoch(record.epoch()).build());
+                ControlFold.Outcome outcome = ControlFold.apply(
+                        reached,
+                        record.offset(),
+                        ControlRecord.parseFrom(record.value()).toBuilder()
+                                .setLogEpoch(record.epoch())
+                                .build());
                 reached = outcome.state();
                 return outcome.rejection() == null
                         && States.format(reached) == States.format(start)
@@ -122,7 +136,7 @@ public final class ControlWatch {
 
         private void confirmIfReached() {
             if (reached.getNextOffset() >= provenEnd) {
-                control.datasetsFreshness().advanceTo(provenAsOfMs);
+                control.confirmDatasets(provenAsOfMs);
             }
         }
 

@@ -1,35 +1,36 @@
 package dev.tarn.server.feed;
 
-import dev.tarn.protocol.runtime.Transport;
-import java.util.concurrent.CompletableFuture;
-import dev.tarn.log.memory.MemoryLog;
-import org.junit.jupiter.api.Test;
-import dev.tarn.log.memory.MemoryConnection;
-import dev.tarn.proto.ClusterState;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import dev.tarn.proto.CreateDataset;
-import dev.tarn.server.work.Resources;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.tarn.protocol.config.Role;
-import java.util.List;
-import dev.tarn.proto.ControlRecord;
-import dev.tarn.protocol.control.ControlFold;
-import dev.tarn.proto.ProvenEnds;
-import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.log.memory.VirtualLoop;
-import dev.tarn.log.Topic;
-import dev.tarn.protocol.get.GetReply;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tarn.protocol.get.GetRequest;
-import dev.tarn.proto.ProvenEnd;
-import dev.tarn.protocol.control.StateFollower;
-import org.junit.jupiter.api.BeforeEach;
-import dev.tarn.proto.DatasetSpec;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.log.Topic;
+import dev.tarn.log.memory.MemoryConnection;
+import dev.tarn.log.memory.MemoryLog;
+import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
+import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.ProvenEnd;
+import dev.tarn.proto.ProvenEnds;
 import dev.tarn.proto.Reply;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Resources;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No controller answers. One log node proves where the control log ends. */
 class ControlWatchTest implements Transport {
@@ -45,12 +46,22 @@ class ControlWatchTest implements Transport {
         loop.runUntilDone(1000, log.create(Topic.CONTROL, 1));
         append(ControlFold.NO_CHANGE);
         append(ControlFold.NO_CHANGE);
-        ClusterState state = ControlFold.EMPTY.toBuilder().setLogId(1).setNextOffset(end).build();
+        ClusterState state =
+                ControlFold.EMPTY.toBuilder().setLogId(1).setNextOffset(end).build();
         control = new StateFollower(loop, this, List::of, state);
         behindIt = new StateFollower(loop, this, () -> List.of("relay"), state);
         behindIt.start();
         Resources.Lane lane = new Resources.Lane(this, loop);
-        Resources resources = new Resources(loop, log, lane, lane, loop, new SimpleMeterRegistry(), false, Resources.Sizes.DEFAULT, Resources.Machine.roomy(1));
+        Resources resources = new Resources(
+                loop,
+                log,
+                lane,
+                lane,
+                loop,
+                new SimpleMeterRegistry(),
+                false,
+                Resources.Sizes.DEFAULT,
+                Resources.Machine.roomy(1));
         NodeConfig logNode = new NodeConfig("east-log-1", Role.LOG, "east", "z", "log", "", 1, "");
         new ControlWatch(resources, control, new LogEnds(resources, List.of(logNode)), new Activity(loop)).start();
         loop.runFor(30_000);
@@ -63,15 +74,22 @@ class ControlWatchTest implements Transport {
         loop.runFor(30_000);
         assertThat(lagMs(control)).isLessThan(1000);
         assertThat(lagMs(behindIt)).isLessThan(1500);
-        assertThat(control.freshness().known()).as("the whole state's freshness").isFalse();
+        assertThat(control.freshness().known())
+                .as("the whole state's freshness")
+                .isFalse();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"a change", "a lost end", "no proof"})
     void lagCountsFromBefore(String event) {
         switch (event) {
-            case "a change" -> append(ControlFold.record(Command.newBuilder().setDataset("d").setDatasetId(1)
-                    .setCreateDataset(CreateDataset.newBuilder().setSpec(DatasetSpec.newBuilder().setName("d").setPartitions(1))).build()));
+            case "a change" ->
+                append(ControlFold.record(Command.newBuilder()
+                        .setDataset("d")
+                        .setDatasetId(1)
+                        .setCreateDataset(CreateDataset.newBuilder()
+                                .setSpec(DatasetSpec.newBuilder().setName("d").setPartitions(1)))
+                        .build()));
             case "a lost end" -> end--;
             default -> logNodeAnswers = false;
         }
@@ -96,8 +114,12 @@ class ControlWatchTest implements Transport {
         if (call.hasSyncState()) {
             return control.answer(call.getSyncState());
         }
-        ProvenEnds.Builder proof = ProvenEnds.newBuilder().addEnds(ProvenEnd.newBuilder().setEnd(end));
-        return logNodeAnswers ? CompletableFuture.completedFuture(Reply.newBuilder().setProvenEnds(proof).build()) : new CompletableFuture<>();
+        ProvenEnds.Builder proof =
+                ProvenEnds.newBuilder().addEnds(ProvenEnd.newBuilder().setEnd(end));
+        return logNodeAnswers
+                ? CompletableFuture.completedFuture(
+                        Reply.newBuilder().setProvenEnds(proof).build())
+                : new CompletableFuture<>();
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.tarn.verify.chaos.load;
 
-import dev.tarn.bench.clients.ClientCrowd;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static dev.tarn.local.Layout.REGIONS;
 
 import com.google.errorprone.annotations.FormatMethod;
@@ -12,6 +10,7 @@ import dev.tarn.bench.Target;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
+import dev.tarn.bench.clients.ClientCrowd;
 import dev.tarn.client.TarnClient;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.DatasetSpec;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -39,7 +39,7 @@ final class Heavy implements AutoCloseable {
     private final Corpus corpus;
     private final TarnTarget target;
     private final List<TarnClient> localClients = new CopyOnWriteArrayList<>();
-private long pushes;
+    private long pushes;
 
     /** Creates the dataset, and pushes to it once. */
     Heavy(Run run, String name, Workload data, int clients, DatasetSpec.Builder spec) {
@@ -60,9 +60,12 @@ private long pushes;
     }
 
     TarnClient connect(String region) {
-        TarnClient client = run.await("Connecting", run.newClient(region).client().connected());
-if (region.equals(REGION)) { localClients.add(client); }
-return client;
+        TarnClient client =
+                run.await("Connecting", run.newClient(region).client().connected());
+        if (region.equals(REGION)) {
+            localClients.add(client);
+        }
+        return client;
     }
 
     String name() {
@@ -89,8 +92,6 @@ return client;
     Load prepare(Workload workload, List<? extends Target.Reader> readers) {
         return new Load(workload, target.readBy(readers), PATIENCE);
     }
-
-    
 
     CompletableFuture<List<WindowReport>> launch(Load load) {
         return launch(load, List.of());
@@ -121,13 +122,18 @@ return client;
     }
 
     /** Bounds the calls that the first region's clients send abroad during the work, for each of their reads. */
-void demandAbroad(String when, double mostPerRead, Runnable work) {
-ClientCrowd.Calls before = ClientCrowd.callsOf(localClients, name);
-work.run();
-ClientCrowd.Calls calls = ClientCrowd.callsOf(localClients, name).minus(before);
-run.demand().that(format("%s: under %.1f%% of reads go abroad", when, 100 * mostPerRead), calls.reads() > 0 && calls.perRead(calls.abroad()) < mostPerRead, format("%,d calls for %,d reads", calls.abroad(), calls.reads())); }
+    void demandAbroad(String when, double mostPerRead, Runnable work) {
+        ClientCrowd.Calls before = ClientCrowd.callsOf(localClients, name);
+        work.run();
+        ClientCrowd.Calls calls = ClientCrowd.callsOf(localClients, name).minus(before);
+        run.demand()
+                .that(
+                        format("%s: under %.1f%% of reads go abroad", when, 100 * mostPerRead),
+                        calls.reads() > 0 && calls.perRead(calls.abroad()) < mostPerRead,
+                        format("%,d calls for %,d reads", calls.abroad(), calls.reads()));
+    }
 
-void demandNone(String what, List<WindowReport> windows, ToLongFunction<WindowReport> count) {
+    void demandNone(String what, List<WindowReport> windows, ToLongFunction<WindowReport> count) {
         long total = windows.stream().mapToLong(count).sum();
         run.demand().none(what, figures -> total);
     }

@@ -19,10 +19,10 @@ public final class LoadScenarios {
                     "Three times the load that the servers can take, beside a quiet dataset",
                     Overload::threefold),
             new Scenario("crowd-overload", "The same from a hundred clients", run -> Overload.threefold(run, 100)),
-new Scenario("hot-key", "Half of all reads and writes are of one key", Overload::hotKey),
+            new Scenario("hot-key", "Half of all reads and writes are of one key", Overload::hotKey),
             new Scenario("hot-prefix", "One prefix is read far more than its replicas can take", Overload::hotPrefix),
             new Scenario("sick-server", "One server is paused, limps or dies, and reads stay quick", Tails::sickServer),
-new Scenario("crowd-sick-server", "The same with a hundred clients", run -> Tails.sickServer(run, 100)),
+            new Scenario("crowd-sick-server", "The same with a hundred clients", run -> Tails.sickServer(run, 100)),
             new Scenario(
                     "shift-away", "At 60% of peak a region is lost, and its sessions move", TrafficShifts::regionLost),
             new Scenario(

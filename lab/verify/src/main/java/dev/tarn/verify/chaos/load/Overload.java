@@ -72,9 +72,11 @@ final class Overload {
     }
 
     /** The region's servers share one core meanwhile, or no generator on the same machine could overload them. */
-    static void threefold(Run run) { threefold(run, CLIENTS); }
+    static void threefold(Run run) {
+        threefold(run, CLIENTS);
+    }
 
-static void threefold(Run run, int clients) {
+    static void threefold(Run run, int clients) {
         Workload data = Workload.of(DATA);
         try (Heavy loud = new Heavy(run, "loud", data, clients);
                 Heavy quiet = new Heavy(run, "quiet", data, 1);

@@ -35,29 +35,36 @@ final class Tails {
 
     private Tails() {}
 
-    static void sickServer(Run run) { sickServer(run, CLIENTS); }
+    static void sickServer(Run run) {
+        sickServer(run, CLIENTS);
+    }
 
-static void sickServer(Run run, int clients) {
+    static void sickServer(Run run, int clients) {
         Workload workload = Workload.of(WORKLOAD, "reads_per_second = " + run.fullOrShort(3_000, 500));
-        try (Heavy heavy = new Heavy(run, "tails", workload, clients)) { heavy.demandAbroad("Through all three", 0.001, () -> throughFaults(run, heavy, workload)); timeFirstReads(run, heavy); } }
+        try (Heavy heavy = new Heavy(run, "tails", workload, clients)) {
+            heavy.demandAbroad("Through all three", 0.001, () -> throughFaults(run, heavy, workload));
+            timeFirstReads(run, heavy);
+        }
+    }
 
-private static void throughFaults(Run run, Heavy heavy, Workload workload) {
-            List<LocalNode> servers = Heavy.servers(run);
-            CompletableFuture<List<WindowReport>> load = heavy.start(workload);
-            long startMs = run.nowMs() + 1000L * workload.warmupSeconds();
-            awaitWindow(run, startMs, 1);
-            run.faults().pause(servers.subList(0, 1));
-            run.sleep(FAULT_MS);
-            run.faults().resume(servers.subList(0, 1));
-            awaitWindow(run, startMs, 2);
-            limp(run, servers.get(1));
-            awaitWindow(run, startMs, 3);
-            run.faults().kill(servers.subList(2, 3));
-            List<WindowReport> windows = heavy.finish(load);
-            for (int i = 0; i < windows.size(); i++) {
-                List<WindowReport> window = windows.subList(i, i + 1);
-                heavy.demandUnharmed(WINDOWS.get(i), window);
-                heavy.demandUnder(WINDOWS.get(i) + ": read p99.9", P999_LIMIT_MS, window, WindowReport::p999Ms); }
+    private static void throughFaults(Run run, Heavy heavy, Workload workload) {
+        List<LocalNode> servers = Heavy.servers(run);
+        CompletableFuture<List<WindowReport>> load = heavy.start(workload);
+        long startMs = run.nowMs() + 1000L * workload.warmupSeconds();
+        awaitWindow(run, startMs, 1);
+        run.faults().pause(servers.subList(0, 1));
+        run.sleep(FAULT_MS);
+        run.faults().resume(servers.subList(0, 1));
+        awaitWindow(run, startMs, 2);
+        limp(run, servers.get(1));
+        awaitWindow(run, startMs, 3);
+        run.faults().kill(servers.subList(2, 3));
+        List<WindowReport> windows = heavy.finish(load);
+        for (int i = 0; i < windows.size(); i++) {
+            List<WindowReport> window = windows.subList(i, i + 1);
+            heavy.demandUnharmed(WINDOWS.get(i), window);
+            heavy.demandUnder(WINDOWS.get(i) + ": read p99.9", P999_LIMIT_MS, window, WindowReport::p999Ms);
+        }
     }
 
     private static void awaitWindow(Run run, long startMs, int window) {

@@ -1,10 +1,10 @@
 package dev.tarn.verify.chaos.scenario;
 
-import dev.tarn.verify.chaos.load.Locality;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.verify.chaos.Scenario;
 import dev.tarn.verify.chaos.load.LoadScenarios;
+import dev.tarn.verify.chaos.load.Locality;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,8 +52,11 @@ public final class Scenarios {
             new Scenario("servers-wiped", "Every server's disk in all regions is wiped", Outages::serversWiped),
             new Scenario(
                     "controllers-down", "All controllers are down, and then a leader dies", Outages::controllersDown),
-            new Scenario("local-reads", "A crowd's reads stay at home without controllers, over a quota, and beside a dead slice", Locality::throughFaults),
-new Scenario("log-down", "The whole log is down", Outages::logDown),
+            new Scenario(
+                    "local-reads",
+                    "A crowd's reads stay at home without controllers, over a quota, and beside a dead slice",
+                    Locality::throughFaults),
+            new Scenario("log-down", "The whole log is down", Outages::logDown),
             new Scenario(
                     "slow-region",
                     "Round trips to the region that leads the log's quorum take 800 ms; then it dies",
