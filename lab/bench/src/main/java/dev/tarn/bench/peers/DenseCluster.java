@@ -32,9 +32,8 @@ final class DenseCluster implements AutoCloseable {
     private final Path inMemory;
     private final LocalCluster cluster;
 
-    /** Pins this process to the cores that the server doesn't have. */
-    DenseCluster(Path parent, Cores cores, long heapBytes, long memoryBytes) throws IOException {
-        onDisk = Files.createTempDirectory(Files.createDirectories(parent), "tarn-dense-");
+    DenseCluster(Path parent, Cores cores, long memoryBytes) throws IOException {
+        onDisk = Files.createTempDirectory(parent, "tarn-dense-");
         inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "tarn-dense-");
         cluster = LocalCluster.create(
                 onDisk,
@@ -52,9 +51,7 @@ final class DenseCluster implements AutoCloseable {
         }
         // It stands for a server that has its machine to itself.
         List<String> alone = List.of("env", "-u", "TARN_NODES_HERE", "TARN_SERVER_MEMORY_BYTES=" + memoryBytes);
-        server().setOptions(new NodeOptions(List.of("-Xms" + heapBytes, "-Xmx" + heapBytes), alone)
-                .pinnedTo(Cores.list(cores.servers())));
-        Cores.pinThisProcess(cores.others());
+        server().setOptions(new NodeOptions(List.of(), alone).pinnedTo(Cores.list(cores.servers())));
     }
 
     ClusterConfig start() {

@@ -48,8 +48,7 @@ record Usage(
                 busy);
     }
 
-    private static <K> Map<K, Double> growth(
-            Map<K, ? extends Number> first, Map<K, ? extends Number> last, double per) {
+    static <K> Map<K, Double> growth(Map<K, ? extends Number> first, Map<K, ? extends Number> last, double per) {
         Map<K, Double> grown = new HashMap<>();
         last.forEach((key, value) -> grown.put(key, value.doubleValue() / per));
         first.forEach((key, value) -> grown.computeIfPresent(key, (_, sum) -> sum - value.doubleValue() / per));

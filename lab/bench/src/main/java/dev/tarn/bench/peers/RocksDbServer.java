@@ -1,8 +1,9 @@
+package dev.tarn.bench.peers;
+
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.KeyPicker;
 import dev.tarn.bench.Workload;
-import dev.tarn.bench.peers.DenseServer;
 import dev.tarn.net.RpcServer;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -23,7 +24,22 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.stream.Stream;
-import org.rocksdb.*;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ByteBufferGetStatus;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.Env;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /**
  * RocksDB behind Tarn's listener, with every advantage: one database for pushed and updated values, no write-ahead log,
@@ -40,22 +56,27 @@ final class RocksDbServer implements GetService {
     private final RocksDB db;
     private final ReadOptions reading = new ReadOptions().setVerifyChecksums(false);
     private final WriteOptions writing = new WriteOptions().setDisableWAL(true);
+    /** Loading is not paced. */
+    private final org.rocksdb.RateLimiter writePace = new org.rocksdb.RateLimiter(4_000_000_000L, 2_000, 10);
+
     private final WriteBatch batch = new WriteBatch();
     private final Executor threads = Executors.newFixedThreadPool(READ_THREADS);
     private final BlockingDeque<Get> spare = new LinkedBlockingDeque<>();
 
-    private RocksDbServer(String dir, int keys) throws RocksDBException {
-        workload = DenseServer.workload(keys, 0, 1);
+    private RocksDbServer(String dir, DenseShape shape) throws RocksDBException {
+        workload = shape.workload(0, 1);
         corpus = new Corpus(workload);
-        db = RocksDB.open(options((long) keys * DenseServer.VALUE_BYTES / DenseServer.DATA_OVER_CACHE), dir);
+        db = RocksDB.open(options(shape.cacheBytes()), dir);
         Stream.generate(Get::new).limit(2 * READ_THREADS).forEach(spare::add);
     }
 
     /** Prints its address once it is loaded. */
     public static void main(String[] args) throws RocksDBException {
         RocksDB.loadLibrary();
-        int keys = Integer.parseInt(args[1]);
-        RocksDbServer server = new RocksDbServer(args[0], keys);
+        DenseShape shape =
+                new DenseShape(Double.parseDouble(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+        int keys = shape.keys();
+        RocksDbServer server = new RocksDbServer(args[0], shape);
         for (int number = 0; number < keys; number++) {
             server.put(number, 1);
         }
@@ -63,13 +84,21 @@ final class RocksDbServer implements GetService {
             server.put(i / 2, -1);
         }
         server.db.flush(new FlushOptions().setWaitForFlush(true));
-        RpcServer listener = RpcServer.start(CLUSTER, "127.0.0.1", 0, new RpcServer.Services(
-                _ -> null, server, _ -> null, ReplySlabs.forCores(Runtime.getRuntime().availableProcessors())));
+        server.writePace.setBytesPerSecond(200_000_000);
+        RpcServer listener = RpcServer.start(
+                CLUSTER,
+                "127.0.0.1",
+                0,
+                new RpcServer.Services(
+                        _ -> null,
+                        server,
+                        _ -> null,
+                        ReplySlabs.forCores(Runtime.getRuntime().availableProcessors())));
         System.out.println("127.0.0.1:" + listener.port());
         server.update();
     }
 
-    private static Options options(long cacheBytes) throws RocksDBException {
+    private Options options(long cacheBytes) throws RocksDBException {
         Properties family = new Properties();
         family.put("compression", "kNoCompression");
         family.put("write_buffer_size", "64M");
@@ -93,7 +122,7 @@ final class RocksDbServer implements GetService {
                 .setWritableFileMaxBufferSize(256 << 10)
                 .setCompactionReadaheadSize(256 << 10)
                 .setSstFileManager(new SstFileManager(Env.getDefault(), null, 300_000_000, 1.0, 2 << 20))
-                .setRateLimiter(new org.rocksdb.RateLimiter(200_000_000, 2_000, 10));
+                .setRateLimiter(writePace);
         return new Options(database, ColumnFamilyOptions.getColumnFamilyOptionsFromProps(family))
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(new HyperClockCache(64 << 20, 0, -1, false))
@@ -163,10 +192,14 @@ final class RocksDbServer implements GetService {
                     keys.add(ByteBuffer.allocateDirect(request.keyLength(i)));
                     values.add(ByteBuffer.allocateDirect(workload.valueBytes().max()));
                 }
-                keys.get(i).clear().put(request.keyBytes(), request.keyOffset(i), request.keyLength(i)).flip();
+                keys.get(i)
+                        .clear()
+                        .put(request.keyBytes(), request.keyOffset(i), request.keyLength(i))
+                        .flip();
                 values.get(i).clear();
             }
-            return db.multiGetByteBuffers(reading, keys.subList(0, request.count()), values.subList(0, request.count()));
+            return db.multiGetByteBuffers(
+                    reading, keys.subList(0, request.count()), values.subList(0, request.count()));
         }
     }
 }
