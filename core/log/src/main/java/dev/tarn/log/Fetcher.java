@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.FetchSessionHandler;
@@ -66,6 +65,7 @@ final class Fetcher implements AutoCloseable {
     private final boolean idles;
     private final Metrics metrics = new Metrics();
     private final Metadata metadata;
+    private final FetchClient connections;
     private final NetworkClient client;
     private final Map<Integer, FetchSessionHandler> sessions = new HashMap<>();
     private final Map<Integer, Fetch> running = new HashMap<>();
@@ -98,18 +98,8 @@ final class Fetcher implements AutoCloseable {
                 };
         List<String> brokers = settings.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
         ClientUtils.maybeBootstrapMetadataSynchronously(settings, brokers, metadata);
-        client = ClientUtils.createNetworkClient(
-                settings,
-                brokers,
-                metrics,
-                "reader",
-                context,
-                new ApiVersions(),
-                Time.SYSTEM,
-                100,
-                metadata,
-                null,
-                null);
+        connections = FetchClient.of(settings, metadata, metrics, context);
+        client = connections.client();
     }
 
     /** Now, and whenever it reaches no broker that it knows. */
@@ -147,6 +137,7 @@ final class Fetcher implements AutoCloseable {
         List<Runnable> arrived = List.copyOf(answers);
         answers.clear();
         arrived.forEach(Runnable::run);
+        connections.recycleResponses();
         try {
             metadata.maybeThrowAnyException();
         } catch (TopicAuthorizationException denied) {

@@ -32,7 +32,7 @@ final class KafkaCursor implements Log.Cursor {
     KafkaCursor(Reader reader, TopicPartition partition, long position, int lastEpoch) {
         this.reader = reader;
         this.partition = partition;
-        this.position = new ReadPosition(position, lastEpoch);
+        this.position = new ReadPosition(position, lastEpoch, reader.recycles);
     }
 
     @Override
@@ -58,7 +58,7 @@ final class KafkaCursor implements Log.Cursor {
         synchronized (this) {
             for (LogRecord record : records) {
                 buffer.add(record);
-                bufferedBytes += record.value().length + RECORD_OVERHEAD_BYTES;
+                bufferedBytes += record.array().length + RECORD_OVERHEAD_BYTES;
             }
             waiter = waiting;
             if (waiter == null || buffer.isEmpty()) {

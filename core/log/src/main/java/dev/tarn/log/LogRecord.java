@@ -1,11 +1,41 @@
 package dev.tarn.log;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
 /**
  * A saved record.
  *
  * @param epoch the term of the broker that appended it, by which a reader notices a truncated log
  * @param appendTimeMs the log's time on that broker. It can go backward when the leader changes
+ * @param array begins with the value, which has this length
  */
-public record LogRecord(long offset, int epoch, long appendTimeMs, byte[] value) {
+public record LogRecord(long offset, int epoch, long appendTimeMs, byte[] array, int length) {
     public static final int NO_EPOCH = -1;
+
+    private static final Recycler<byte[]> ARRAYS = new Recycler<>(byte[]::new);
+
+    public LogRecord(long offset, int epoch, long appendTimeMs, byte[] value) {
+        this(offset, epoch, appendTimeMs, value, value.length);
+    }
+
+    /** With a copy of the value, in an array that may have been {@linkplain #recycle recycled}. */
+    static LogRecord recyclable(long offset, int epoch, long appendTimeMs, ByteBuffer value) {
+        int length = value.remaining();
+        byte[] array = length < Recycler.SMALLEST_BYTES ? new byte[length] : ARRAYS.take(length);
+        value.get(value.position(), array, 0, length);
+        return new LogRecord(offset, epoch, appendTimeMs, array, length);
+    }
+
+    /** It may cost a copy for a record of a batch log. */
+    public byte[] value() {
+        return length == array.length ? array : Arrays.copyOf(array, length);
+    }
+
+    /** Lets a later record have the array. Call it at most once, when nothing refers to that any more. */
+    public void recycle() {
+        if (length < array.length) {
+            ARRAYS.giveBack(array, array.length);
+        }
+    }
 }

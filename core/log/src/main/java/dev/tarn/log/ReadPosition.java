@@ -24,7 +24,7 @@ import org.apache.kafka.common.utils.internals.CloseableIterator;
  */
 final class ReadPosition {
     private static final int MAX_RECORDS = 1 << 18;
-    private static final byte[] EMPTY = new byte[0];
+    private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
     enum Fault {
         NONE,
@@ -46,7 +46,15 @@ final class ReadPosition {
     private final Set<Integer> brokersWithGap = new HashSet<>();
     private long complainedAt = -1;
 
+    private final boolean recycles;
+
     ReadPosition(long offset, int lastEpoch) {
+        this(offset, lastEpoch, false);
+    }
+
+    /** @param recycles whether its records are {@linkplain LogRecord#recyclable recyclable} */
+    ReadPosition(long offset, int lastEpoch, boolean recycles) {
+        this.recycles = recycles;
         this.offset = offset;
         this.lastEpoch = lastEpoch;
     }
@@ -162,7 +170,7 @@ final class ReadPosition {
                 Record record = all.next();
                 if (at == offset) {
                     ByteBuffer value = record.value();
-                    add(records, batch, record.timestamp(), value == null ? EMPTY : Utils.toArray(value));
+                    add(records, batch, record.timestamp(), value == null ? EMPTY : value);
                 }
             }
         }
@@ -172,9 +180,13 @@ final class ReadPosition {
         return batch.streamingIterator(BufferSupplier.NO_CACHING, KafkaLayout.MAX_BATCH_BYTES);
     }
 
-    private void add(List<LogRecord> records, RecordBatch batch, long timeMs, byte[] value) {
+    private void add(List<LogRecord> records, RecordBatch batch, long timeMs, ByteBuffer value) {
         lastEpoch = batch.partitionLeaderEpoch();
-        records.add(new LogRecord(offset++, lastEpoch, timeMs, value));
+        records.add(
+                recycles
+                        ? LogRecord.recyclable(offset, lastEpoch, timeMs, value)
+                        : new LogRecord(offset, lastEpoch, timeMs, Utils.toArray(value)));
+        offset++;
         atBoundary = offset == batch.nextOffset();
     }
 }

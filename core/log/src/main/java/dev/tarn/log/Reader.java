@@ -30,6 +30,8 @@ final class Reader implements AutoCloseable {
 
     private static final Duration RETRY = Duration.ofSeconds(1);
 
+    final boolean recycles;
+
     private final Supplier<Fetcher> fetchers;
     private final Map<TopicPartition, KafkaCursor> cursors = new ConcurrentHashMap<>();
     private final Semaphore demand = new Semaphore(0);
@@ -43,6 +45,7 @@ final class Reader implements AutoCloseable {
     Reader(Lane lane, Supplier<Fetcher> fetchers) {
         this.fetchers = fetchers;
         // Between pushes it would only connect again and again.
+        recycles = lane == Lane.BULK;
         keepsIdle = lane != Lane.BULK;
         busyNanos = TimeUnit.MILLISECONDS.toNanos(lane.busyMs);
         thread = Threads.daemon("tarn-log-read-" + lane, this::run);

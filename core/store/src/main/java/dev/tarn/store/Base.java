@@ -48,7 +48,7 @@ public final class Base implements AutoCloseable {
     private volatile @Nullable Coding coding;
     private volatile boolean closed;
     private volatile long syncedBytes;
-    private final RecentBlocks recent = new RecentBlocks();
+
     private final ResumePoints points;
     private final KeyNotes keys;
     private final Residence dataResidence = new Residence(this::files, () -> mapped(SealedBase::data));
@@ -146,11 +146,6 @@ public final class Base implements AutoCloseable {
         return true;
     }
 
-    /** Lets {@link #read} give out blocks that were just appended as they are, for as long as the collector spares them. */
-    public void remember(BaseFeed appended) {
-        appended.getBlocksList().forEach(recent::remember);
-    }
-
     /** About how much {@link #read} has to give from an offset on. */
     public long bytesFrom(long offset) {
         return offset >= position() ? 0 : blocks.size() - blocks.directory().floor(offset);
@@ -188,10 +183,7 @@ public final class Base implements AutoCloseable {
         checkOpen();
         Portion portion = new Portion(from, maxBytes);
 
-        for (OffsetBlock block = recent.at(from); block != null && !portion.full; block = recent.at(portion.to())) {
-            portion.add(block);
-        }
-        if (portion.to() < position() && !portion.full) {
+        if (portion.to() < position()) {
             namingDamage(() -> readFile(portion));
         }
         return portion.feed.build();

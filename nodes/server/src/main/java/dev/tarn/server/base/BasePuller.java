@@ -178,7 +178,7 @@ final class BasePuller {
                     host.count(Count.BASE_REREAD, beganAsRebuild ? feed.getSerializedSize() : 0);
                     budgeted(
                             Count.BASE_FROM_LOG,
-                            () -> append(by, from, feed, () -> base.remember(feed)),
+                            () -> append(by, from, feed, () -> records.forEach(LogRecord::recycle)),
                             done -> readLog(open, feed.getTo()));
                 },
                 failure -> {
@@ -191,7 +191,7 @@ final class BasePuller {
         BaseFeed.Builder feed = BaseFeed.newBuilder().setTo(records.getLast().offset() + 1);
         records.forEach(record -> feed.addBlocks(OffsetBlock.newBuilder()
                 .setOffset(record.offset())
-                .setBlock(UnsafeByteOperations.unsafeWrap(record.value()))));
+                .setBlock(UnsafeByteOperations.unsafeWrap(record.array(), 0, record.length()))));
         return feed.build();
     }
 
