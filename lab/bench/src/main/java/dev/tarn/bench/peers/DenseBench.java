@@ -58,7 +58,7 @@ public record DenseBench(DenseShape shape, Set<Part> parts, List<Integer> pushRa
             steps.add(new RocksDbTarget(shape, cores, scratch()).measure("RocksDB", shape, progress));
         }
         if (parts.contains(Part.MEMCACHED)) {
-            Optional<Path> program = ValkeyProgram.onPath("memcached");
+            Optional<Path> program = Programs.onPath("memcached");
             if (program.isPresent()) {
                 steps.add(new MemcachedTarget(program.get(), shape, cores, scratch(), freePort())
                         .measure("memcached", shape, progress));

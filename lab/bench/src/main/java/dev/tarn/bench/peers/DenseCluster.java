@@ -45,12 +45,14 @@ final class DenseCluster implements AutoCloseable {
                                 .toList()));
         cluster.tieToThisProcess();
         for (LocalNode other : cluster.nodes(node -> !node.name().equals(SERVER))) {
-            other.setOptions(new NodeOptions(List.of("-Xmx2g"), List.of()).pinnedTo(Cores.list(cores.others())));
+            other.setOptions(new NodeOptions(List.of("-Xmx2g"), List.of("env", "-u", "TARN_CROWDED"))
+                    .pinnedTo(Cores.list(cores.others())));
             Files.createDirectories(requireNonNull(dirOf(other).getParent()));
             Files.createSymbolicLink(dirOf(other), Files.createDirectory(inMemory.resolve(other.name())));
         }
         // It stands for a server that has its machine to itself.
-        List<String> alone = List.of("env", "-u", "TARN_NODES_HERE", "TARN_SERVER_MEMORY_BYTES=" + memoryBytes);
+        List<String> alone = List.of(
+                "env", "-u", "TARN_NODES_HERE", "-u", "TARN_CROWDED", "TARN_SERVER_MEMORY_BYTES=" + memoryBytes);
         server().setOptions(new NodeOptions(List.of(), alone).pinnedTo(Cores.list(cores.servers())));
     }
 

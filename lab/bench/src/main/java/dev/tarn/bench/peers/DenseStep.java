@@ -106,7 +106,7 @@ public record DenseStep(
     }
 
     String threadLine() {
-        return "  ns a key: " + Usage.largestFirst(serverThreads);
+        return "  ns a key: " + Usage.largestFirst(serverThreads, 10);
     }
 
     private long mean(ToLongFunction<WindowReport> figure) {

@@ -4,6 +4,8 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.bench.Corpus;
 import dev.tarn.net.Sockets;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.store.io.Libc;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +54,8 @@ final class MemcachedTarget extends DensePeer {
         parts.register(() -> Sockets.stop(loops));
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
         for (int i = 0; i <= DenseShape.CLIENTS; i++) {
-            connections.add(new MemcachedConnection(loops.next(), port));
+            connections.add(new MemcachedConnection());
+            connections.getLast().connect(loops.next(), port, null);
         }
         // It reads through the page cache, where a large machine would hold all of its data.
         Thread.ofPlatform().daemon().start(() -> {
@@ -76,11 +80,21 @@ final class MemcachedTarget extends DensePeer {
 
     @Override
     public List<? extends Reader> readers() {
-        return connections.subList(0, DenseShape.CLIENTS);
+        return connections.stream()
+                .limit(DenseShape.CLIENTS)
+                .<Reader>map(connection -> keys -> connection.get(keys).thenApply(MemcachedTarget::answer))
+                .toList();
+    }
+
+    private static Answer answer(byte[][] values) {
+        if (values[values.length - 1] == null) {
+            throw new TarnException(ErrorCode.NOT_FOUND, "memcached has dropped a value");
+        }
+        return new Answer(Arrays.asList(values), 1, 0);
     }
 
     @Override
     public CompletableFuture<?> write(byte[] key, byte[] value) {
-        return connections.getLast().set(key, value);
+        return connections.getLast().set(List.of(key, value));
     }
 }
