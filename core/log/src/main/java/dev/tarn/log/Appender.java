@@ -92,7 +92,7 @@ final class Appender implements AutoCloseable {
         stalls = new StallWatch();
         deadlines = new Deadlines(lane);
         this.pacer = pacer;
-        thread = Threads.daemon("tarn-log-append-" + lane, this::run);
+        thread = Threads.daemon("tarn-log-append", lane, this::run);
         thread.start();
     }
 

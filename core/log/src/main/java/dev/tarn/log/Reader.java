@@ -48,7 +48,7 @@ final class Reader implements AutoCloseable {
         recycles = lane == Lane.BULK;
         keepsIdle = lane != Lane.BULK;
         busyNanos = TimeUnit.MILLISECONDS.toNanos(lane.busyMs);
-        thread = Threads.daemon("tarn-log-read-" + lane, this::run);
+        thread = Threads.daemon("tarn-log-read", lane, this::run);
         thread.start();
     }
 

@@ -1,6 +1,7 @@
 package dev.tarn.log;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.protocol.runtime.ThreadRank;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -13,7 +14,15 @@ final class Threads {
     private Threads() {}
 
     static Thread daemon(String name, Runnable task) {
-        Thread thread = new Thread(task, name.toLowerCase(Locale.ROOT));
+        return daemon(name, ThreadRank.LIVE, task);
+    }
+
+    static Thread daemon(String name, Lane lane, Runnable task) {
+        return daemon(name + "-" + lane, lane == Lane.BULK ? ThreadRank.SPARE : ThreadRank.LIVE, task);
+    }
+
+    private static Thread daemon(String name, ThreadRank rank, Runnable task) {
+        Thread thread = new Thread(rank.runs(task), name.toLowerCase(Locale.ROOT));
         thread.setDaemon(true);
         thread.setContextClassLoader(Threads.class.getClassLoader());
         return thread;

@@ -7,6 +7,7 @@ import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.NativeLibraries;
+import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.protocol.runtime.Transport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -32,15 +33,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     /** @param name begins its threads' names */
-    public NettyTransport(ClusterConfig cluster, int threads, String name) {
-        this(cluster, threads, InetAddress::getByName, name);
+    public NettyTransport(ClusterConfig cluster, int threads, String name, ThreadRank rank) {
+        this(cluster, threads, InetAddress::getByName, name, rank);
     }
 
     NettyTransport(ClusterConfig cluster, int threads, HostNames.Lookup lookup) {
-        this(cluster, threads, lookup, "tarn-caller");
+        this(cluster, threads, lookup, "tarn-caller", ThreadRank.INHERITED);
     }
 
-    private NettyTransport(ClusterConfig cluster, int threads, HostNames.Lookup lookup, String name) {
+    private NettyTransport(ClusterConfig cluster, int threads, HostNames.Lookup lookup, String name, ThreadRank rank) {
         NativeLibraries.load();
         this.cluster = cluster;
         this.hostNames = new HostNames(lookup);
@@ -48,7 +49,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         if (tls != null) {
             tls.prepareToCall();
         }
-        this.eventLoops = Sockets.eventLoops(name, threads);
+        this.eventLoops = Sockets.eventLoops(name, threads, rank);
     }
 
     /** A loop that lives as long as this transport. */

@@ -5,6 +5,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.runtime.CallHandler;
+import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.security.CallRules;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** Listens for Tarn's protocol. */
 public final class RpcServer implements AutoCloseable {
     private static final WriteBufferWaterMark UNSENT_REPLIES = new WriteBufferWaterMark(2 << 20, 4 << 20);
+
+    private static final int READ_THREADS_PER_CALL_THREAD = 4;
+    private static final GetService NO_GETS =
+            (request, exchange) -> exchange.fail(new TarnException(ErrorCode.UNAVAILABLE, "This node is not a server"));
 
     /** What a server answers with. Datasets' names, by id, are for checking a caller's rights. */
     public record Services(
@@ -35,18 +40,18 @@ public final class RpcServer implements AutoCloseable {
     }
 
     private final EventLoopGroup eventLoops;
+    private final @Nullable CallLoops callLoops;
     private final Channel listener;
 
-    private RpcServer(EventLoopGroup eventLoops, Channel listener) {
+    private RpcServer(EventLoopGroup eventLoops, @Nullable CallLoops callLoops, Channel listener) {
+        this.callLoops = callLoops;
         this.eventLoops = eventLoops;
         this.listener = listener;
     }
 
     /** For a node that takes calls alone. On a log node, Kafka needs most of the file descriptors. */
     public static RpcServer start(ClusterConfig cluster, String listen, int port, CallHandler calls) {
-        GetService noGets = (request, exchange) ->
-                exchange.fail(new TarnException(ErrorCode.UNAVAILABLE, "This node is not a server"));
-        return start(cluster, listen, port, new Services(calls, noGets, id -> null), 1, Capacity.forThisProcess(8));
+        return start(cluster, listen, port, new Services(calls, NO_GETS, id -> null), 1, Capacity.forThisProcess(8));
     }
 
     public static RpcServer start(ClusterConfig cluster, String listen, int port, Services services) {
@@ -57,7 +62,10 @@ public final class RpcServer implements AutoCloseable {
     static RpcServer start(
             ClusterConfig cluster, String listen, int port, Services services, int threads, Capacity capacity) {
         Tls tls = Tls.of(cluster);
-        EventLoopGroup eventLoops = Sockets.eventLoops("tarn-listener", threads);
+        boolean answersGets = !services.gets().equals(NO_GETS);
+        EventLoopGroup eventLoops =
+                Sockets.eventLoops("tarn-listener", threads, answersGets ? ThreadRank.READS : ThreadRank.INHERITED);
+        CallLoops callLoops = answersGets ? new CallLoops(Math.max(1, threads / READ_THREADS_PER_CALL_THREAD)) : null;
         ChannelFuture bound = Sockets.listener(eventLoops)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_REPLIES)
@@ -65,20 +73,22 @@ public final class RpcServer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         Services allowed = tls == null ? services : services.behind(tls, channel);
-                        channel.pipeline().addLast(new ServedConnection(cluster.id(), allowed, channel, capacity));
+                        channel.pipeline()
+                                .addLast(new ServedConnection(cluster.id(), allowed, channel, capacity, callLoops));
                     }
                 })
                 .bind(listen, port)
                 .awaitUninterruptibly();
+        RpcServer server = new RpcServer(eventLoops, callLoops, bound.channel());
         if (!bound.isSuccess()) {
-            Sockets.stop(eventLoops);
+            server.stopThreads();
             throw new TarnException(
                     ErrorCode.UNAVAILABLE,
                     "Can't listen on " + listen + ":" + port + ": "
                             + bound.cause().getMessage(),
                     bound.cause());
         }
-        return new RpcServer(eventLoops, bound.channel());
+        return server;
     }
 
     public int port() {
@@ -88,6 +98,13 @@ public final class RpcServer implements AutoCloseable {
     @Override
     public void close() {
         listener.close().awaitUninterruptibly();
+        stopThreads();
+    }
+
+    private void stopThreads() {
         Sockets.stop(eventLoops);
+        if (callLoops != null) {
+            callLoops.close();
+        }
     }
 }

@@ -39,6 +39,7 @@ final class ServedConnection extends Frames.Reader {
     private final Buffers.Share share;
     private final int maxRequestBytes;
     private final boolean admitted;
+    private final CallLoops.Move move;
     private final Loans loans;
     private final GatheredReplies gathered;
     private volatile long lastUsedNanos = System.nanoTime();
@@ -47,7 +48,13 @@ final class ServedConnection extends Frames.Reader {
     private boolean reading;
     private @Nullable Future<?> stallTimer;
 
-    ServedConnection(String clusterId, RpcServer.Services services, Channel channel, Capacity capacity) {
+    ServedConnection(
+            String clusterId,
+            RpcServer.Services services,
+            Channel channel,
+            Capacity capacity,
+            @Nullable CallLoops callLoops) {
+        move = new CallLoops.Move(callLoops);
         this.clusterId = clusterId;
         calls = services.calls();
         gets = services.gets();
@@ -89,6 +96,7 @@ final class ServedConnection extends Frames.Reader {
             checkUnsent(context, MAX_UNSENT_BYTES);
             switch (type) {
                 case Frames.GET -> {
+                    move.onGet();
                     Turns.ofThisThread().onGet(context.executor(), arrivalNanos);
                     gets.serve(body, exchange);
                 }
@@ -108,7 +116,9 @@ final class ServedConnection extends Frames.Reader {
 
     private void call(ByteBuf body, Exchange exchange) {
         long bytes = (long) body.readableBytes() + CALL_OVERHEAD_BYTES;
-        CompletableFuture<Reply> answer = calls.handle(Frames.parse(Call.parser(), body));
+        Call call = Frames.parse(Call.parser(), body);
+        move.onCall(call);
+        CompletableFuture<Reply> answer = calls.handle(call);
         share.addCallBytes(bytes);
         answer.whenComplete((reply, failure) -> {
             share.addCallBytes(-bytes);
@@ -127,6 +137,7 @@ final class ServedConnection extends Frames.Reader {
         if (greeted) {
             lastUsedNanos = arrivalNanos;
         }
+        move.startIfDue(context.channel());
     }
 
     @Override
@@ -253,8 +264,10 @@ final class ServedConnection extends Frames.Reader {
             if (isGathered) {
                 gathered.commit(context, frame);
             } else {
-                context.writeAndFlush(frame, context.voidPromise());
-                share.update();
+                move.done.thenRun(() -> {
+                    context.writeAndFlush(frame, context.voidPromise());
+                    share.update();
+                });
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.tarn.net;
 
+import dev.tarn.protocol.runtime.ThreadRank;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -32,7 +33,11 @@ public final class Sockets {
     private Sockets() {}
 
     public static EventLoopGroup eventLoops(String name, int threads) {
-        return new MultiThreadIoEventLoopGroup(threads, new DaemonThreads(name), ioHandlers());
+        return eventLoops(name, threads, ThreadRank.INHERITED);
+    }
+
+    static EventLoopGroup eventLoops(String name, int threads, ThreadRank rank) {
+        return new MultiThreadIoEventLoopGroup(threads, rank.of(new DaemonThreads(name)), ioHandlers());
     }
 
     static IoHandlerFactory ioHandlers() {

@@ -4,67 +4,87 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.tarn.protocol.runtime.ThreadRank;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Asks Linux to put reads ahead of the process's other work. It needs no rights, and a refusal costs only latency. */
+/** Has Linux share the cores by {@link ThreadRank}. It needs no rights, and a refusal costs only latency. */
 final class Scheduling {
-    private static final long SHORT_SLICE_NANOS = 200_000;
-    private static final long DEFAULT_SLICE = 0;
+    // In a model of a core that reads keep 77% busy, ranks cut their p99 from 40 ms to under 5.
+    // They are off unless the launcher knows that a server has its cores to itself, as other busy processes would
+    // starve
+    // its spare threads. See journal/threads.md.
+    static final boolean LOWERS_THREADS = Boolean.getBoolean("tarn.rank.threads");
+
+    /** From Linux 6.12 on, a thread that wakes takes the core from one with a longer slice, such as another process's. */
+    private static final long SHARED_CORE_SLICE_NANOS = 200_000;
+    /**
+     * Once reads have run for the shortest slice of all waiting threads, one of those gets the core until the next timer
+     * tick, which is most of a read's 5 ms. So slices outlast nearly every burst of reads.
+     */
+    private static final long SLICE_NANOS = 3_500_000;
+
+    private static final long READS_SLICE_NANOS = SLICE_NANOS - 100_000;
+    private static final int LIVE_NICE = 10;
     private static final int THIS_THREAD = 0;
+    private static final int SCHED_BATCH = 3;
     private static final int SCHED_IDLE = 5;
     private static final int POLICY_AT = 4;
     private static final int NICE_AT = 16;
+    private static final int SLICE_AT = 24;
     private static final int ATTRIBUTES_BYTES = 48;
-    private static final int RUNTIME_AT = 24;
     /** The number of sched_setattr, for which older C libraries have no function. That of sched_getattr follows it. */
     private static final @Nullable Long SET_ATTRIBUTES = Map.of("Linux amd64", 314L, "Linux aarch64", 274L)
             .get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
 
     private Scheduling() {}
 
-    /**
-     * Gives short time slices to the threads that the action starts, and to those that they start. From Linux 6.12 on,
-     * such a thread takes the processor as soon as it wakes, instead of waiting milliseconds for a copy to yield.
-     */
-    static <T> T withShortSlices(Supplier<T> action) {
-        change(THIS_THREAD, attributes -> attributes.set(JAVA_LONG, RUNTIME_AT, SHORT_SLICE_NANOS));
-        try {
-            return action.get();
-        } finally {
-            change(THIS_THREAD, attributes -> attributes.set(JAVA_LONG, RUNTIME_AT, DEFAULT_SLICE));
+    /** Call it before the server starts its threads. */
+    static void start() {
+        ThreadRank.applyBy(rank -> give(rank, THIS_THREAD));
+    }
+
+    /** The JVM makes these threads, and only their names tell them apart. */
+    static void rankCompilers() {
+        for (KernelThread thread : KernelThread.all()) {
+            if (thread.isOptimisingCompiler() || thread.isQuickCompiler()) {
+                give(thread.isQuickCompiler() ? ThreadRank.LIVE : ThreadRank.SPARE, thread.id());
+            }
         }
     }
 
-    static boolean isSupported() {
-        return SET_ATTRIBUTES != null;
-    }
-
-    static void runOnlyWhenIdle(int thread) {
-        change(thread, attributes -> attributes.set(JAVA_INT, POLICY_AT, SCHED_IDLE));
-    }
-
-    static void setNice(int thread, int nice) {
-        change(thread, attributes -> attributes.set(JAVA_INT, NICE_AT, nice));
-    }
-
-    private static void change(int thread, Consumer<MemorySegment> edit) {
-        if (SET_ATTRIBUTES == null) {
+    private static void give(ThreadRank rank, int thread) {
+        if (SET_ATTRIBUTES == null || (rank != ThreadRank.READS && !LOWERS_THREADS)) {
             return;
         }
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-            if (syscall(SET_ATTRIBUTES + 1, thread, attributes, ATTRIBUTES_BYTES) == 0) {
-                edit.accept(attributes);
+            if (syscall(SET_ATTRIBUTES + 1, thread, attributes, ATTRIBUTES_BYTES) != 0) {
+                return;
+            }
+            attributes.set(JAVA_LONG, SLICE_AT, sliceNanos(rank));
+            if (rank != ThreadRank.READS) {
+                attributes.set(JAVA_INT, POLICY_AT, SCHED_BATCH);
+                attributes.set(JAVA_INT, NICE_AT, Math.max(LIVE_NICE, attributes.get(JAVA_INT, NICE_AT)));
+            }
+            long _ = syscall(SET_ATTRIBUTES, thread, attributes, 0);
+            if (rank == ThreadRank.SPARE) {
+                // In a call of its own, since this policy keeps a slice but takes none.
+                attributes.set(JAVA_INT, POLICY_AT, SCHED_IDLE);
                 long _ = syscall(SET_ATTRIBUTES, thread, attributes, 0);
             }
         }
+    }
+
+    private static long sliceNanos(ThreadRank rank) {
+        if (rank != ThreadRank.READS) {
+            return SLICE_NANOS;
+        }
+        return LOWERS_THREADS ? READS_SLICE_NANOS : SHARED_CORE_SLICE_NANOS;
     }
 
     @SuppressWarnings("restricted")

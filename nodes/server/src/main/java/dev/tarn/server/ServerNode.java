@@ -48,6 +48,7 @@ public final class ServerNode implements RunningNode {
 
     private ServerNode(ClusterConfig cluster, NodeConfig node, MeterRegistry meters, Closer parts) {
         this.parts = parts;
+        Scheduling.start();
 
         KafkaLog log = new KafkaLog(cluster, node.region());
         parts.register(log::close);
@@ -60,10 +61,9 @@ public final class ServerNode implements RunningNode {
         Loop loop = resources.loop();
         Catalog catalog = new Catalog();
         ReadService reads = new ReadService(catalog, loop, meters);
-        CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);
         CompletableFuture<Void> warm =
                 WARMS_FIRST ? new CompletableFuture<>() : CompletableFuture.completedFuture(null);
-        core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros, warm);
+        core = ServerCore.start(cluster, node, resources, catalog, reads::p99Micros, warm);
         parts.register(this::closeCore);
         core.keepWithin(Threads.memory(bytesFrom(MEMORY_VARIABLE)));
         Lender lender = ReplySlabs.forCores(Runtime.getRuntime().availableProcessors());
@@ -76,10 +76,11 @@ public final class ServerNode implements RunningNode {
                 }
             });
         }
-        GetService gets = LoneCore.share(reads);
-        RpcServer listener = Scheduling.withShortSlices(() -> RpcServer.start(
-                cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf, lender)));
+        GetService gets = Scheduling.LOWERS_THREADS ? Rests.between(reads) : reads;
+        RpcServer listener = RpcServer.start(
+                cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf, lender));
         parts.register(listener::close);
+        Scheduling.rankCompilers();
     }
 
     public static ServerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {

@@ -8,6 +8,7 @@ import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.LogNodes;
+import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.server.space.MemoryKeeper;
 import dev.tarn.server.work.ClockWitness;
@@ -21,7 +22,6 @@ import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -36,17 +36,17 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
     /** @param onFailure gets whatever a task on the loop throws */
     public Resources resources(
             Consumer<Throwable> onFailure, Log log, MeterRegistry meters, Resources.Machine machine) {
-        NettyTransport sockets = new NettyTransport(cluster, 1, name + "-server");
+        NettyTransport sockets = new NettyTransport(cluster, 1, name + "-server", ThreadRank.LIVE);
         parts.register(sockets::close);
         ThreadLoop loop = sockets.loopOnSockets(onFailure);
         parts.register(loop::close);
-        Resources.Lane live = new Resources.Lane(network.apply(sockets), pool("live", Thread.NORM_PRIORITY));
+        Resources.Lane live = new Resources.Lane(network.apply(sockets), pool("live", ThreadRank.LIVE));
         return new Resources(
                 loop,
                 log,
                 live,
-                lane("bulk", perPool / 2, Thread.MIN_PRIORITY),
-                pool("slow", Thread.MIN_PRIORITY),
+                lane("bulk", perPool / 2, ThreadRank.SPARE),
+                pool("slow", ThreadRank.SPARE),
                 meters,
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS)),
                 Resources.Sizes.forCores(Runtime.getRuntime().availableProcessors()),
@@ -83,21 +83,16 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
     }
 
-    private Resources.Lane lane(String job, int socketThreads, int priority) {
-        NettyTransport transport = new NettyTransport(cluster, socketThreads, name + "-caller");
+    private Resources.Lane lane(String job, int socketThreads, ThreadRank rank) {
+        NettyTransport transport = new NettyTransport(cluster, socketThreads, name + "-caller", rank);
         parts.register(transport::close);
-        return new Resources.Lane(network.apply(transport), pool(job, priority));
+        return new Resources.Lane(network.apply(transport), pool(job, rank));
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // Only the reads' latency depends on it.
-    private Executor pool(String job, int priority) {
-        ExecutorService pool = Executors.newFixedThreadPool(
+    private Executor pool(String job, ThreadRank rank) {
+        ExecutorService pool = rank.pool(
                 perPool,
-                Thread.ofPlatform()
-                        .daemon()
-                        .priority(priority)
-                        .name(name + "-" + job + "-", 1)
-                        .factory());
+                Thread.ofPlatform().daemon().name(name + "-" + job + "-", 1).factory());
         parts.register(pool::shutdown);
         return new FairExecutor(pool);
     }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.tarn.protocol.runtime.ThreadRank;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -42,10 +43,11 @@ public final class Trash {
     private static final Semaphore SHRINKING = new Semaphore(1024);
 
     private static final AtomicLong BACKLOG_BYTES = new AtomicLong();
-    private static final Executor THREAD = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
-            .setDaemon(true)
-            .setNameFormat("tarn-trash")
-            .build());
+    private static final Executor THREAD =
+            Executors.newSingleThreadExecutor(ThreadRank.SPARE.of(new ThreadFactoryBuilder()
+                    .setDaemon(true)
+                    .setNameFormat("tarn-trash")
+                    .build()));
 
     private Trash() {}
 

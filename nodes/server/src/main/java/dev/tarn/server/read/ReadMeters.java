@@ -1,5 +1,6 @@
 package dev.tarn.server.read;
 
+import dev.tarn.net.Turns;
 import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -65,7 +66,7 @@ final class ReadMeters {
         keys.increment(keyCount);
         bytes.increment((double) byteCount);
         latency.record(nanos, TimeUnit.NANOSECONDS);
-        recentMicros.recordLong(nanos / 1000);
+        recentMicros.recordLong((nanos + Turns.ofThisThread().waitedNanos()) / 1000);
         return nanos;
     }
 

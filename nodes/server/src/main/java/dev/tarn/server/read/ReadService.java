@@ -6,6 +6,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.store.ExcerptTable;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,7 +17,6 @@ import java.util.Deque;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ public final class ReadService implements GetService {
         this(
                 catalog,
                 loop,
-                Executors.newFixedThreadPool(AsideReads.THREADS, new DefaultThreadFactory("tarn-cold-read", true)),
+                ThreadRank.READS.pool(AsideReads.THREADS, new DefaultThreadFactory("tarn-cold-read", true)),
                 registry);
     }
 
@@ -74,7 +74,7 @@ public final class ReadService implements GetService {
         };
     }
 
-    /** Of the last second or two, waits for the disk included; 0 when idle. */
+    /** Of the last second or two, waits for the thread and the disk included; 0 when idle. */
     public long p99Micros() {
         return meters.p99Micros();
     }

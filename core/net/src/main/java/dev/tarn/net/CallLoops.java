@@ -1,0 +1,72 @@
+package dev.tarn.net;
+
+import dev.tarn.proto.Call;
+import dev.tarn.protocol.runtime.ThreadRank;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads for a server's connections that carry calls. Writing one chunk of a push takes a millisecond or more, for which
+ * no get should wait. Callers keep gets and calls on separate connections, so the first request tells where one belongs.
+ */
+final class CallLoops implements AutoCloseable {
+    private final EventLoopGroup live;
+    private final EventLoopGroup bulk;
+
+    CallLoops(int threads) {
+        live = Sockets.eventLoops("tarn-serve-live", threads, ThreadRank.LIVE);
+        bulk = Sockets.eventLoops("tarn-serve-bulk", threads, ThreadRank.SPARE);
+    }
+
+    @Override
+    public void close() {
+        Sockets.stop(live);
+        Sockets.stop(bulk);
+    }
+
+    /** One connection's way from the thread that accepted it to its own. */
+    static final class Move {
+        /** Until then only the accepting thread may write, as others would not know to which thread to hand their bytes. */
+        final CompletableFuture<Void> done = new CompletableFuture<>();
+
+        private final @Nullable CallLoops loops;
+        private @Nullable EventLoopGroup target;
+
+        /** @param loops null on a node that answers no gets, where every connection stays */
+        Move(@Nullable CallLoops loops) {
+            this.loops = loops;
+            if (loops == null) {
+                done.complete(null);
+            }
+        }
+
+        void onGet() {
+            if (!done.isDone()) {
+                target = null;
+                done.complete(null);
+            }
+        }
+
+        void onCall(Call call) {
+            if (loops != null && !done.isDone()) {
+                target = call.hasFetchBase() || call.getFetchStream().getRebuild() ? loops.bulk : loops.live;
+            }
+        }
+
+        /** Call it once all that has arrived is dealt with. */
+        void startIfDue(Channel channel) {
+            EventLoopGroup group = target;
+            target = null;
+            if (group != null) {
+                channel.deregister()
+                        .addListener(left -> group.register(channel).addListener(arrived -> {
+                            // The new thread doesn't know that the old one was waiting for room in the socket.
+                            channel.flush();
+                            done.complete(null);
+                        }));
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tarn.protocol.runtime;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a server's threads share its cores, be that one or many. A new thread inherits its maker's rank and can't rise above
+ * it, so start a pool's threads before one of a lower rank can.
+ */
+public enum ThreadRank {
+    /** Answers gets, and keeps the core until none is left. */
+    READS,
+    /**
+     * The stream and control. It runs when reads pause, and waking takes the core from nobody. Each such thread still gets
+     * a tenth of a core that reads would fill, so data stays fresh in an overload.
+     */
+    LIVE,
+    /** Copies, compaction and the optimising compiler. It runs only when nothing else wants to, and a get displaces it at once. */
+    SPARE,
+    /** Keeps the rank of its maker. */
+    INHERITED;
+
+    /** Null in any process but a server. */
+    private static volatile @Nullable Consumer<ThreadRank> scheduler;
+
+    /** Has each thread that starts from now on pass its rank to the scheduler. */
+    public static void applyBy(Consumer<ThreadRank> ranksThisThread) {
+        scheduler = ranksThisThread;
+    }
+
+    public ThreadFactory of(ThreadFactory threads) {
+        return task -> threads.newThread(runs(task));
+    }
+
+    /** In a server, its threads start at once. */
+    public ExecutorService pool(int size, ThreadFactory threads) {
+        ThreadPoolExecutor pool =
+                new ThreadPoolExecutor(size, size, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), of(threads));
+        if (scheduler != null) {
+            pool.prestartAllCoreThreads();
+        }
+        return pool;
+    }
+
+    /** The whole life of a thread of this rank. */
+    public Runnable runs(Runnable task) {
+        return () -> {
+            Consumer<ThreadRank> ranksThisThread = scheduler;
+            if (ranksThisThread != null && this != INHERITED) {
+                ranksThisThread.accept(this);
+            }
+            task.run();
+        };
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tarn.server;
+
+import com.google.common.base.Suppliers;
+import dev.tarn.net.Turns;
+import dev.tarn.protocol.get.GetService;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the spare threads from starving. They run in the pauses between reads, and an overloaded thread has none. So it
+ * rests for a tenth of its time while they have work. Any more would deepen an overload, unless slow code is its cause. So if
+ * it lasts, and the compiler is waiting, the thread rests for a third. Each network thread has its own instance.
+ */
+final class Rests {
+    private static final long WINDOW_NANOS = 250_000_000;
+    private static final double FULL_SHARE = 0.95;
+    private static final long TURN_NANOS = 2_000_000;
+    // The kernel adds about 50 microseconds to each.
+    private static final long REST_NANOS = 150_000;
+    private static final long COMPILER_REST_NANOS = 600_000;
+    private static final int WINDOWS_BEFORE_REST = 2;
+    private static final int WINDOWS_BEFORE_COMPILER_REST = 4;
+
+    private final Supplier<List<KernelThread>> threads;
+    private long windowStartNanos;
+    private long workedBeforeNanos;
+    private int fullWindows;
+    private long restNanos;
+    private long lastRestNanos;
+
+    Rests(Supplier<List<KernelThread>> threads, long nowNanos) {
+        this.threads = threads;
+        windowStartNanos = nowNanos;
+        lastRestNanos = nowNanos;
+    }
+
+    static GetService between(GetService reads) {
+        Supplier<List<KernelThread>> threads =
+                Suppliers.memoizeWithExpiration(KernelThread::all, Duration.ofNanos(WINDOW_NANOS / 2));
+        FastThreadLocal<Rests> ofThread = new FastThreadLocal<>() {
+            @Override
+            protected Rests initialValue() {
+                return new Rests(threads, System.nanoTime());
+            }
+        };
+        return new GetService() {
+            @Override
+            public void serve(ByteBuf request, Exchange exchange) {
+                Turns turns = Turns.ofThisThread();
+                LockSupport.parkNanos(ofThread.get().dueNanos(turns.nowNanos(), turns.workedNanos()));
+                reads.serve(request, exchange);
+            }
+
+            @Override
+            public void flush() {
+                reads.flush();
+            }
+        };
+    }
+
+    /**
+     * How long to rest before the next get.
+     *
+     * @param workedNanos the time for which the thread has had gets to answer, in all
+     */
+    long dueNanos(long nowNanos, long workedNanos) {
+        if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+            endWindow(nowNanos, workedNanos);
+        }
+        if (nowNanos - lastRestNanos < TURN_NANOS) {
+            return 0;
+        }
+        lastRestNanos = nowNanos;
+        return restNanos;
+    }
+
+    private void endWindow(long nowNanos, long workedNanos) {
+        boolean full = workedNanos - workedBeforeNanos > FULL_SHARE * (nowNanos - windowStartNanos);
+        fullWindows = full ? Math.min(fullWindows + 1, WINDOWS_BEFORE_COMPILER_REST) : 0;
+        windowStartNanos = nowNanos;
+        workedBeforeNanos = workedNanos;
+        restNanos = fullWindows < WINDOWS_BEFORE_REST
+                ? 0
+                : threads.get().stream()
+                        .filter(KernelThread::isWaitingSpare)
+                        .mapToLong(this::restFor)
+                        .max()
+                        .orElse(0);
+    }
+
+    private long restFor(KernelThread waiting) {
+        return waiting.isOptimisingCompiler() && fullWindows == WINDOWS_BEFORE_COMPILER_REST
+                ? COMPILER_REST_NANOS
+                : REST_NANOS;
+    }
+}

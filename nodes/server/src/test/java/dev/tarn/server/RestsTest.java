@@ -1,0 +1,59 @@
+package dev.tarn.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class RestsTest {
+    private static final KernelThread PUSH = new KernelThread(1, "tarn-bulk-1", true);
+    private static final KernelThread COMPILER = new KernelThread(2, "C2 CompilerThre", true);
+
+    private List<KernelThread> threads = List.of();
+    private long nowNanos;
+    private long workedNanos;
+    private final Rests rests = new Rests(() -> threads, 0);
+
+    private double shareRested(int ms, double busy) {
+        long restedNanos = 0;
+        for (int get = 0; get < ms * 10; get++) {
+            nowNanos += 100_000;
+            workedNanos += (long) (100_000 * busy);
+            restedNanos += rests.dueNanos(nowNanos, workedNanos);
+        }
+        return restedNanos / 1e6 / ms;
+    }
+
+    @Test
+    void aThreadThatHasPausesOrABriefBacklogNeverRests() {
+        threads = List.of(PUSH, COMPILER);
+        assertThat(shareRested(5000, 0.9)).isZero();
+        assertThat(shareRested(300, 1)).isZero();
+        assertThat(shareRested(1000, 0.8)).isZero();
+    }
+
+    @Test
+    void anOverloadedThreadRestsOnlyWhileSpareThreadsWait() {
+        threads = List.of(new KernelThread(1, "tarn-bulk-1", false));
+        assertThat(shareRested(5000, 1)).isZero();
+        threads = List.of(PUSH);
+        assertThat(shareRested(5000, 1)).isBetween(0.06, 0.1);
+        assertThat(shareRested(250, 0.8)).isPositive();
+        assertThat(shareRested(1000, 0.8)).isZero();
+    }
+
+    @Test
+    void theCompilerGetsMoreOnlyOnceAnOverloadHasLasted() {
+        threads = List.of(PUSH, COMPILER);
+        assertThat(shareRested(990, 1)).isLessThan(0.1);
+        assertThat(shareRested(1000, 1)).isBetween(0.25, 0.35);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void thisJvmsCompilerIsFound() {
+        assertThat(KernelThread.all()).anyMatch(KernelThread::isQuickCompiler).noneMatch(KernelThread::isWaitingSpare);
+    }
+}
