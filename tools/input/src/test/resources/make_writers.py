@@ -77,6 +77,14 @@ pq.write_table(
 for name, keys in ("key-twice", [b"x", b"x"]), ("keys-in-latin1", [b"caf\xe9", b"caf\xe8"]):
     arrow(name, m=pa.MapArray.from_arrays([0, 2], pa.array(keys, pa.binary()).view(pa.string()), pa.array([1, 2])))
 
+for name, last in ("vectors", [3, 4]), ("vectors-with-null", [3, None]):
+    vectors = pa.array([[1.5, 2], None, [], last], pa.list_(pa.float32()))
+    pq.write_table(pa.table({"id": [1, 2, 3, 4], "v": vectors}), OUT / f"{name}.parquet")
+
+mixed = pd.DataFrame({"id": [1, 2, 3], "s": ["a", None, ""], "c": pd.Categorical(["x", "y", "x"])})
+mixed.to_parquet(OUT / "padded.parquet", engine="fastparquet", index=False, row_group_offsets=2)
+mixed[["id"]][:0].to_parquet(OUT / "padded-empty.parquet", engine="fastparquet", index=False)
+
 SUMMARIZED = Path(__file__).parent / "summarized"
 SUMMARIZED.mkdir(exist_ok=True)
 footers: list[pq.FileMetaData] = []

@@ -58,6 +58,7 @@ public final class PushJob {
     /** By the seal that was asked for. A repeat must not carry them again, which would make another manifest. */
     private final Map<SealPush, SealPush> withDeletes = new ConcurrentHashMap<>();
 
+    private final CompletableFuture<TarnException> stopped = new CompletableFuture<>();
     private volatile PushTarget target;
     private volatile boolean writing = true;
     private volatile @Nullable PushColumns columns;
@@ -290,8 +291,18 @@ public final class PushJob {
     /** Gives up the push, and fails its tasks in this process. Fails with CONFLICT if it is already a version. */
     public CompletableFuture<Void> abort(String reason) {
         writing = false;
-        sender.stop(aborted(reason));
+        stop(aborted(reason));
         return admin.abortPush(name(), target.pushId(), reason).thenAccept(unused -> {});
+    }
+
+    /** Completes with the reason if the push ends while its tasks write. Tasks in other processes must then be stopped. */
+    public CompletableFuture<TarnException> whenStopped() {
+        return stopped.copy();
+    }
+
+    private void stop(TarnException cause) {
+        sender.stop(cause);
+        stopped.complete(cause);
     }
 
     /** The wait for a change doubles as the timer, so the job needs no clock or thread of its own. */
@@ -308,7 +319,7 @@ public final class PushJob {
                         admin.touchPush(name(), target.pushId());
                         keepAlive();
                     } else {
-                        sender.stop(cause);
+                        stop(cause);
                     }
                 });
     }

@@ -36,10 +36,10 @@ record PushWrite(WriteOptions options) implements V1Write {
     @Override
     public InsertableRelation toInsertableRelation() {
         return (rows, overwrite) -> {
-            SparkType type = SparkType.row(rows.schema());
+            Schema columns = SparkType.columns(rows.schema(), options.nullItems());
             try (TarnPush push = options.push()) {
                 try {
-                    write(rows, type, push);
+                    write(rows, columns, push);
                 } catch (TarnException e) {
                     push.abort(e.getMessage());
                     throw e;
@@ -48,7 +48,7 @@ record PushWrite(WriteOptions options) implements V1Write {
         };
     }
 
-    private void write(Dataset<Row> rows, SparkType type, TarnPush push) {
+    private void write(Dataset<Row> rows, Schema columns, TarnPush push) {
         PushJob.Option[] sealOptions = options.toSeal();
         String canary = options.canary();
         if (canary != null && !push.job.dataset().containsPlacements(canary)) {
@@ -56,7 +56,7 @@ record PushWrite(WriteOptions options) implements V1Write {
         }
         options.expectRows().ifPresent(push.job::expectRows);
         boolean confirmed = List.of(sealOptions).contains(PushJob.Option.CONFIRM);
-        Map<Schema, String> inputs = Map.of(type.schema(), "The data frame");
+        Map<Schema, String> inputs = Map.of(columns, "The data frame");
         SchemaPlan schemas = new SchemaPlan(push.job.dataset(), inputs);
         push.job.checkColumns(schemas, inputs, sealOptions);
         if (!confirmed) {
@@ -82,7 +82,8 @@ record PushWrite(WriteOptions options) implements V1Write {
 
     /** Spark gives one result for each task, and those attempts alone count. */
     private List<TaskResult> run(Dataset<Row> rows, RowEncoder encoder, TarnPush push) {
-        try (StageRetries retries = new StageRetries(rows.sparkSession(), options.deterministic())) {
+        try (StageRetries retries = new StageRetries(rows.sparkSession(), options.deterministic());
+ AbortWatch unused = new AbortWatch(rows.sparkSession().sparkContext(), push.job.whenStopped())) {
             JavaRDD<Row> entries = rows.queryExecution().toRdd().toJavaRDD().mapPartitions(encoder);
             if (options.compress()) {
                 await(push.job.compress(sample(entries)));

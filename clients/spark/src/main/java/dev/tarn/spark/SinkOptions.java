@@ -23,6 +23,7 @@ record SinkOptions(CaseInsensitiveStringMap given) {
             "keepLast",
             "at",
             "id",
+            WriteOptions.NULL_ITEMS,
             "confirm");
 
     SinkOptions {
@@ -52,6 +53,10 @@ record SinkOptions(CaseInsensitiveStringMap given) {
                 given.get("at"),
                 given.get("id"),
                 given.get("deleteIf"));
+    }
+
+    boolean nullItems() {
+        return flag(WriteOptions.NULL_ITEMS);
     }
 
     boolean confirm() {

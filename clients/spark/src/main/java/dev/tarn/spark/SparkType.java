@@ -1,5 +1,6 @@
 package dev.tarn.spark;
 
+import dev.tarn.records.ColumnList;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroTypes;
@@ -53,6 +54,11 @@ record SparkType(DataType type, Schema schema, UnaryOperator<Object> toAvro) {
         return struct(type, AvroTypes.ROW);
     }
 
+    /** What the rows add to a dataset. See {@link AvroTypes#withVectors}. */
+    static Schema columns(StructType type, boolean nullItems) {
+        return AvroTypes.withVectors(row(type).schema, column -> nullItems);
+    }
+
     private static SparkType of(DataType type, String name, String column) {
         Schema same = SAME_VALUE.get(type);
         if (same != null) {
@@ -98,6 +104,10 @@ record SparkType(DataType type, Schema schema, UnaryOperator<Object> toAvro) {
     private static SparkType array(ArrayType type, SparkType element) {
         return new SparkType(type, Schema.createArray(element.nullableSchema()), value -> {
             ArrayData array = (ArrayData) value;
+            Object[] columns = NumberColumns.of(array, type.elementType());
+            if (columns != null) {
+                return new ColumnList(columns, 0, array.numElements(), i -> element.read(array, i));
+            }
             List<@Nullable Object> list = new ArrayList<>(array.numElements());
             for (int i = 0; i < array.numElements(); i++) {
                 list.add(element.read(array, i));

@@ -51,12 +51,14 @@ final class StreamSink implements Sink {
     private final Target target;
     private final WriteRules rules;
     private final String checkpoint;
+    private final boolean nullItems;
     private final boolean confirmed;
 
     StreamSink(SinkOptions options) {
         target = options.target();
         rules = options.rules();
         checkpoint = options.checkpoint();
+        nullItems = options.nullItems();
         confirmed = options.confirm();
     }
 
@@ -122,7 +124,7 @@ final class StreamSink implements Sink {
 
     /** The dataset with the batch's columns. */
     private dev.tarn.proto.Dataset register(TarnClient client, StructType type) {
-        Schema columns = SparkType.row(type).schema();
+        Schema columns = SparkType.columns(type, nullItems);
         SchemaPlan plan = SchemaPlan.forWrites(
                 await(client.admin().describe(target.dataset())), rules, () -> Map.of(columns, "The data frame"));
         plan.register(client.admin());

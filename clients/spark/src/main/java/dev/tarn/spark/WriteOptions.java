@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
 /** The options of a write. A misspelt one is refused, since it might have held a push back. */
 record WriteOptions(CaseInsensitiveStringMap given) {
     static final String PUSH = "push";
+    static final String NULL_ITEMS = "nullItems";
 
     private static final String CANARY = "canary";
     private static final String COMPRESS = "compress";
     private static final String DETERMINISTIC = "deterministic";
     private static final String EXPECT_ROWS = "expectRows";
     private static final List<String> TO_BEGIN = List.of("cluster", "user", "region", "dataset", "asOf");
-    private static final List<String> ALWAYS = List.of(COMPRESS, DETERMINISTIC, CANARY, EXPECT_ROWS, "hold", "confirm");
+    private static final List<String> ALWAYS = List.of(COMPRESS, DETERMINISTIC, CANARY, EXPECT_ROWS, NULL_ITEMS, "hold", "confirm");
 
     WriteOptions {
         boolean begun = given.containsKey(PUSH);
@@ -54,6 +55,10 @@ record WriteOptions(CaseInsensitiveStringMap given) {
      */
     boolean deterministic() {
         return given.getBoolean(DETERMINISTIC, false);
+    }
+
+    boolean nullItems() {
+        return given.getBoolean(NULL_ITEMS, false);
     }
 
     OptionalLong expectRows() {

@@ -1,5 +1,9 @@
 package dev.tarn.spark;
 
+import org.awaitility.Awaitility;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
@@ -93,6 +97,36 @@ class SparkWriteIT {
                 .toList();
         assertThat(export("faults").stream().sorted().toList()).isEqualTo(expected);
         cluster.tarn("verify", "faults");
+    }
+
+    @Test
+    void anAbortEndsTasksThatWaitForTheLog() {
+        create("aborted");
+        Dataset<Row> endless = spark.range(0, Long.MAX_VALUE / 2, 1, 1).selectExpr("id", "sha2(string(id), 512) text");
+        CompletableFuture<Void> write = CompletableFuture.runAsync(writer(endless, "aborted")::save, task -> new Thread(task).start());
+        Callable<Integer> running = () -> spark.sparkContext().statusTracker().getExecutorInfos()[0].numRunningTasks();
+        Awaitility.await().atMost(Duration.ofSeconds(60)).until(running, tasks -> tasks > 0);
+
+        cluster.tarn("abort", "aborted");
+
+        // A task that is left to itself waits 180 s for the log, four times over.
+        Awaitility.await().atMost(Duration.ofSeconds(60)).until(running, tasks -> tasks == 0);
+        assertThatThrownBy(write::join).hasMessageContaining("The push was aborted");
+    }
+
+    @Test
+    void anEmbeddingTakesNoNullUnlessItWasFirstWrittenSo() throws IOException {
+        create("vectors");
+        String pairs = "array(named_struct('item', id - 70, 'rank', 3, 'score', 0.5d)) pairs";
+        Dataset<Row> rows = spark.range(2).selectExpr("id", "array(1.5f, if(id = 0, 2f, null)) v", pairs);
+
+        assertThatThrownBy(() -> writer(rows, "vectors").save()).hasMessageContainingAll("'v[1]'", "nullItems");
+        writer(rows, "vectors").option("nullItems", true).save();
+
+        assertThat(export("vectors"))
+                .containsExactlyInAnyOrder(
+                        "{\"id\":0,\"v\":[1.5,2.0],\"pairs\":[{\"item\":-70,\"rank\":3,\"score\":0.5}]}",
+                        "{\"id\":1,\"v\":[1.5,null],\"pairs\":[{\"item\":-69,\"rank\":3,\"score\":0.5}]}");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tarn.records;
 
+import java.util.function.Predicate;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.HashSet;
@@ -21,6 +22,33 @@ public final class AvroTypes {
 
     public static Schema nullable(Schema type) {
         return type.isNullable() ? type : Schema.createUnion(Schema.create(Schema.Type.NULL), type);
+    }
+
+    /**
+     * For a row whose format calls any item nullable, whether or not it has nulls. A nullable float takes a fifth byte,
+     * and can't be scored in place. So a vector, a column that is a list of floats or doubles, takes nulls only if asked.
+     */
+    public static Schema withVectors(Schema row, Predicate<String> takesNulls) {
+        return record(
+                row.getFullName(),
+                row.getFields().stream().map(Schema.Field::name).toList(),
+                row.getFields().stream()
+                        .map(column -> asVector(column.schema(), takesNulls.test(column.name())))
+                        .toList());
+    }
+
+    private static Schema asVector(Schema column, boolean takesNulls) {
+        Schema list = Types.nonNull(column);
+        if (list.getType() != Schema.Type.ARRAY || !isVectorItem(Types.nonNull(list.getElementType()))) {
+            return column;
+        }
+        Schema item = list.getElementType();
+        Schema vector = Schema.createArray(takesNulls ? nullable(item) : Types.nonNull(item));
+        return column.isNullable() ? nullable(vector) : vector;
+    }
+
+    static boolean isVectorItem(Schema item) {
+        return item.getType() == Schema.Type.FLOAT || item.getType() == Schema.Type.DOUBLE;
     }
 
     public static Schema record(String name, List<String> fields, List<Schema> types) {

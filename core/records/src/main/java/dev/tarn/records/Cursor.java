@@ -53,6 +53,12 @@ final class Cursor {
         return new TarnException(ErrorCode.CORRUPT, "A value doesn't match its schema: " + cause);
     }
 
+    static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw malformed(otherwise);
+        }
+    }
+
     /** Little-endian, for absolute reads. */
     ByteBuffer buffer() {
         return buffer;
@@ -132,8 +138,13 @@ final class Cursor {
     }
 
     private long readVarint() {
-        long value = 0;
-        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+        byte first = buffer.get(advance(1));
+        return first >= 0 ? first : readLongVarint(first);
+    }
+
+    private long readLongVarint(byte first) {
+        long value = first & 0x7f;
+        for (int shift = 7; shift < Long.SIZE; shift += 7) {
             byte next = buffer.get(advance(1));
             value |= (long) (next & 0x7f) << shift;
             if (next >= 0) {
@@ -143,13 +154,27 @@ final class Cursor {
         throw malformed("a number is too long");
     }
 
+    /** Finds a number's last byte among eight at once. A loop would mispredict whenever the length changes. */
+    void skipVarint() {
+        long ends = buffer.limit() - position < Long.BYTES ? 0 : ~buffer.getLong(position) & Sink.CONTINUATION_BITS;
+        if (ends == 0) {
+            readVarint();
+        } else {
+            position += (Long.numberOfTrailingZeros(ends) >>> 3) + 1;
+        }
+    }
+
     /** A union's branch or an enum's symbol. */
     <T> T readChoice(List<T> choices) {
+        return choices.get(readChoice(choices.size()));
+    }
+
+    int readChoice(int choices) {
         long index = readLong();
-        if (index < 0 || index >= choices.size()) {
-            throw malformed("it picks " + index + " of " + choices.size() + " choices");
+        if (index < 0 || index >= choices) {
+            throw malformed("it picks " + index + " of " + choices + " choices");
         }
-        return choices.get((int) index);
+        return (int) index;
     }
 
     boolean readBoolean() {
@@ -206,7 +231,7 @@ final class Cursor {
     void skip(Schema schema) {
         switch (schema.getType()) {
             case NULL, BOOLEAN, FLOAT, DOUBLE, FIXED -> advance(fixedSize(schema));
-            case INT, LONG, ENUM -> readVarint();
+            case INT, LONG, ENUM -> skipVarint();
             case STRING, BYTES -> advance(readLong());
             case UNION -> skip(readChoice(schema.getTypes()));
             case ARRAY -> skipArray(schema.getElementType());
@@ -228,7 +253,12 @@ final class Cursor {
         int size = fixedSize(item);
         if (size >= 0) {
             advance((long) count * size);
-        } else if (!Blanks.isBlank(item)) {
+        } else if (Types.isRecord(item)) {
+            List<Schema> solid = Blanks.of(item).solid();
+            for (int i = 0; i < count && !solid.isEmpty(); i++) {
+                skipAll(solid);
+            }
+        } else {
             for (int i = 0; i < count; i++) {
                 skip(item);
             }

@@ -1,10 +1,6 @@
 package dev.tarn.records;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Floats;
-import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,85 +43,107 @@ final class Encoder {
 
     void writeField(String name, Schema type, @Nullable Object value) {
         if (value instanceof Typed typed) {
-            writeField(name, type, typed.type(), typed.value());
+            writeField(name, new Pairing(type, typed.type()), typed.value());
         } else {
-            writeField(name, type, null, value);
+            writeField(name, new Pairing(type, null), value);
         }
     }
 
-    private void writeField(String name, Schema type, @Nullable Schema source, @Nullable Object value) {
+    private void writeField(String name, Pairing types, @Nullable Object value) {
         try {
-            write(type, source, value);
+            write(types, value);
         } catch (Misfit e) {
             throw e.in(name);
         }
     }
 
-    /** Writes the fields of {@code schema}. The input may also have the other columns of {@code row}. */
-    void writeRecord(Schema schema, Schema row, @Nullable Object value) {
-        List<Schema.Field> fields = schema.getFields();
+    void writeRecord(Pairing types, @Nullable Object value) {
+        List<Schema.Field> fields = types.type.getFields();
         out.spend(fields.size());
-        @Nullable Object[] values = new Object[fields.size()];
-        @Nullable Schema[] sources = new Schema[fields.size()];
-        Arrays.fill(values, OMITTED);
-        if (value instanceof IndexedRecord record) {
-            for (Schema.Field column : record.getSchema().getFields()) {
-                int at = place(schema, row, column.name(), values);
-                if (at >= 0) {
-                    values[at] = record.get(column.pos());
-                    sources[at] = column.schema();
-                }
-            }
-        } else {
-            for (Map.Entry<?, ?> entry : entries(schema, value)) {
-                int at = place(schema, row, String.valueOf(entry.getKey()), values);
-                if (at >= 0) {
-                    values[at] = entry.getValue();
-                }
+        if (!(value instanceof IndexedRecord record)) {
+            writeNamed(types, value);
+            return;
+        }
+        Pairing.Layout layout = types.layout(record.getSchema());
+        for (int i = 0; i < fields.size(); i++) {
+            int column = layout.columns()[i];
+            if (column == Branches.NONE) {
+                Defaults.write(fields.get(i), out);
+            } else {
+                writeField(fields.get(i).name(), layout.fields()[i], record.get(column));
             }
         }
-        for (Schema.Field field : fields) {
+    }
+
+    private void writeNamed(Pairing types, @Nullable Object object) {
+        Pairing[] fields = types.untypedFields();
+        @Nullable Object[] values = new Object[fields.length];
+        Arrays.fill(values, OMITTED);
+        for (Map.Entry<?, ?> entry : entries(types.type, object)) {
+            Schema.Field field = types.field(String.valueOf(entry.getKey()));
+            if (field == null) {
+                continue;
+            }
+            if (values[field.pos()] != OMITTED) {
+                throw Misfit.givenTwice(field.name());
+            }
+            values[field.pos()] = entry.getValue();
+        }
+        for (Schema.Field field : types.type.getFields()) {
             if (values[field.pos()] == OMITTED) {
                 Defaults.write(field, out);
             } else {
-                writeField(field.name(), field.schema(), sources[field.pos()], values[field.pos()]);
+                writeField(field.name(), fields[field.pos()], values[field.pos()]);
             }
         }
     }
 
-    /** The position of a column's field, or -1 for a column that only the row has. */
-    private static int place(Schema schema, Schema row, String name, @Nullable Object[] taken) {
-        Schema.Field field = schema.getField(name);
-        if (field == null) {
-            Schema.Field column = Names.find(row, name);
-            if (column == null) {
-                throw Misfit.unknownField(schema, name);
+    private void write(Pairing types, @Nullable Object given) {
+        Schema target = types.target;
+        Object value = given instanceof Untyped text ? text.as(target) : given;
+        boolean isNull = value == null || (value instanceof JsonNode node && node.isNull());
+        if (!isNull && types.type.isUnion()) {
+            writeUnion(types, given, value);
+            return;
+        }
+        if (target.isUnion()) {
+            int branch = isNull ? types.nullBranch : types.valueBranch;
+            if (branch == Branches.NONE) {
+                throw Misfit.expected(target, value);
             }
-            field = schema.getField(column.name());
+            out.writeLong(branch);
+            if (isNull) {
+                return;
+            }
         }
-        if (field != null && taken[field.pos()] != OMITTED) {
-            throw Misfit.givenTwice(field.name());
-        }
-        return field == null ? -1 : field.pos();
+        writeBranch(
+                types.hasChoice ? types.narrow(types.type, branchOf(types.source, value)) : types,
+                value);
     }
 
-    private void write(Schema schema, @Nullable Schema source, @Nullable Object given) {
-        Object value = given instanceof Untyped text ? text.as(schema) : given;
-        if (schema.isUnion()) {
-            writeUnion(schema, source, given, value);
-        } else {
-            writeBranch(schema, branchOf(source, value), value);
+    /** Neither type leaves a choice any more. */
+    private void writeBranch(Pairing types, @Nullable Object value) {
+        if (Scalars.writeAsItIs(types.sharedKind, value, out)) {
+            return;
+        }
+        Schema type = types.type;
+        switch (type.getType()) {
+            case RECORD -> writeRecord(types, value);
+            case ARRAY -> writeArray(withOwnType(types, value), value);
+            case MAP -> writeMap(withOwnType(types, value), value);
+            default ->
+                Scalars.write(
+                        type,
+                        branchOf(types.source, value),
+                        takesQuotedIntegers ? Scalars.unquote(type, value) : value,
+                        out);
         }
     }
 
-    private void writeBranch(Schema schema, @Nullable Schema from, @Nullable Object value) {
-        boolean alike = from != null && from.getType() == schema.getType();
-        switch (schema.getType()) {
-            case RECORD -> writeRecord(schema, schema, value);
-            case ARRAY -> writeArray(schema, from != null && alike ? from.getElementType() : null, value);
-            case MAP -> writeMap(schema, from != null && alike ? from.getValueType() : null, value);
-            default -> Scalars.write(schema, from, takesQuotedIntegers ? Scalars.unquote(schema, value) : value, out);
-        }
+    /** Avro's generic array knows its type though it lies in a plain Java map, and JSON has none wherever it lies. */
+    private static Pairing withOwnType(Pairing types, @Nullable Object value) {
+        boolean differs = types.source == null ? value instanceof GenericContainer : value instanceof JsonNode;
+        return differs ? types.narrow(types.type, branchOf(null, value)) : types;
     }
 
     /** The branch of the source's type that a value is of. Null if that isn't known. */
@@ -144,41 +162,39 @@ final class Encoder {
         }
     }
 
-    private void writeUnion(Schema union, @Nullable Schema source, @Nullable Object given, @Nullable Object value) {
+    /** For a value other than null, and a union that has several branches for such. */
+    private void writeUnion(Pairing types, @Nullable Object given, @Nullable Object value) {
+        Schema union = types.target;
         List<Schema> branches = union.getTypes();
-        boolean isNull = value == null || (value instanceof JsonNode node && node.isNull());
-        Schema from = branchOf(source, value);
-        int index;
-        if (isNull || !Types.nonNull(union).isUnion()) {
-            index = Branches.first(branches, branch -> isNull == (branch.getType() == Schema.Type.NULL));
-        } else if (from != null) {
-            index = Conversion.branch(source == null ? from : source, from, union);
-        } else {
-            List<Misfit> refusals = new ArrayList<>();
-            if (writeFirstThatFits(union, value, refusals, branch -> !takesOnlyRaw(branch, given, value))) {
-                return;
+        Schema from = branchOf(types.source, value);
+        if (from != null) {
+            int index = Conversion.branch(types.source == null ? from : types.source, from, union);
+            if (index == Branches.NONE) {
+                throw Misfit.expected(union, value);
             }
-            if (given instanceof Untyped text
-                    && value instanceof JsonNode guess
-                    && Untyped.mayStayText(union, guess)
-                    && writeFirstThatFits(union, text.textValue(), refusals, branch -> true)) {
-                return;
-            }
-            if (given instanceof Untyped text && writeRaw(branches, text, value, refusals)) {
-                return;
-            }
-            Set<Misfit.Unknown> unknown = new HashSet<>(inNoRecord(branches, value));
-            refusals.forEach(refusal -> unknown.addAll(refusal.unknownNames()));
-            throw refusals.stream()
-                    .filter(Misfit::isOfSchema)
-                    .findFirst()
-                    .orElseGet(() -> Misfit.expected(union, value).lacking(unknown));
+            out.writeLong(index);
+            writeBranch(types.narrow(branches.get(index), from), value);
+            return;
         }
-        if (index == Branches.NONE) {
-            throw Misfit.expected(union, value);
+        List<Misfit> refusals = new ArrayList<>();
+        if (writeFirstThatFits(types, value, refusals, branch -> !takesOnlyRaw(branch, given, value))) {
+            return;
         }
-        out.writeLong(index);
-        writeBranch(branches.get(index), from, value);
+        if (given instanceof Untyped text
+                && value instanceof JsonNode guess
+                && Untyped.mayStayText(union, guess)
+                && writeFirstThatFits(types, text.textValue(), refusals, branch -> true)) {
+            return;
+        }
+        if (given instanceof Untyped text && writeRaw(types, text, value, refusals)) {
+            return;
+        }
+        Set<Misfit.Unknown> unknown = new HashSet<>(inNoRecord(branches, value));
+        refusals.forEach(refusal -> unknown.addAll(refusal.unknownNames()));
+        throw refusals.stream()
+                .filter(Misfit::isOfSchema)
+                .findFirst()
+                .orElseGet(() -> Misfit.expected(union, value).lacking(unknown));
     }
 
     /** The names in an object that none of these types has as a field. */
@@ -203,7 +219,8 @@ final class Encoder {
     }
 
     /** For a binary argument that fits no other branch. A wrong record or list is an error instead. */
-    private boolean writeRaw(List<Schema> branches, Untyped text, @Nullable Object guess, List<Misfit> refusals) {
+    private boolean writeRaw(Pairing union, Untyped text, @Nullable Object guess, List<Misfit> refusals) {
+        List<Schema> branches = union.target.getTypes();
         if (guess instanceof JsonNode json
                 && json.isContainerNode()
                 && branches.stream().anyMatch(branch -> NESTED.contains(branch.getType()))) {
@@ -211,7 +228,7 @@ final class Encoder {
         }
         for (int i = 0; i < branches.size(); i++) {
             Schema branch = branches.get(i);
-            if (takesOnlyRaw(branch, text, guess) && tryBranch(i, branch, text.as(branch), refusals)) {
+            if (takesOnlyRaw(branch, text, guess) && tryBranch(i, union.narrow(branch, null), text.as(branch), refusals)) {
                 return true;
             }
         }
@@ -219,7 +236,8 @@ final class Encoder {
     }
 
     private boolean writeFirstThatFits(
-            Schema union, @Nullable Object value, List<Misfit> refusals, Predicate<Schema> allowed) {
+            Pairing types, @Nullable Object value, List<Misfit> refusals, Predicate<Schema> allowed) {
+        Schema union = types.target;
         List<Schema> branches = union.getTypes();
         for (boolean own : new boolean[] {true, false}) {
             for (int i = 0; i < branches.size(); i++) {
@@ -227,7 +245,7 @@ final class Encoder {
                 if (own == isOwnType(union, branch, value)
                         && allowed.test(branch)
                         && mayFit(branch, value)
-                        && tryBranch(i, branch, value, refusals)) {
+                        && tryBranch(i, types.narrow(branch, null), value, refusals)) {
                     return true;
                 }
             }
@@ -267,11 +285,11 @@ final class Encoder {
         return union.getIndexNamed(Schema.Type.INT.getName()) != null;
     }
 
-    private boolean tryBranch(int index, Schema branch, @Nullable Object value, List<Misfit> refusals) {
+    private boolean tryBranch(int index, Pairing branch, @Nullable Object value, List<Misfit> refusals) {
         int start = out.size();
         try {
             out.writeLong(index);
-            writeBranch(branch, null, value);
+            writeBranch(branch, value);
             return true;
         } catch (Misfit e) {
             out.truncate(start);
@@ -281,36 +299,42 @@ final class Encoder {
         }
     }
 
-    private void writeArray(Schema schema, @Nullable Schema source, @Nullable Object value) {
+    private void writeArray(Pairing types, @Nullable Object value) {
         Iterable<?> items;
         int size;
         if (value instanceof JsonNode node && node.isArray()) {
             items = node;
             size = node.size();
         } else {
-            Collection<?> collection = collection(schema, value);
+            Collection<?> collection = collection(types.type, value);
             items = collection;
             size = collection.size();
         }
         if (size > 0) {
             out.writeLong(size);
         }
-        Schema type = schema.getElementType();
-        int index = 0;
-        try {
-            for (Object item : items) {
-                out.spend(1);
-                write(type, source, item);
-                index++;
-            }
-        } catch (Misfit e) {
-            throw e.in("[" + index + "]");
+        if (size > 0 && !(items instanceof ColumnList columns && columns.copyTo(types.item(), out))) {
+            writeItems(types.item(), items);
         }
         out.writeLong(0);
     }
 
-    private void writeMap(Schema schema, @Nullable Schema source, @Nullable Object value) {
-        Set<? extends Map.Entry<?, ?>> entries = entries(schema, value);
+    private void writeItems(Pairing types, Iterable<?> items) {
+        int index = 0;
+        for (Object item : items) {
+            try {
+                out.spend(1);
+                write(types, item);
+            } catch (Misfit e) {
+                boolean inVector = Scalars.unwrap(item) == null && AvroTypes.isVectorItem(types.target);
+                throw (inVector ? Misfit.nullInVector(types.target) : e).in("[" + index + "]");
+            }
+            index++;
+        }
+    }
+
+    private void writeMap(Pairing types, @Nullable Object value) {
+        Set<? extends Map.Entry<?, ?>> entries = entries(types.type, value);
         if (!entries.isEmpty()) {
             out.writeLong(entries.size());
         }
@@ -324,7 +348,7 @@ final class Encoder {
             try {
                 out.spend(1);
                 out.writeBytes(Scalars.utf8(key));
-                write(schema.getValueType(), source, entry.getValue());
+                write(types.item(), entry.getValue());
             } catch (Misfit e) {
                 throw e.in(key);
             }
@@ -335,16 +359,12 @@ final class Encoder {
     private static Collection<?> collection(Schema schema, @Nullable Object value) {
         if (value instanceof Collection<?> collection) {
             return collection;
-        } else if (value instanceof float[] floats) {
-            return Floats.asList(floats);
-        } else if (value instanceof double[] doubles) {
-            return Doubles.asList(doubles);
-        } else if (value instanceof int[] ints) {
-            return Ints.asList(ints);
-        } else if (value instanceof long[] longs) {
-            return Longs.asList(longs);
         } else if (value instanceof Object[] objects) {
             return Arrays.asList(objects);
+        }
+        ColumnList numbers = ColumnList.ofArray(value);
+        if (numbers != null) {
+            return numbers;
         }
         throw Misfit.expected(schema, value);
     }

@@ -47,6 +47,13 @@ final class Misfit extends TarnException {
         return new Misfit("expects " + Types.describe(schema) + ", not " + show(value) + advice);
     }
 
+    static Misfit nullInVector(Schema item) {
+        String type = Types.describe(item);
+        return new Misfit("expects " + type + ", not null. Write NaN for a missing number. A list takes nulls only if"
+                + " it was first loaded with --null-items (nullItems in Spark), or declared with the items [\"null\", \""
+                + type + "\"]");
+    }
+
     static Misfit untyped() {
         return new Misfit("has only been null so far, and has no type. Push or write a file that has values for it, or"
                         + " register its type with `tarn dataset schema`")

@@ -25,6 +25,26 @@ final class Scalars {
 
     private Scalars() {}
 
+    /** Writes a value that is the usual Java form of its kind, and so needs no converting. False for any other. */
+    static boolean writeAsItIs(@Nullable Kind kind, @Nullable Object value, Sink out) {
+        if (kind == Kind.FLOAT && value instanceof Float number) {
+            out.writeFloat(number);
+        } else if (kind == Kind.LONG && value instanceof Long number) {
+            out.writeLong(number);
+        } else if (kind == Kind.DOUBLE && value instanceof Double number) {
+            out.writeDouble(number);
+        } else if (kind == Kind.INT && value instanceof Integer number) {
+            out.writeLong(number);
+        } else if (kind == Kind.STRING && value instanceof CharSequence text) {
+            out.writeBytes(utf8(text));
+        } else if (kind == Kind.BYTES && value instanceof ByteBuffer bytes) {
+            out.writeBytes(bytes);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
     /** {@code source} is the value's type where it came from, if it had one. */
     static void write(Schema schema, @Nullable Schema source, @Nullable Object given, Sink out) {
         Object value = unwrap(given);

@@ -155,7 +155,11 @@ public final class Times {
     }
 
     static boolean isValid(Schema schema, long units) {
-        return Kind.of(schema) != Kind.TIME || (units >= 0 && units < SECONDS_PER_DAY * perSecond(schema));
+        return Kind.of(schema) != Kind.TIME || (units >= 0 && units < unitsPerDay(schema));
+    }
+
+    static long unitsPerDay(Schema schema) {
+        return SECONDS_PER_DAY * perSecond(schema);
     }
 
     static String toText(Schema schema, long units) {

@@ -28,6 +28,7 @@ public final class ValueCodec {
 
     private final Schemas schemas;
     private final ValueReader whole;
+    private final PerSchema<Pairing> pairings;
     private final Memo<Schema, ValueReader> readers = Memo.byIdentity(this::newReader);
     private final Memo<Set<String>, ValueReader> projections = Memo.recent(MAX_PROJECTIONS, this::newProjectionReader);
 
@@ -35,6 +36,7 @@ public final class ValueCodec {
 
     ValueCodec(Schemas schemas) {
         this.schemas = schemas;
+        pairings = new PerSchema<>(schemas.newestId(), id -> Pairing.ofValue(schemas.value(id), schemas.row(id)));
         whole = new ValueReader(schemas, this::allFields, schemas::newestValue, false);
     }
 
@@ -185,7 +187,7 @@ public final class ValueCodec {
 
     private byte[] encode(int id, Object row, boolean fromFile) {
         Sink out = Sink.forValue(id, false);
-        new Encoder(out, fromFile).writeRecord(schemas.value(id), schemas.row(id), row);
+        new Encoder(out, fromFile).writeRecord(pairings.get(id), row);
         return out.toValue();
     }
 }

@@ -242,7 +242,7 @@ class ConversionTest {
     private static GenericRecord read(String schema, String row) {
         Schema parsed = Schemas.parse(schema);
         Sink out = new Sink();
-        new Encoder(out).writeRecord(parsed, parsed, json(row));
+        new Encoder(out).writeRecord(Pairing.ofValue(parsed, parsed), json(row));
         return Decoder.readRecord(parsed, new Cursor(out.toBytes()));
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.input;
 
+import dev.tarn.records.AvroTypes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -136,7 +137,7 @@ public final class Input {
             return Optional.empty();
         }
         return survey(files, known)
-                .map(shape -> shape.rowSchema(known.row(), addsColumns))
+                .map(shape -> withVectors(shape.rowSchema(known.row(), addsColumns), shape, files))
                 .filter(schema -> registered.find(schema).isEmpty())
                 .map(schema -> new Input(files, dataset, Optional.of(schema)));
     }
@@ -151,7 +152,11 @@ public final class Input {
     }
 
     private static Optional<Schema> inferred(InputFiles files, Dataset dataset) {
-        return survey(files, Columns.of(dataset)).map(Shape::rowSchema);
+        return survey(files, Columns.of(dataset)).map(shape -> withVectors(shape.rowSchema(), shape, files));
+    }
+
+    private static Schema withVectors(Schema row, Shape seen, InputFiles files) {
+        return AvroTypes.withVectors(row, column -> files.options().nullItems() || seen.hasNullItem(column));
     }
 
     /** Empty if there are no rows of text. */

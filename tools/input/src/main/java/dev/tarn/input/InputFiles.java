@@ -195,6 +195,10 @@ public final class InputFiles implements AutoCloseable {
         return files;
     }
 
+    InputOptions options() {
+        return options;
+    }
+
     Warnings warnings() {
         return options.warnings();
     }

@@ -9,9 +9,14 @@ import org.slf4j.LoggerFactory;
  *
  * @param quotes null to read standard quotes, and refuse those that seem to have swallowed rows
  * @param nulls the cells of CSV that stand for null, besides the empty one; null if the user has named none
+ * @param nullItems whether a list of floats that is new to the dataset may hold nulls
  */
 public record InputOptions(
-        @Nullable Quotes quotes, @Nullable List<String> nulls, Warnings warnings) {
+        @Nullable Quotes quotes, @Nullable List<String> nulls, boolean nullItems, Warnings warnings) {
+    public InputOptions(@Nullable Quotes quotes, @Nullable List<String> nulls, Warnings warnings) {
+        this(quotes, nulls, false, warnings);
+    }
+
     /** Nothing is said, and warnings are logged. */
     public static InputOptions defaults() {
         return new InputOptions(null, null, new Warnings(LoggerFactory.getLogger(InputOptions.class)::warn));

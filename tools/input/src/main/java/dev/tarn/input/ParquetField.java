@@ -1,13 +1,13 @@
 package dev.tarn.input;
 
+import com.google.common.collect.Interners;
+import com.google.common.collect.Interner;
+import dev.tarn.records.ColumnList;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.Validity;
-import dev.hardwood.row.PqList;
-import dev.hardwood.row.PqMap;
-import dev.hardwood.row.StructAccessor;
+import dev.hardwood.Validity;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
@@ -31,10 +31,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A column has one layer for each optional struct and each list or map above it. A layer tells which items are
  * null, and for a list or map, where each item's elements start in the next layer.
- *
- * @param fromRow converts a raw value of the library's row reader, other than null
  */
-record ParquetField(Schema schema, Binder binder, UnaryOperator<Object> fromRow) {
+record ParquetField(Schema schema, Binder binder) {
+    /** Files share one instance of each record's schema, by which the encoder knows it again. */
+    private static final Interner<Schema> RECORDS = Interners.newWeakInterner();
+
     interface Binder {
         /** Returns the value of each item. The result stays valid when the columns move on to their next batch. */
         IntFunction<@Nullable Object> bind(ColumnReaders batch);
@@ -89,22 +90,17 @@ record ParquetField(Schema schema, Binder binder, UnaryOperator<Object> fromRow)
                     Validity nulls = validity.apply(firstColumn(node, batch));
                     IntFunction<@Nullable Object> values = binder.bind(batch);
                     return nulls.hasNulls() ? item -> nulls.isNull(item) ? null : values.apply(item) : values;
-                },
-                fromRow);
-    }
-
-    private @Nullable Object convert(@Nullable Object raw) {
-        return raw == null ? null : fromRow.apply(raw);
+                });
     }
 
     private static ParquetField struct(List<SchemaNode> nodes, Position at) {
         List<ParquetField> children = IntStream.range(0, nodes.size())
                 .mapToObj(i -> of(nodes.get(i), at.field(i)))
                 .toList();
-        Schema schema = AvroTypes.record(
+        Schema schema = RECORDS.intern(AvroTypes.record(
                 at.path(),
                 nodes.stream().map(SchemaNode::name).toList(),
-                children.stream().map(ParquetField::schema).toList());
+                children.stream().map(ParquetField::schema).toList()));
         Binder binder = batch -> {
             List<IntFunction<@Nullable Object>> fields =
                     children.stream().map(child -> child.binder.bind(batch)).toList();
@@ -116,20 +112,20 @@ record ParquetField(Schema schema, Binder binder, UnaryOperator<Object> fromRow)
                 return record;
             };
         };
-        return new ParquetField(schema, binder, raw -> {
-            StructAccessor struct = (StructAccessor) raw;
-            GenericData.Record record = new GenericData.Record(schema);
-            for (int i = 0; i < children.size(); i++) {
-                record.put(i, children.get(i).convert(struct.isNull(i) ? null : struct.getRawValue(i)));
-            }
-            return record;
-        });
+        return new ParquetField(schema, binder);
     }
 
     private static ParquetField list(SchemaNode node, Position at, ParquetField element) {
         Binder binder = batch -> {
             int[] starts = firstColumn(node, batch).getLayerOffsets(at.layer());
             IntFunction<@Nullable Object> elements = element.binder.bind(batch);
+            List<Object> numbers = new ArrayList<>();
+            if (node instanceof GroupNode group
+                    && group.isList()
+                    && addNumbers(group.getListElement(), element.schema, at.layer() + 1, batch, numbers)) {
+                Object[] columns = numbers.toArray();
+                return item -> new ColumnList(columns, starts[item], starts[item + 1], elements);
+            }
             return item -> {
                 List<@Nullable Object> list = new ArrayList<>(starts[item + 1] - starts[item]);
                 for (int i = starts[item]; i < starts[item + 1]; i++) {
@@ -138,13 +134,24 @@ record ParquetField(Schema schema, Binder binder, UnaryOperator<Object> fromRow)
                 return list;
             };
         };
-        return new ParquetField(Schema.createArray(element.schema), binder, raw -> {
-            if (!(raw instanceof PqList list)) {
-                throw new TarnException(
-                        ErrorCode.INVALID, "the keys of the map " + node.name() + " must be text or integers");
-            }
-            return list.rawValues().stream().map(element::convert).toList();
-        });
+        return new ParquetField(Schema.createArray(element.schema), binder);
+    }
+
+    /** Adds the columns of a plain number, or of a struct of those. False for any other node, or if this batch has a null. */
+    private static boolean addNumbers(SchemaNode node, Schema declared, int layer, ColumnReaders batch, List<Object> columns) {
+        ColumnReader column = firstColumn(node, batch);
+        Schema type = Types.nonNull(declared);
+        boolean optional = node.repetitionType() == RepetitionType.OPTIONAL;
+        if (node instanceof PrimitiveNode leaf) {
+            Object numbers = ParquetLeaves.plainNumbers(leaf, type, column);
+            return numbers != null && !(optional && column.getLeafValidity().hasNulls()) && columns.add(numbers);
+        }
+        List<SchemaNode> children = ((GroupNode) node).children();
+        return type.getType() == Schema.Type.RECORD
+                && !(optional && column.getLayerValidity(layer).hasNulls())
+                && type.getFields().stream()
+                        .allMatch(field -> children.get(field.pos()) instanceof PrimitiveNode child
+                                && addNumbers(child, field.schema(), layer, batch, columns));
     }
 
     /** Avro's maps have text keys. A map whose keys have no plain text becomes a list of its entries. */
@@ -167,13 +174,7 @@ record ParquetField(Schema schema, Binder binder, UnaryOperator<Object> fromRow)
                 return map;
             };
         };
-        return new ParquetField(Schema.createMap(value.schema), binder, raw -> {
-            MapEntries map = new MapEntries();
-            for (PqMap.Entry pair : ((PqMap) raw).getEntries()) {
-                map.put(nonNull(node, key.convert(pair.getRawKey())), value.convert(pair.getRawValue()));
-            }
-            return map;
-        });
+        return new ParquetField(Schema.createMap(value.schema), binder);
     }
 
     private static Object nonNull(GroupNode map, @Nullable Object key) {

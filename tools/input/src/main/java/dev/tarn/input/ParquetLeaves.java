@@ -1,5 +1,6 @@
 package dev.tarn.input;
 
+import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.LogicalType.DecimalType;
 import dev.hardwood.metadata.LogicalType.IntType;
@@ -46,6 +47,20 @@ final class ParquetLeaves {
             return leaf.duration(duration);
         }
         return node.type() == PhysicalType.INT96 ? leaf.int96() : leaf.annotated();
+    }
+
+    /** The column's array, if it holds numbers that are values of the type as they are. */
+    static @Nullable Object plainNumbers(PrimitiveNode node, Schema type, ColumnReader column) {
+        if (type.hasProps()) {
+            return null;
+        }
+        return switch (type.getType()) {
+            case INT -> node.type() == PhysicalType.INT32 ? column.getInts() : null;
+            case LONG -> node.type() == PhysicalType.INT64 ? column.getLongs() : null;
+            case FLOAT -> node.type() == PhysicalType.FLOAT ? column.getFloats() : null;
+            case DOUBLE -> column.getDoubles();
+            default -> null;
+        };
     }
 
     private ParquetField annotated() {
@@ -170,8 +185,7 @@ final class ParquetLeaves {
                 batch -> {
                     IntFunction<Object> values = physicalValues(batch.getColumnReader(node.columnIndex()));
                     return item -> convert.apply(values.apply(item));
-                },
-                raw -> convert.apply(raw instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : raw));
+                });
     }
 
     private Schema physicalSchema() {
@@ -209,9 +223,8 @@ final class ParquetLeaves {
                 yield item -> values[item];
             }
             case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
-                byte[] bytes = column.getBinaryValues();
-                int[] starts = column.getBinaryOffsets();
-                yield item -> ByteBuffer.wrap(Arrays.copyOfRange(bytes, starts[item], starts[item + 1]));
+                BinaryValues values = column.getBinaryValues();
+                yield item -> ByteBuffer.wrap(values.getBinary(item));
             }
         };
     }

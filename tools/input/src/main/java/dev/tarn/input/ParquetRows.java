@@ -1,5 +1,9 @@
 package dev.tarn.input;
 
+import dev.hardwood.reader.ParquetReadException;
+import java.io.BufferedOutputStream;
+import java.io.OutputStream;
+import dev.hardwood.metadata.ColumnChunk;
 import static java.util.Objects.requireNonNull;
 
 import dev.hardwood.HardwoodContext;
@@ -26,21 +30,19 @@ import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads a Parquet file in batches of columns. The library's own row reader sizes its batches without regard to the
- * length of values, and runs out of memory on large ones. It serves only for a file with a repeated field outside any
- * list or map, whose values the column reader drops.
- */
+/** Reads a Parquet file in batches of columns. */
 final class ParquetRows implements ChunkReader<GenericRecord> {
     /** Logging forgets the level of a logger that nothing refers to. */
     private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
 
     static {
-        LIBRARY_LOG.setLevel(Level.WARNING);
+        LIBRARY_LOG.setLevel(Level.SEVERE);
     }
 
     /** The pool of daemon threads that decodes pages. Each keeps a buffer the size of a page. */
     private static final HardwoodContext DECODERS = HardwoodContext.create(Input.threads());
+
+    private static final int MAX_BATCH_ROWS = 2048;
 
     private final String name;
     private final long fileBytes;
@@ -49,29 +51,30 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     private final PandasIndex index;
     private final long rows;
     private final @Nullable ColumnReaders columns;
-    private final int batchRows;
-    private final @Nullable RowReader byRow;
     private long rowsRead;
 
     ParquetRows(String name, Path path, Columns known) throws IOException {
         this.name = name;
         fileBytes = Files.size(path);
         InputFile content = InputFile.of(path);
-        file = open(name, content);
+        file = withoutPadding(open(name, path, content), content);
         root = ParquetField.root(file);
         rows = rows(file);
         index = index(file, root, known);
-        batchRows = ParquetBatches.rows(file, content, DECODERS);
-        byRow = hasBareRepeatedField(file.getFileSchema().getRootNode()) ? file.rowReader() : null;
-        columns = rows == 0 || byRow != null
+        columns = rows == 0
                 ? null
                 : file.buildColumnReaders(ColumnProjection.all())
-                        .batchSize(batchRows)
+                        .batchSize(batchRows(file))
                         .build();
     }
 
-    private static ParquetFileReader open(String name, InputFile content) throws IOException {
-        ParquetFileReader file = ParquetFileReader.open(content, DECODERS);
+    private static ParquetFileReader open(String name, Path path, InputFile content) throws IOException {
+        ParquetFileReader file;
+        try {
+            file = ParquetFileReader.open(content, DECODERS);
+        } catch (ParquetReadException e) {
+            return ParquetFileReader.open(Fastparquet.mendEmpty(path, e).orElseThrow(() -> e), DECODERS);
+        }
         try {
             JoinedParquet.refuse(name, content, file.getFileMetaData());
             return file;
@@ -81,14 +84,32 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
         }
     }
 
-    private static boolean hasBareRepeatedField(SchemaNode node) {
-        if (!(node instanceof GroupNode group)) {
-            return false;
+    private static ParquetFileReader withoutPadding(ParquetFileReader file, InputFile content) throws IOException {
+        if (rows(file) == 0 || !Fastparquet.isPadded(content, file.getFileMetaData())) {
+            return file;
         }
-        boolean wraps = group.isList() || group.isMap();
-        return group.children().stream()
-                .anyMatch(child ->
-                        (!wraps && child.repetitionType() == RepetitionType.REPEATED) || hasBareRepeatedField(child));
+        Path copy = Files.createTempFile("tarn-input", null);
+        try (file;
+                OutputStream out = new BufferedOutputStream(Files.newOutputStream(copy))) {
+            Fastparquet.copyUnpadded(content, file.getFileMetaData(), DECODERS, out);
+            out.flush();
+            return ParquetFileReader.open(InputFile.of(copy), DECODERS);
+        } finally {
+            Files.delete(copy);
+        }
+    }
+
+    /** As many as make a chunk, in the group whose rows are largest. */
+    private static int batchRows(ParquetFileReader file) {
+        double rowBytes = 1;
+        for (RowGroup group : file.getFileMetaData().rowGroups()) {
+            double bytes = group.columns().stream()
+                    .map(ColumnChunk::metaData)
+                    .mapToDouble(column -> Math.max(column.totalUncompressedSize(), column.numValues() * Long.BYTES))
+                    .sum();
+            rowBytes = group.numRows() == 0 ? rowBytes : Math.max(rowBytes, bytes / group.numRows());
+        }
+        return Math.clamp((long) (CHUNK_BYTES / rowBytes), 1, MAX_BATCH_ROWS);
     }
 
     /** Some writers leave the file's own row count at 0. */
@@ -104,7 +125,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     }
 
     static long count(Path path) {
-        try (ParquetFileReader file = open(path.toString(), InputFile.of(path))) {
+        try (ParquetFileReader file = open(path.toString(), path, InputFile.of(path))) {
             return rows(file);
         } catch (IOException | RuntimeException e) {
             throw Source.unreadable(path.toString(), e);
@@ -112,21 +133,13 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     }
 
     static Schema schema(Path path, Columns known) throws IOException {
-        try (ParquetFileReader file = open("it", InputFile.of(path))) {
+        try (ParquetFileReader file = open("it", path, InputFile.of(path))) {
             return index(file, ParquetField.root(file), known).schema();
         }
     }
 
     @Override
-    public @Nullable Chunk<GenericRecord> next() {
-        if (byRow != null && byRow.hasNext()) {
-            List<Object> batch = new ArrayList<>();
-            while (batch.size() < batchRows && byRow.hasNext()) {
-                byRow.next();
-                batch.add(root.fromRow().apply(byRow));
-            }
-            return chunk(batch.size(), batch::get);
-        }
+    public @Nullable Chunk<GenericRecord> next() throws IOException {
         if (columns == null || !columns.nextBatch()) {
             if (rowsRead != rows) {
                 throw new TarnException(
@@ -157,8 +170,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
 
     @Override
     public void close() throws IOException {
-        try (file;
-                byRow) {
+        try (file) {
             if (columns != null) {
                 columns.close();
             }

@@ -71,6 +71,7 @@ final class Shape {
     private final Map<String, Shape> fields = new HashMap<>();
     private @Nullable Shape elements;
     private @Nullable Shape mapValues;
+    private boolean hasNull;
     // Where the field first appears, which orders the schema whatever the threads did.
     private Place first;
     private int position;
@@ -98,6 +99,7 @@ final class Shape {
 
     void add(JsonNode value, Place place) {
         if (value.isNull()) {
+            hasNull = true;
             return;
         }
         kinds.putIfAbsent(kindOf(value), place);
@@ -116,6 +118,7 @@ final class Shape {
             first = other.first;
             position = other.position;
         }
+        hasNull |= other.hasNull;
         other.kinds.forEach((kind, place) -> kinds.merge(kind, place, Comparators::min));
         if (other.elements != null) {
             elements().merge(other.elements);
@@ -125,6 +128,11 @@ final class Shape {
         }
         other.fields.forEach(
                 (name, shape) -> field(name, shape.first, shape.position).merge(shape));
+    }
+
+    boolean hasNullItem(String column) {
+        Shape field = fields.get(column);
+        return field != null && field.elements != null && field.elements.hasNull;
     }
 
     /** Columns whose values were guessed from text stay text, unless all the guesses agree. */

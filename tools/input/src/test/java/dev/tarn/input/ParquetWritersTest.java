@@ -24,6 +24,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Files as pandas, Polars, PyArrow and DuckDB write them. make_writers.py, beside them, has their content. */
 class ParquetWritersTest {
     @Test
+    void readsThePaddedPagesAndTheEmptyPartsOfFastparquet() {
+        Path padded = Path.of("src/test/resources/writers/padded.parquet");
+        List<Path> parts = List.of(padded, padded.resolveSibling("padded-empty.parquet"));
+
+        assertThat(Loaded.from(Loaded.keyedBy("id"), parts, null, null).rows().values())
+                .containsExactly("{'s':'a','c':'x'}", "{'s':null,'c':'y'}", "{'s':'','c':'x'}");
+    }
+
+    @Test
     void aDurationIsTheSameFromEveryWriter() {
         List<String> files = List.of(
                 "wait-pandas", "wait-polars", "wait-duckdb", "wait-seconds", "wait-spark", "wait-fastparquet-ns");

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that settle what CSV leaves open. */
+/** The options that settle what the files leave open. */
 final class CsvFlags {
     @Option(
             names = "--null",
@@ -27,7 +27,12 @@ final class CsvFlags {
     @Nullable
     Quotes quotes;
 
+    @Option(
+            names = "--null-items",
+            description = "Let the lists of floats or doubles that are new to the dataset hold nulls, at a byte for each item.")
+    boolean nullItems;
+
     InputOptions options(Consumer<String> notes) {
-        return new InputOptions(quotes, nulls, new Warnings(warning -> notes.accept("Warning: " + warning + ".")));
+        return new InputOptions(quotes, nulls, nullItems, new Warnings(warning -> notes.accept("Warning: " + warning + ".")));
     }
 }
