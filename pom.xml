@@ -35,6 +35,9 @@
     <module>clients/embedded</module>
     <module>clients/push</module>
     <module>clients/spark</module>
+    <module>clients/java-jar</module>
+    <module>clients/push-jar</module>
+    <module>clients/embedded-jar</module>
 
     <module>tools/input</module>
     <module>tools/local</module>
@@ -240,6 +243,86 @@
           <groupId>org.apache.maven.plugins</groupId>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+        </plugin>
+        <plugin>
+          <groupId>org.apache.maven.plugins</groupId>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
+          <executions>
+            <!-- The jars for applications rename their libraries alike, so they work together. Each sets a phase and its artifacts. -->
+            <execution>
+              <id>renamed</id>
+              <phase>none</phase>
+              <goals><goal>shade</goal></goals>
+              <configuration>
+                <createDependencyReducedPom>false</createDependencyReducedPom>
+                <filters>
+                  <filter>
+                    <artifact>*:*</artifact>
+                    <excludes>
+                      <exclude>META-INF/native-image/**</exclude>
+                      <exclude>META-INF/maven/**</exclude>
+                      <exclude>META-INF/proguard/**</exclude>
+                      <exclude>META-INF/services/**</exclude>
+                      <exclude>META-INF/versions/**</exclude>
+                      <exclude>META-INF/MANIFEST.MF</exclude>
+                      <exclude>META-INF/io.netty.versions.properties</exclude>
+                      <exclude>module-info.class</exclude>
+                      <exclude>**/*.proto</exclude>
+                      <exclude>common/message/**</exclude>
+                      <exclude>org/apache/kafka/clients/DefaultHostResolver.class</exclude>
+                    </excludes>
+                  </filter>
+                </filters>
+                <transformers>
+                  <transformer implementation="org.apache.maven.plugins.shade.resource.ApacheNoticeResourceTransformer"/>
+                </transformers>
+                <relocations>
+                  <relocation>
+                    <pattern>com.dynatrace</pattern>
+                    <shadedPattern>dev.tarn.shaded.com.dynatrace</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <pattern>com.fasterxml.jackson.dataformat</pattern>
+                    <shadedPattern>dev.tarn.shaded.com.fasterxml.jackson.dataformat</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <pattern>com.github.benmanes</pattern>
+                    <shadedPattern>dev.tarn.shaded.com.github.benmanes</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <pattern>com.google</pattern>
+                    <shadedPattern>dev.tarn.shaded.com.google</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <pattern>io.netty</pattern>
+                    <shadedPattern>dev.tarn.shaded.io.netty</shadedPattern>
+                  </relocation>
+                  <!-- Kafka's own would find a log node's old address in the JVM's cache. -->
+                  <relocation>
+                    <pattern>org.apache.kafka.clients.DefaultHostResolver</pattern>
+                    <shadedPattern>dev.tarn.client.write.LogNodeNames</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <pattern>org.apache.kafka</pattern>
+                    <shadedPattern>dev.tarn.shaded.org.apache.kafka</shadedPattern>
+                  </relocation>
+                  <!-- The application's Kafka must not take this one's version for its own. -->
+                  <relocation>
+                    <pattern>^(/?)kafka/kafka-version</pattern>
+                    <shadedPattern>$1dev/tarn/shaded/kafka-version</shadedPattern>
+                    <rawString>true</rawString>
+                  </relocation>
+                  <!-- A renamed Netty looks for its native libraries under its own prefix. -->
+                  <relocation>
+                    <pattern>^META-INF/native/(lib)?netty</pattern>
+                    <shadedPattern>META-INF/native/$1dev_tarn_shaded_netty</shadedPattern>
+                    <rawString>true</rawString>
+                  </relocation>
+                </relocations>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <groupId>com.diffplug.spotless</groupId>

@@ -8,13 +8,13 @@
     <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>tarn-embedded</artifactId>
+  <artifactId>tarn-embedded-plain</artifactId>
   <description>Holds a dataset in an application's own process</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.tarn</groupId>
-      <artifactId>tarn-client</artifactId>
+      <artifactId>tarn-client-plain</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -8,7 +8,7 @@
     <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>tarn-client</artifactId>
+  <artifactId>tarn-client-plain</artifactId>
   <description>The Java client</description>
 
   <properties>

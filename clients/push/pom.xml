@@ -8,7 +8,7 @@
     <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>tarn-push</artifactId>
+  <artifactId>tarn-push-plain</artifactId>
   <description>Writes a batch to the log as a new version</description>
 
   <properties>
@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tarn</groupId>
-      <artifactId>tarn-client</artifactId>
+      <artifactId>tarn-client-plain</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tarn</groupId>
-      <artifactId>tarn-client</artifactId>
+      <artifactId>tarn-client-plain</artifactId>
       <version>${project.version}</version>
       <!-- It is inside the jar. -->
       <optional>true</optional>
@@ -49,6 +49,23 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- The test runs these jars too, so they must be built. -->
+    <dependency>
+      <groupId>dev.tarn</groupId>
+      <artifactId>tarn-push</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.tarn</groupId>
+      <artifactId>tarn-embedded</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions>
+    </dependency>
   </dependencies>
 
   <build>
@@ -62,13 +79,11 @@
       </plugin>
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
-        <version>3.6.2</version>
         <executions>
           <execution>
+            <id>renamed</id>
             <phase>package</phase>
-            <goals><goal>shade</goal></goals>
             <configuration>
-              <createDependencyReducedPom>false</createDependencyReducedPom>
               <artifactSet>
                 <includes>
                   <include>dev.tarn:*</include>
@@ -80,58 +95,54 @@
                   <include>io.netty:*</include>
                 </includes>
               </artifactSet>
-              <filters>
+              <filters combine.children="append">
                 <filter>
-                  <artifact>*:*</artifact>
-                  <excludes>
-                    <exclude>dev/tarn/log/Kafka*</exclude>
-                    <exclude>META-INF/native-image/**</exclude>
-                    <exclude>META-INF/maven/**</exclude>
-                    <exclude>META-INF/proguard/**</exclude>
-                    <exclude>META-INF/services/**</exclude>
-                    <exclude>META-INF/versions/**</exclude>
-                    <exclude>META-INF/MANIFEST.MF</exclude>
-                    <exclude>META-INF/io.netty.versions.properties</exclude>
-                    <exclude>module-info.class</exclude>
-                    <exclude>**/*.proto</exclude>
-                  </excludes>
+                  <artifact>dev.tarn:tarn-log</artifact>
+                  <excludes><exclude>dev/tarn/log/Kafka*</exclude></excludes>
                 </filter>
               </filters>
-              <transformers>
-                <transformer implementation="org.apache.maven.plugins.shade.resource.ApacheNoticeResourceTransformer"/>
-              </transformers>
-              <relocations>
-                <relocation>
-                  <pattern>com.dynatrace</pattern>
-                  <shadedPattern>dev.tarn.shaded.com.dynatrace</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>com.fasterxml.jackson.dataformat</pattern>
-                  <shadedPattern>dev.tarn.shaded.com.fasterxml.jackson.dataformat</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>com.github.benmanes</pattern>
-                  <shadedPattern>dev.tarn.shaded.com.github.benmanes</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>com.google</pattern>
-                  <shadedPattern>dev.tarn.shaded.com.google</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>io.netty</pattern>
-                  <shadedPattern>dev.tarn.shaded.io.netty</shadedPattern>
-                </relocation>
-                <!-- A renamed Netty looks for its native libraries under its own prefix. -->
-                <relocation>
-                  <pattern>^META-INF/native/(lib)?netty</pattern>
-                  <shadedPattern>META-INF/native/$1dev_tarn_shaded_netty</shadedPattern>
-                  <rawString>true</rawString>
-                </relocation>
-              </relocations>
             </configuration>
           </execution>
         </executions>
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- The oldest releases that the jars work beside: the libraries that they share, and an application's own. -->
+      <id>tests</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>oldest</id>
+                <phase>package</phase>
+                <goals><goal>copy</goal></goals>
+                <configuration>
+                  <outputDirectory>${project.build.directory}/oldest</outputDirectory>
+                  <artifactItems>
+                    <item><groupId>org.apache.avro</groupId><artifactId>avro</artifactId><version>1.12.0</version></item>
+                    <item><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId><version>2.15.4</version></item>
+                    <item><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId><version>2.15.4</version></item>
+                    <item><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-annotations</artifactId><version>2.15.4</version></item>
+                    <item><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId><version>1.7.36</version></item>
+                    <item><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId><version>1.5.6-4</version></item>
+                    <item><groupId>io.micrometer</groupId><artifactId>micrometer-core</artifactId><version>1.12.13</version></item>
+                    <item><groupId>io.micrometer</groupId><artifactId>micrometer-commons</artifactId><version>1.12.13</version></item>
+                    <item><groupId>org.apache.kafka</groupId><artifactId>kafka-clients</artifactId><version>3.9.1</version></item>
+                    <item><groupId>io.netty</groupId><artifactId>netty-common</artifactId><version>4.1.118.Final</version></item>
+                    <item><groupId>io.netty</groupId><artifactId>netty-buffer</artifactId><version>4.1.118.Final</version></item>
+                    <item><groupId>io.netty</groupId><artifactId>netty-transport</artifactId><version>4.1.118.Final</version></item>
+                  </artifactItems>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tarn</groupId>
-      <artifactId>tarn-push</artifactId>
+      <artifactId>tarn-push-plain</artifactId>
       <version>${project.version}</version>
       <!-- It is inside the jar, so a job must not get it and its libraries a second time. -->
       <optional>true</optional>
@@ -49,7 +49,6 @@
       <plugin>
         <!-- Spark has its own versions of most of our libraries, and a job may have Tarn's client too. -->
         <artifactId>maven-shade-plugin</artifactId>
-        <version>3.6.2</version>
         <executions>
           <execution>
             <phase>package</phase>
@@ -78,6 +77,7 @@
                     <exclude>module-info.class</exclude>
                     <exclude>**/*.proto</exclude>
                     <exclude>common/message/**</exclude>
+                    <exclude>org/apache/kafka/clients/DefaultHostResolver.class</exclude>
                   </excludes>
                 </filter>
               </filters>
@@ -86,6 +86,11 @@
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ApacheNoticeResourceTransformer"/>
               </transformers>
               <relocations>
+                <!-- Kafka's own would find a log node's old address in the JVM's cache. -->
+                <relocation>
+                  <pattern>org.apache.kafka.clients.DefaultHostResolver</pattern>
+                  <shadedPattern>dev.tarn.spark.shaded.dev.tarn.client.write.LogNodeNames</shadedPattern>
+                </relocation>
                 <relocation>
                   <pattern>dev.tarn</pattern>
                   <shadedPattern>dev.tarn.spark.shaded.dev.tarn</shadedPattern>

@@ -26,7 +26,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tarn</groupId>
-      <artifactId>tarn-push</artifactId>
+      <artifactId>tarn-push-plain</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

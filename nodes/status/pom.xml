@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tarn</groupId>
-      <artifactId>tarn-client</artifactId>
+      <artifactId>tarn-client-plain</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

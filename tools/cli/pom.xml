@@ -39,13 +39,13 @@
     </dependency>
     <dependency>
       <groupId>dev.tarn</groupId>
-      <artifactId>tarn-push</artifactId>
+      <artifactId>tarn-push-plain</artifactId>
       <version>${project.version}</version>
     </dependency>
     <!-- The release has it for applications. -->
     <dependency>
       <groupId>dev.tarn</groupId>
-      <artifactId>tarn-embedded</artifactId>
+      <artifactId>tarn-embedded-plain</artifactId>
       <version>${project.version}</version>
       <scope>runtime</scope>
     </dependency>

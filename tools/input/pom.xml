@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tarn</groupId>
-      <artifactId>tarn-push</artifactId>
+      <artifactId>tarn-push-plain</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,5 +1,7 @@
 package dev.tarn.reader;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,58 +24,21 @@ import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The shaded jar, in a process of its own, against a secure cluster. */
+/** The jars for applications, in processes of their own, against a secure cluster. */
 class ReaderJarIT {
     private static final String JAR = System.getProperty("tarn.jar");
     private static final Path LIB = Path.of(System.getProperty("tarn.home"), "lib");
     private static final String DEPENDENCIES = "(avro|jackson-(core|databind|annotations)|slf4j-api|zstd-jni)-[0-9].*";
 
-    @Test
-    void itHasNoClassOrLibraryThatAnApplicationCouldHaveToo() throws IOException {
-        try (ZipFile jar = new ZipFile(JAR)) {
+    @ParameterizedTest
+    @ValueSource(strings = {"reader", "java-jar", "push-jar", "embedded-jar"})
+    void itHasNoClassOrLibraryThatAnApplicationCouldHaveToo(String module) throws IOException {
+        try (ZipFile jar = new ZipFile(jarOf(module))) {
             assertThat(jar.stream().filter(entry -> !entry.isDirectory()).map(ZipEntry::getName))
                     .filteredOn(name -> name.matches(".*\\.(class|so|jnilib|dll)|META-INF/services/.*"))
                     .isNotEmpty()
                     .allMatch(name -> name.matches("(META-INF/(services/|native/(lib)?))?dev.tarn.*"));
         }
-    }
-
-    /** Avro 1.12.0 brings Jackson 2.17, and these methods of a JsonNode came with 2.19. */
-    @Test
-    @KnownBug(value = "H109", failsWith = "the classes that need Jackson 2.19")
-    void itNeedsNoNewerJacksonThanAvroBrings() throws IOException {
-        assertThat(classesThatName(List.of(JAR), "valueStream|propertyStream|forEachEntry"))
-                .as("the classes that need Jackson 2.19")
-                .isEmpty();
-    }
-
-    /** Spring Boot 3 puts Netty 4.1 in the place of the client's. A renamed Netty has a prefix, and doesn't match. */
-    @Test
-    @KnownBug(value = "H109", failsWith = "the classes that need the application's Netty to be 4.2")
-    void theClientThatWritesNeedsNoNewerNettyThanSpringBoot3Has() throws IOException {
-        List<String> jars = classPath("tarn-(client|net)-.*");
-        assertThat(classesThatName(jars, "(?<!/)io/netty/channel/(MultiThreadIoEventLoopGroup|IoHandlerFactory)"))
-                .as("the classes that need the application's Netty to be 4.2")
-                .isEmpty();
-    }
-
-    /** Of Tarn's own. A class file has the names of the classes and methods that it uses as plain text. */
-    private static List<String> classesThatName(List<String> jars, String names) throws IOException {
-        Pattern pattern = Pattern.compile(names);
-        List<String> found = new ArrayList<>();
-        for (String path : jars) {
-            try (ZipFile jar = new ZipFile(path)) {
-                for (ZipEntry entry : Collections.list(jar.entries())) {
-                    if (entry.getName().matches("dev/tarn/(?!shaded/).*\\.class")
-                            && pattern.matcher(
-                                            new String(jar.getInputStream(entry).readAllBytes(), ISO_8859_1))
-                                    .find()) {
-                        found.add(entry.getName());
-                    }
-                }
-            }
-        }
-        return found;
     }
 
     @Test
@@ -95,6 +60,12 @@ class ReaderJarIT {
                     classPath(DEPENDENCIES + "|(netty|kafka-clients|protobuf|guava)-.*"),
                     cluster.file().toString(),
                     "with its own Netty");
+            assertReads(besideOldest("reader"), cluster.file().toString());
+
+            CommandResult writer = run(besideOldest("java-jar", "push-jar", "embedded-jar"), "Writer.java", cluster.file().toString(), dir.toString());
+            assertThat(writer.stdout())
+                    .as(writer.stderr())
+                    .contains("own Kafka 3.9.1", "resolver true", "pushed 2", "read 600", "embedded 600", "login true");
         }
     }
 
@@ -108,14 +79,29 @@ class ReaderJarIT {
         }
     }
 
-    private static void assertReads(List<String> classPath, String... arguments) {
+    private static List<String> besideOldest(String... modules) throws IOException {
+        try (Stream<Path> oldest = Files.list(Path.of("target/oldest"))) {
+            return Stream.concat(oldest.map(Path::toString), Stream.of(modules).map(ReaderJarIT::jarOf)).toList();
+        }
+    }
+
+    private static String jarOf(String module) {
+        String artifact = module.replace("-jar", "").replace("java", "client");
+        return "../" + module + "/target/" + Path.of(JAR).getFileName().toString().replace("reader", artifact);
+    }
+
+    private static CommandResult run(List<String> classPath, String program, String... arguments) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
                 String.join(File.pathSeparator, classPath),
-                "src/test/resources/Service.java"));
+                "src/test/resources/" + program));
         command.addAll(List.of(arguments));
-        CommandResult result = CommandRunner.run(new ProcessBuilder(command), "");
+        return CommandRunner.run(new ProcessBuilder(command), "");
+    }
+
+    private static void assertReads(List<String> classPath, String... arguments) {
+        CommandResult result = run(classPath, "Service.java", arguments);
         boolean epoll = System.getProperty("os.name").equals("Linux")
                 && System.getProperty("os.arch").equals("amd64");
         assertThat(result.stdout())

@@ -172,7 +172,7 @@ public final class KafkaClients {
         Map<String, Object> settings = new HashMap<>();
         ExistingKafka existing = cluster.kafka();
         if (existing != null) {
-            settings.putAll(existing.properties());
+            settings.putAll(KafkaProperties.resolve(existing.properties()));
             settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, existing.bootstrap());
             return settings;
         }

@@ -22,8 +22,6 @@ final class HostNames extends AddressResolverGroup<InetSocketAddress> {
     /** A connection has one look-up under way at most, which bounds the threads. */
     private static final Executor THREADS = Executors.newCachedThreadPool(new DaemonThreads("tarn-dns"));
 
-    private static final int SPELLINGS = 32;
-
     private final Lookup lookup;
 
     /** May block. */
@@ -54,24 +52,8 @@ final class HostNames extends AddressResolverGroup<InetSocketAddress> {
         }.asAddressResolver();
     }
 
-    /**
-     * The JVM keeps an answer for 30 s, which would hide a node that has returned at a new address, and an application's
-     * settings are not Tarn's to change. But it keeps each spelling apart, and host names ignore case. So each second has its own.
-     */
     static InetAddress current(Lookup lookup, String host, long second) throws UnknownHostException {
-        char[] spelling = host.toCharArray();
-        int flips = Math.floorMod(second, SPELLINGS);
-        for (int i = 0; i < spelling.length; i++) {
-            if (Ascii.isLowerCase(spelling[i])) {
-                spelling[i] = flips % 2 == 1 ? Ascii.toUpperCase(spelling[i]) : spelling[i];
-                flips /= 2;
-            }
-        }
-        try {
-            return lookup.addressOf(new String(spelling));
-        } catch (UnknownHostException mayMindCase) {
-            return lookup.addressOf(host);
-        }
+        return FreshNames.lookUp(lookup::addressOf, host, second);
     }
 
     private void lookUp(String host, Promise<InetAddress> address) {

@@ -254,9 +254,9 @@ public final class RowWrites {
         }
         if (row instanceof Row.Json json) {
             ObjectNode rest = JsonNodeFactory.instance.objectNode();
-            json.fields().forEachEntry((name, cell) -> {
-                if (!apart.contains(spelling(name))) {
-                    rest.set(name, cell);
+            json.fields().properties().forEach(cell -> {
+                if (!apart.contains(spelling(cell.getKey()))) {
+                    rest.set(cell.getKey(), cell.getValue());
                 }
             });
             return new Row.Json(rest);

@@ -1,5 +1,6 @@
 package dev.tarn.protocol.config;
 
+import com.google.common.collect.Streams;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
 import java.util.List;
@@ -42,10 +43,10 @@ record Settings(JsonNode table, String label) {
     /** An optional array of texts. */
     List<String> list(String key) {
         JsonNode value = table.path(key);
-        if (table.has(key) && !(value.isArray() && value.valueStream().allMatch(JsonNode::isTextual))) {
+        if (table.has(key) && !(value.isArray() && Streams.stream(value).allMatch(JsonNode::isTextual))) {
             throw wrong(key, "a list of texts in quotes");
         }
-        return value.valueStream().map(JsonNode::asText).toList();
+        return Streams.stream(value).map(JsonNode::asText).toList();
     }
 
     String name(String key) {
@@ -78,7 +79,9 @@ record Settings(JsonNode table, String label) {
             throw new IllegalArgumentException(label + " needs a table for \"" + key + "\"");
         }
         ImmutableMap.Builder<String, String> texts = ImmutableMap.builder();
-        table.path(key).forEachEntry((name, value) -> {
+        table.path(key).properties().forEach(entry -> {
+            String name = entry.getKey();
+            JsonNode value = entry.getValue();
             if (!value.isValueNode()) {
                 throw new IllegalArgumentException(
                         label + " needs a plain value for " + key + "." + name + "; put a name with dots in quotes");

@@ -1,0 +1,70 @@
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.RecordWrite;
+import dev.tarn.client.Session;
+import dev.tarn.client.TarnClient;
+import dev.tarn.embedded.EmbeddedOptions;
+import dev.tarn.embedded.EmbeddedReader;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.shaded.org.apache.kafka.clients.ClientUtils;
+import dev.tarn.shaded.org.apache.kafka.clients.admin.Admin;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.utils.AppInfoParser;
+
+/** An application that writes, pushes and embeds, beside its own older Kafka and Netty. */
+class Writer {
+    public static void main(String[] args) throws Exception {
+        System.out.println("own Kafka " + AppInfoParser.getVersion());
+        byte[] connects = ClientUtils.class.getResourceAsStream("ClientUtils.class").readAllBytes();
+        System.out.println("resolver " + new String(connects, StandardCharsets.ISO_8859_1).contains("LogNodeNames"));
+        try (TarnClient tarn = TarnClient.connect(Path.of(args[0]), "east")) {
+            await(tarn.admin().createDataset(DatasetSpec.newBuilder().setName("blobs").setPartitions(1).build(), null));
+            PushJob job = await(PushJob.begin(tarn, "blobs", AsOf.NOW, 0));
+            var task = job.newTask(1 << 20);
+            task.put(new byte[] {1}, new byte[10]);
+            task.put(new byte[] {2}, new byte[10]);
+            System.out.println("pushed " + await(job.commit(List.of(await(task.finish())))).keys());
+
+            Session session = new Session();
+            RecordWrite write = RecordWrite.put(600, Map.of("age", 600, "bio", "long enough to compress ".repeat(50)));
+            await(tarn.records("people").writeAsync(List.of(write), session)).requireSaved();
+            var read = tarn.records("people").getAll(List.of(600), ReadOptions.in(session));
+            System.out.println("read " + read.values().get(0).get("age"));
+
+            var options = EmbeddedOptions.of("people", Path.of(args[1], "copy")).withMeters(new SimpleMeterRegistry());
+            try (EmbeddedReader reader = EmbeddedReader.open(tarn, options, Duration.ofMinutes(1))) {
+                read = reader.records().getAll(List.of(600), ReadOptions.in(session));
+                System.out.println("embedded " + read.values().get(0).get("age"));
+            }
+        }
+        logIn(Path.of(args[1], "secret.properties"));
+    }
+
+    /** With the manual's properties for an existing Kafka. Making the client loads each class that they name. */
+    @SuppressWarnings("unchecked")
+    private static void logIn(Path secret) throws Exception {
+        Files.writeString(
+                secret, "jaas=org.apache.kafka.common.security.scram.ScramLoginModule required username=a password=b;");
+        var resolve = Class.forName("dev.tarn.log.KafkaProperties").getDeclaredMethod("resolve", Map.class);
+        resolve.setAccessible(true);
+        Map<String, String> given = Map.of(
+                "bootstrap.servers", "127.0.0.1:" + new java.net.ServerSocket(0).getLocalPort(),
+                "security.protocol", "SASL_PLAINTEXT",
+                "sasl.mechanism", "SCRAM-SHA-512",
+                "config.providers", "file",
+                "config.providers.file.class", "org.apache.kafka.common.config.provider.FileConfigProvider",
+                "sasl.jaas.config", "${file:" + secret + ":jaas}");
+        Admin.create(new HashMap<>((Map<String, Object>) resolve.invoke(null, given))).close(Duration.ZERO);
+        System.out.println("login true");
+    }
+}

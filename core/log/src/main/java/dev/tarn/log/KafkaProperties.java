@@ -1,0 +1,26 @@
+package dev.tarn.log;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+
+/** A user's properties name Kafka's classes, such as its login modules, and the jars for applications rename those. */
+final class KafkaProperties {
+    private static final String ACTUAL = KafkaException.class.getPackageName() + ".";
+    /** In pieces, or the build would rename it too. */
+    private static final String WRITTEN = String.join(".", "org", "apache", "kafka", "common", "");
+
+    private KafkaProperties() {}
+
+    /** A secret that a provider supplies may name a class too. */
+    static Map<String, Object> resolve(Map<String, String> given) {
+        return renamed(Threads.withOwnClassLoader(() -> new AbstractConfig(new ConfigDef(), renamed(given), false))
+                .originals());
+    }
+
+    private static Map<String, Object> renamed(Map<String, ?> properties) {
+        return Maps.transformValues(properties, value -> value.toString().replace(WRITTEN, ACTUAL));
+    }
+}
