@@ -1,5 +1,8 @@
 package dev.tarn.cli;
 
+import com.google.common.primitives.Longs;
+import java.net.InetSocketAddress;
+import com.sun.net.httpserver.HttpServer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -94,6 +97,33 @@ class IngestIT {
                         .get("messages")
                         .asInt())
                 .isEqualTo(5);
+    }
+
+    @Test
+    void followsTheSchemasOfARegistryAndDeletesByBinaryKeys() throws Exception {
+        String name = create("ingest-registry");
+        String wider = SCHEMA.replace("}]", "}, {\"name\": \"m\", \"type\": \"int\"}]");
+        HttpServer registry = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            String schema = exchange.getRequestURI().getPath().equals("/schemas/ids/1") ? SCHEMA : wider;
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(Output.object().put("schema", schema).toString().getBytes(UTF_8));
+            exchange.close();
+        });
+        for (byte[] value : new byte[][] {{0, 0, 0, 0, 1, 2, 2}, {0, 0, 0, 0, 2, 4, 4, 14}, {0, 0, 0, 0, 1, 6, 6}}) {
+            producer.send(new ProducerRecord<>(name, Longs.toByteArray(value[5] / 2), value));
+        }
+        producer.send(new ProducerRecord<>(name, Longs.toByteArray(1), null)).get();
+
+        registry.start();
+        try {
+            cluster.tarn(ingest(name, "--once", "--replace", "--schema-registry", "http://127.0.0.1:" + registry.getAddress().getPort()));
+        } finally {
+            registry.stop(0);
+        }
+
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(Exports.rows(cluster, name))
+                        .containsExactly("{'id':2,'n':2,'m':7}", "{'id':3,'n':3,'m':null}"));
     }
 
     @Test

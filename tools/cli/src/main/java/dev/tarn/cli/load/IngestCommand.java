@@ -1,5 +1,6 @@
 package dev.tarn.cli.load;
 
+import dev.tarn.input.kafka.SchemaRegistry;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -49,6 +50,13 @@ public final class IngestCommand extends Subcommand {
     List<Path> avro = new ArrayList<>();
 
     @Option(
+            names = "--schema-registry",
+            paramLabel = "URL[,...]",
+            description = "Values are Avro, and name their schemas in this registry. New fields are added to the dataset.")
+    @Nullable
+    String registry;
+
+    @Option(
             names = "--consumer-config",
             paramLabel = "FILE",
             description = "Properties for Kafka's consumer, such as group.id or security settings.")
@@ -81,7 +89,7 @@ public final class IngestCommand extends Subcommand {
 
     @Option(
             names = "--keys",
-            paramLabel = "text|json",
+            paramLabel = "text|json|long|avro",
             description = "How a message's key names a row. Default: as the messages with key columns show.")
     Ingest.@Nullable KeyFormat keys;
 
@@ -111,10 +119,18 @@ public final class IngestCommand extends Subcommand {
         for (Path file : avro) {
             schemas.add(Schemas.parse(TextFile.read(file)));
         }
+        String urls = registry;
+        if (urls != null && !avro.isEmpty()) {
+            throw wrongUsage("Give --avro or --schema-registry, not both");
+        }
+        if (urls == null && keys == Ingest.KeyFormat.AVRO) {
+            throw wrongUsage("--keys avro needs --schema-registry");
+        }
+        Map<String, String> settings = consumerSettings();
         Ingest.Options options = new Ingest.Options(
                 topic,
-                consumerSettings(),
-                schemas,
+                settings,
+ schemas, urls == null ? null : checkUsage(() -> new SchemaRegistry(urls, settings)),
                 keys,
                 checkUsage(writes::rules),
                 grownAt,

@@ -63,7 +63,7 @@ final class AvroValues {
     private TarnException misfit(byte[] value, boolean longer, List<Exception> failures) {
         if (longer) {
             return new OptionNeeded("bytes are left over after the fields of the Avro schema. If a producer has added a"
-                    + " field, add its schema with another --avro. Values with a schema registry's prefix can't be read"
+                    + " field, add its schema with another --avro. For values with a schema registry's prefix, give --schema-registry instead"
                     + IF_DAMAGED);
         }
         List<Fault> faults =

@@ -1,5 +1,8 @@
 package dev.tarn.input.kafka;
 
+import java.util.Set;
+import java.util.Map;
+import org.apache.avro.Schema;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -76,6 +79,24 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable
                     throw e;
                 }
                 LOG.warn("A message doesn't fit, but the schema may be old. Waiting: {}", e.getMessage());
+            }
+        }
+    }
+
+    /** Another process of the group may register the same schema at this moment, and the controllers may be away. */
+    @Override
+    public void adopt(Schema producers) {
+        while (true) {
+            SchemaPlan plan = SchemaPlan.forWrites(dataset(), options.rules(), () -> Map.of(producers, "its schema doesn't fit the dataset"));
+            try {
+                plan.register(client.admin());
+                return;
+            } catch (TarnException e) {
+                if (!Set.of(ErrorCode.CONFLICT, ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN).contains(e.code())) {
+                    throw e;
+                }
+                LOG.warn("A producer's new schema isn't registered yet. Trying again: {}", e.getMessage());
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
             }
         }
     }

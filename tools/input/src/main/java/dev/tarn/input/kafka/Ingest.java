@@ -36,7 +36,11 @@ public final class Ingest {
     /** How a message's key names a row. */
     public enum KeyFormat {
         TEXT,
-        JSON
+        JSON,
+        /** Big-endian, as Kafka's LongSerializer and IntegerSerializer write it. */
+        LONG,
+        /** In the schema registry's wire format. */
+        AVRO
     }
 
     /** Where producers began to use a topic's new partitions: an offset for each partition that it then had. */
@@ -47,6 +51,7 @@ public final class Ingest {
      *
      * @param consumer Kafka's settings, {@code bootstrap.servers} among them
      * @param avroSchemas those that the values may have; none for JSON
+     * @param registry null unless the values name their schemas in it
      * @param keys null to learn it from the messages
      * @param grownAt in their order
      * @param skipBad whether to pass over a message that doesn't fit, rather than stop at it
@@ -60,6 +65,7 @@ public final class Ingest {
             String topic,
             Map<String, String> consumer,
             List<Schema> avroSchemas,
+            @Nullable SchemaRegistry registry,
             @Nullable KeyFormat keys,
             WriteRules rules,
             List<Switch> grownAt,

@@ -1,5 +1,9 @@
 package dev.tarn.input.kafka;
 
+import static java.util.function.Predicate.not;
+import java.util.Set;
+import java.util.Optional;
+import dev.tarn.push.write.OptionNeeded;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.protocol.ErrorCode;
@@ -28,16 +32,18 @@ final class MessageDecoder {
     interface Neighbours extends BiConsumer<ConsumerRecord<byte[], byte[]>, Consumer<ConsumerRecord<byte[], byte[]>>> {}
 
     private final @Nullable AvroValues avro;
+    private final @Nullable RegistryAvro registered;
     private final MessageKeys keys;
     private final Neighbours neighbours;
     private RowWrites writes;
     private boolean lookedAround;
 
-    /** With schemas, values are plain Avro binary; without, JSON objects. */
-    MessageDecoder(RowWrites writes, List<Schema> avroSchemas, @Nullable KeyFormat keyFormat, Neighbours neighbours) {
+    /** With schemas, values are plain Avro binary. With neither those nor a registry, they are JSON objects. */
+    MessageDecoder(RowWrites writes, List<Schema> avroSchemas, @Nullable SchemaRegistry registry, @Nullable KeyFormat keyFormat, Neighbours neighbours) {
         this.writes = writes;
         this.avro = avroSchemas.isEmpty() ? null : new AvroValues(avroSchemas);
-        this.keys = new MessageKeys(keyFormat);
+        this.registered = registry == null ? null : new RegistryAvro(registry);
+        this.keys = new MessageKeys(keyFormat, registered);
         this.neighbours = neighbours;
     }
 
@@ -51,12 +57,22 @@ final class MessageDecoder {
      * @param onlyKnown whether the fields that the dataset lacks are left out
      */
     boolean hasUnfitSchema(ConsumerRecord<byte[], byte[]> message, boolean onlyKnown) {
-        KnownFields known = avro == null ? null : knownFields(message);
-        if (avro == null || known == null) {
+        KnownFields known = knownFields(message);
+        if (known == null || !((onlyKnown ? known.row() : parse(message)) instanceof Row.Avro(GenericRecord row))) {
             return false;
         }
-        GenericRecord row = onlyKnown ? ((Row.Avro) known.row()).fields() : avro.read(message.value());
         return !writes.takes(row.getSchema());
+    }
+
+    /** The registry's schema of a sound value, unless it is a known one. Any fault is left for {@link #decode} to report. */
+    Optional<Schema> newSchema(ConsumerRecord<byte[], byte[]> message, Set<Schema> known) {
+        try {
+            return registered == null || message.value() == null || known.contains(registered.schema(message.value()))
+                    ? Optional.empty()
+                    : Optional.of(((Row.Avro) parse(message)).fields().getSchema()).filter(not(known::contains));
+        } catch (TarnException fault) {
+            return Optional.empty();
+        }
     }
 
     /** Null if the message has no row, or the dataset no schema. */
@@ -66,7 +82,7 @@ final class MessageDecoder {
             return null;
         }
         try {
-            return KnownFields.of(parse(message.value()), codec().schemas().newestRow(), writes::steers);
+            return KnownFields.of(parse(message), codec().schemas().newestRow(), writes::steers);
         } catch (TarnException garbage) {
             return null;
         }
@@ -85,7 +101,7 @@ final class MessageDecoder {
             Limits.checkValue(message.value());
             return List.of(Change.put(messageKey(message), message.value()));
         }
-        return decode(message, parse(message.value()));
+        return decode(message, parse(message));
     }
 
     private List<Change> decode(ConsumerRecord<byte[], byte[]> message, Row row) {
@@ -127,9 +143,20 @@ final class MessageDecoder {
         }
     }
 
-    private Row parse(byte[] value) {
+    private Row parse(ConsumerRecord<byte[], byte[]> message) {
+        byte[] value = message.value();
+        if (registered != null) {
+            if (message.headers().lastHeader("__value_schema_id") != null) {
+                throw new OptionNeeded("the message names its schema in a header, which can't be read. Give that schema with --avro");
+            }
+            return new Row.Avro(registered.readRow(value));
+        }
         if (avro != null) {
             return new Row.Avro(avro.read(value));
+        }
+        if (RegistryAvro.hasPrefix(value)) {
+            throw new OptionNeeded("the value is not JSON, and starts like Avro from a schema registry. Add"
+                    + " --schema-registry URL. If this message is damaged, move the group past it with Kafka's tools");
         }
         JsonNode row = Json.parse(value);
         if (!row.isObject()) {

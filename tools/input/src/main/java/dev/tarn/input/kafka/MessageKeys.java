@@ -1,5 +1,9 @@
 package dev.tarn.input.kafka;
 
+import dev.tarn.records.Typed;
+import org.apache.avro.generic.GenericRecord;
+import java.util.List;
+import java.math.BigInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class MessageKeys {
     private static final CharMatcher BINARY = CharMatcher.inRange('\0', '\10');
 
+    private static final List<KeyFormat> BINARY_FORMATS = List.of(KeyFormat.LONG, KeyFormat.AVRO);
+    private static final String ADD_KEYS = "--keys json, --keys text, --keys long or --keys avro";
+
+    private final @Nullable RegistryAvro registered;
     private final @Nullable KeyFormat given;
     /** What keys that can be read in two ways have turned out to be. */
     private @Nullable KeyFormat learned;
@@ -37,7 +45,8 @@ final class MessageKeys {
         }
     }
 
-    MessageKeys(@Nullable KeyFormat given) {
+    MessageKeys(@Nullable KeyFormat given, @Nullable RegistryAvro registered) {
+        this.registered = registered;
         this.given = given;
     }
 
@@ -51,10 +60,19 @@ final class MessageKeys {
             return;
         }
         Readings readings = read(messageKey, codec);
+        if (learned == null && !Arrays.equals(readings.text, rowKey) && !Arrays.equals(readings.json, rowKey)) {
+            learned = BINARY_FORMATS.stream()
+                    .filter(format -> names(rowKey, format, messageKey, codec))
+                    .findFirst()
+                    .orElse(null);
+        }
         if (readings.doubtful && learned == null) {
             learned = Arrays.equals(readings.text, rowKey) ? KeyFormat.TEXT : KeyFormat.JSON;
         }
-        if (!Arrays.equals(choose(readings, learned), rowKey)) {
+        boolean named = learned != null && BINARY_FORMATS.contains(learned)
+                ? names(rowKey, learned, messageKey, codec)
+                : Arrays.equals(choose(readings, learned), rowKey);
+        if (!named) {
             stranger = show(messageKey) + " for the row " + codec.toJson(rowKey);
         }
     }
@@ -64,14 +82,17 @@ final class MessageKeys {
         if (stranger != null) {
             throw new OptionNeeded(
                     "the write would miss its row if this topic's message keys are not the key columns, and it has "
-                            + stranger + ". If that was a stray message, add --keys text or --keys json");
+                            + stranger + ". If that was a stray message, add " + ADD_KEYS);
+        }
+        KeyFormat format = given != null ? given : learned;
+        if (format != null && BINARY_FORMATS.contains(format)) {
+            return fromBinary(format, messageKey, codec);
         }
         Readings readings = read(messageKey, codec);
-        KeyFormat format = given != null ? given : learned;
-        if (readings.doubtful && format == null) {
+        if (format == null && (readings.doubtful || (choose(readings, null) == null && looksBinary(messageKey)))) {
             throw new OptionNeeded(
                     "the message's key " + show(messageKey) + " may be JSON or binary rather than the key's own"
-                            + " text, and no message near it shows which. Add --keys json or --keys text");
+                            + " text, and no message near it shows which. Add " + ADD_KEYS);
         }
         byte[] key = choose(readings, format);
         if (key != null) {
@@ -79,6 +100,35 @@ final class MessageKeys {
         }
         // For the codec's own reason.
         return format == KeyFormat.JSON ? fromJson(Json.parse(messageKey), codec) : fromText(messageKey, codec);
+    }
+
+    private boolean names(byte[] rowKey, KeyFormat format, byte[] messageKey, KeyCodec codec) {
+        return Arrays.equals(orNull(() -> fromBinary(format, messageKey, codec)), rowKey);
+    }
+
+    private byte[] fromBinary(KeyFormat format, byte[] messageKey, KeyCodec codec) {
+        if (format == KeyFormat.LONG) {
+            if (!hasNumbersLength(messageKey)) {
+                throw invalid("the message's key has " + messageKey.length + " bytes, and a binary number has 8 or 4");
+            }
+            return codec.fromText(new BigInteger(messageKey).toString());
+        }
+        if (registered == null) {
+            throw new OptionNeeded("--keys avro needs --schema-registry");
+        }
+        Object key = registered.read(messageKey);
+        return key instanceof GenericRecord columns
+                ? codec.fromRow(columns)
+                : codec.fromJava(new Typed(registered.schema(messageKey), key));
+    }
+
+    private static boolean hasNumbersLength(byte[] messageKey) {
+        return messageKey.length == Long.BYTES || messageKey.length == Integer.BYTES;
+    }
+
+    private static boolean looksBinary(byte[] messageKey) {
+        return (hasNumbersLength(messageKey) || RegistryAvro.hasPrefix(messageKey))
+                && (!Utf8.isWellFormed(messageKey) || CharMatcher.javaIsoControl().matchesAnyOf(new String(messageKey, UTF_8)));
     }
 
     private static byte @Nullable [] choose(Readings readings, @Nullable KeyFormat format) {

@@ -1,5 +1,8 @@
 package dev.tarn.input.kafka;
 
+import com.google.common.collect.Sets;
+import org.apache.avro.Schema;
+import java.util.Set;
 import com.google.common.base.Ascii;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
@@ -28,6 +31,9 @@ final class Screen {
 
         /** Waits until {@link #dataset} has all schemas from before the partition reached the offset that it returns. */
         long catchUp(int partition);
+
+        /** Adds a producer's new fields to {@link #dataset}. */
+        void adopt(Schema producers);
     }
 
     private final Ingest.Options options;
@@ -37,6 +43,7 @@ final class Screen {
     /** By partition, what {@link Schemas#catchUp} last returned. */
     private final Map<Integer, Long> knownBelow = new HashMap<>();
 
+    private final Set<Schema> adopted = Sets.newIdentityHashSet();
     private int shownSchema;
     private boolean warnedOfUnknown;
     private long messages;
@@ -48,7 +55,7 @@ final class Screen {
         ordered = !dataset.getSpec().getOrderBy().isEmpty();
         shownSchema = DatasetCodec.of(dataset).schemas().currentId();
         decoder = new MessageDecoder(
-                new RowWrites(dataset, options.rules()), options.avroSchemas(), options.keys(), neighbours);
+                new RowWrites(dataset, options.rules()), options.avroSchemas(), options.registry(), options.keys(), neighbours);
     }
 
     Ingest.Counts counts(long writes) {
@@ -66,6 +73,12 @@ final class Screen {
 
     /** Empty if the message is skipped. */
     List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
+        if (!options.ignoreUnknown() || shownSchema == 0) {
+            decoder.newSchema(message, adopted).ifPresent(schema -> {
+                locating(message, () -> schemas.adopt(schema));
+                adopted.add(schema);
+            });
+        }
         useNewestSchemas();
         refuseTombstoneAmongSets(message);
         List<Change> changes;

@@ -87,7 +87,7 @@ class MessageDecoderTest {
     private MessageDecoder decoder(KeyFormat keys) {
         return new MessageDecoder(
                 new RowWrites(DATASET, WriteRules.WHOLE_ROWS),
-                List.of(),
+                List.of(), null,
                 keys,
                 (_, action) -> neighbours.forEach(action));
     }

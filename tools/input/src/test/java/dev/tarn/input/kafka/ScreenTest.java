@@ -34,6 +34,7 @@ class ScreenTest implements Screen.Schemas {
             Map.of(),
             List.of(),
             null,
+            null,
             new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, null),
             List.of(),
             true,
@@ -259,7 +260,7 @@ class ScreenTest implements Screen.Schemas {
                 .build();
         WriteRules merge = WriteRules.of(true, false, false, List.of(), List.of(), 0, null, null, null);
         var merging =
-                new Ingest.Options("t", Map.of(), List.of(), null, merge, List.of(), true, true, false, false, false);
+                new Ingest.Options("t", Map.of(), List.of(), null, null, merge, List.of(), true, true, false, false, false);
         var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
         assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}).decode(tombstone))
                 .hasMessageContaining("merged after it");
@@ -312,7 +313,7 @@ class ScreenTest implements Screen.Schemas {
         Dataset dataset = builder.build();
         return new Screen(
                 new Ingest.Options(
-                        "t", Map.of(), avro, null, rules, List.of(), true, ignoreUnknown, false, false, false),
+                        "t", Map.of(), avro, null, null, rules, List.of(), true, ignoreUnknown, false, false, false),
                 dataset,
                 new Screen.Schemas() {
                     @Override
@@ -321,7 +322,10 @@ class ScreenTest implements Screen.Schemas {
                     }
 
                     @Override
-                    public long catchUp(int partition) {
+public void adopt(Schema producers) { throw new AssertionError("Only a registry brings schemas"); }
+
+@Override
+public long catchUp(int partition) {
                         return 10;
                     }
                 },
@@ -334,7 +338,10 @@ class ScreenTest implements Screen.Schemas {
     }
 
     @Override
-    public long catchUp(int partition) {
+public void adopt(Schema producers) { throw new AssertionError("Only a registry brings schemas"); }
+
+@Override
+public long catchUp(int partition) {
         return 10L * ++catchUps;
     }
 

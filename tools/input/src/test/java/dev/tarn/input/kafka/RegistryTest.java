@@ -1,0 +1,160 @@
+package dev.tarn.input.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.sun.net.httpserver.HttpServer;
+import dev.tarn.input.kafka.Ingest.KeyFormat;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.write.Change;
+import dev.tarn.push.write.WriteRules;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.avro.Schema;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RegistryTest implements Screen.Schemas {
+    private static final String ROW = "{'type':'record','name':'R','fields':[{'name':'id','type':'long'}%s]}";
+    private static final String N = ",{'name':'n','type':'int'}";
+    private static final Map<String, String> ENTRIES = Map.of(
+            "/schemas/ids/1", entry(ROW.formatted(N), ""),
+            "/schemas/ids/2",
+                    entry(
+                            ROW.formatted(N + ",{'name':'tier','type':'Tier'}"),
+                            ",'references':[{'name':'Tier','subject':'a/b','version':4}]"),
+            "/subjects/a%2Fb/versions/4", entry("{'type':'enum','name':'Tier','symbols':['LOW','HIGH']}", ""),
+            "/schemas/ids/3", entry(ROW.formatted(",{'name':'n','type':'boolean'}"), ""),
+            "/schemas/ids/4", entry("syntax = proto3;", ",'schemaType':'PROTOBUF'"),
+            "/schemas/ids/5", entry("'long'", ""),
+            "/schemas/ids/6", entry(ROW.formatted(""), ""));
+
+    private final AtomicInteger failuresLeft = new AtomicInteger();
+    private HttpServer server;
+    private Map<String, String> settings = Map.of("basic.auth.user.info", "a:b");
+    private Dataset dataset = Dataset.newBuilder()
+            .setSpec(DatasetSpec.newBuilder().setName("test").addKeyColumns("id"))
+            .build();
+
+    @BeforeEach
+    void start() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            String entry = ENTRIES.get(exchange.getRequestURI().getRawPath());
+            boolean known = "Basic YTpi".equals(exchange.getRequestHeaders().getFirst("Authorization"));
+            exchange.sendResponseHeaders(failuresLeft.getAndDecrement() > 0 ? 503 : !known ? 401 : entry == null ? 404 : 200, 0);
+            exchange.getResponseBody().write(String.valueOf(entry).getBytes(UTF_8));
+            exchange.close();
+        });
+        server.start();
+    }
+
+    @AfterEach
+    void stop() {
+        server.stop(0);
+    }
+
+    @Test
+    void theDatasetFollowsTheProducersSchemasThroughAnOutage() {
+        Screen screen = screen(null, false);
+        assertThat(keyOf(screen, null, framed(1, 14, 2))).isEqualTo("7");
+        failuresLeft.set(1);
+
+        assertThat(keyOf(screen, null, framed(2, 16, 2, 2))).isEqualTo("8");
+
+        assertThat(dataset.getSchemasList()).hasSize(2).last().asString().contains("tier", "HIGH");
+        assertThat(screen.decode(message(null, framed(1, 18, 2)))).extracting(Change::kind).containsExactly(Change.Kind.PUT);
+    }
+
+    @Test
+    void newFieldsAreLeftOutIfAsked() {
+        Screen screen = screen(null, true);
+        assertThat(keyOf(screen, null, framed(1, 14, 2))).isEqualTo("7");
+        assertThat(keyOf(screen, null, framed(2, 16, 2, 2))).isEqualTo("8");
+        assertThat(dataset.getSchemasList()).hasSize(1);
+    }
+
+    @Test
+    void onlyADamagedMessageIsSkippedAndItLeavesNoSchema() {
+        Screen screen = screen(null, false);
+        failuresLeft.set(100);
+        assertThatThrownBy(() -> keyOf(screen, null, framed(1, 14, 2))).hasMessageContaining("doesn't answer");
+        failuresLeft.set(0);
+        assertThat(keyOf(screen, null, framed(1, 14, 2))).isEqualTo("7");
+
+        assertThat(screen.decode(message(null, framed(2, 14)))).isEmpty();
+        assertThat(screen.decode(message(null, "junk".getBytes(UTF_8)))).isEmpty();
+        assertThat(dataset.getSchemasList()).hasSize(1);
+        assertThatThrownBy(() -> keyOf(screen, null, framed(3, 14, 1))).hasMessageContainingAll("offset 0", "'n'");
+        assertThatThrownBy(() -> keyOf(screen, null, framed(4, 14))).hasMessageContaining("PROTOBUF");
+        assertThatThrownBy(() -> keyOf(screen, null, framed(9, 14))).hasMessageContaining("status 404");
+        ConsumerRecord<byte[], byte[]> byHeader = message(null, new byte[] {14, 2});
+        byHeader.headers().add("__value_schema_id", new byte[17]);
+        assertThatThrownBy(() -> screen.decode(byHeader)).hasMessageContaining("in a header");
+        settings = Map.of();
+        assertThatThrownBy(() -> keyOf(screen(null, false), null, framed(1, 14, 2)))
+                .hasMessageContaining("basic.auth.user.info");
+    }
+
+    @Test
+    void aTombstonesBinaryKeyIsLearnedOrNamedAndNeverSkipped() {
+        assertThat(keyOf(screen(null, false), null, framed(1, 14, 2))).isEqualTo("7");
+        for (byte[] key : List.of(Longs.toByteArray(-7), Ints.toByteArray(-7), framed(5, 13), framed(6, 13))) {
+            Screen learning = screen(null, false);
+            assertThatThrownBy(() -> keyOf(learning, key, null)).hasMessageContaining("--keys long");
+            assertThat(keyOf(learning, key, framed(1, 13, 2))).isEqualTo("-7");
+            assertThat(keyOf(learning, key, null)).isEqualTo("-7");
+            assertThat(keyOf(screen(key[0] == 0 ? KeyFormat.AVRO : KeyFormat.LONG, false), key, null)).isEqualTo("-7");
+        }
+    }
+
+    private Screen screen(KeyFormat keys, boolean ignoreUnknown) {
+        SchemaRegistry registry = new SchemaRegistry("http://127.0.0.1:" + server.getAddress().getPort(), settings);
+        Ingest.Options options = new Ingest.Options(
+                "t", settings, List.of(), registry, keys, new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, null), List.of(), true, ignoreUnknown, false, false, false);
+        return new Screen(options, dataset, this, (_, _) -> {});
+    }
+
+    @Override
+    public Dataset dataset() {
+        return dataset;
+    }
+
+    @Override
+    public long catchUp(int partition) {
+        return 10;
+    }
+
+    @Override
+    public void adopt(Schema producers) {
+        dataset = new SchemaPlan(dataset, Map.of(producers, "The schema")).dataset();
+    }
+
+    private static String keyOf(Screen screen, byte[] key, byte[] value) {
+        return new String(screen.decode(message(key, value)).getFirst().key(), UTF_8);
+    }
+
+    private static ConsumerRecord<byte[], byte[]> message(byte[] key, byte[] value) {
+        return new ConsumerRecord<>("t", 0, 0, key, value);
+    }
+
+    private static byte[] framed(int id, int... avro) {
+        return Bytes.concat(new byte[1], Ints.toByteArray(id), Bytes.toArray(Ints.asList(avro)));
+    }
+
+    private static String entry(String schema, String more) {
+        return "{\"schema\":" + new TextNode(schema.replace('\'', '"')) + more.replace('\'', '"') + "}";
+    }
+}
