@@ -8,7 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads an Avro container file a block at a time. */
 final class AvroRows implements ChunkReader<GenericRecord> {
     private final String name;
-    private final FileChannel content;
+    private final SeekableByteChannel content;
     private final ExactAvroReader rows;
-    private final Blocks file;
+    private final AvroFile<GenericRecord> file;
     /** Ends the header and each block. */
     private final byte[] marker;
 
@@ -37,9 +37,9 @@ final class AvroRows implements ChunkReader<GenericRecord> {
 
     AvroRows(String name, Path path) throws IOException {
         this.name = name;
-        file = new Blocks(path);
+        file = new AvroFile<>(path);
         rows = new ExactAvroReader(file.getSchema());
-        content = FileChannel.open(path);
+        content = Files.newByteChannel(path);
         marker = markerBefore(file.previousSync());
         origin = Origin.of(Maps.toMap(file.getMetaKeys(), file::getMetaString));
     }
@@ -125,9 +125,7 @@ final class AvroRows implements ChunkReader<GenericRecord> {
     }
 
     private byte[] markerBefore(long position) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(DataFileConstants.SYNC_SIZE);
-        content.read(bytes, position - bytes.capacity());
-        return bytes.array();
+        return Channels.newInputStream(content.position(position - DataFileConstants.SYNC_SIZE)).readNBytes(DataFileConstants.SYNC_SIZE);
     }
 
     private TarnException damaged(@Nullable String how) {
@@ -159,18 +157,6 @@ final class AvroRows implements ChunkReader<GenericRecord> {
     public void close() throws IOException {
         try (content) {
             file.close();
-        }
-    }
-
-    private static final class Blocks extends DataFileReader<GenericRecord> {
-        Blocks(Path path) throws IOException {
-            super(path.toFile(), new GenericDatumReader<>());
-        }
-
-        /** Moves {@link #previousSync} to where the reader stands. */
-        @Override
-        public void blockFinished() throws IOException {
-            super.blockFinished();
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.input;
 
+import java.nio.file.Files;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Definitions;
 import dev.tarn.proto.KeptKey;
@@ -39,7 +40,7 @@ public record BackupFile(String name, Path path, Definition definition) {
     /** Empty if it is another Avro file. */
     static Optional<BackupFile> of(InputFile file) {
         Definitions saved;
-        try (DataFileReader<ByteBuffer> reader = open(file.path())) {
+        try (DataFileReader<ByteBuffer> reader = new AvroFile<>(file.path())) {
             byte[] mark = reader.getMeta(KEY);
             if (mark == null) {
                 return Optional.empty();
@@ -59,7 +60,7 @@ public record BackupFile(String name, Path path, Definition definition) {
 
     /** In the file's order, until the action returns false. */
     public void readWhile(Predicate<KeptKey> action) {
-        try (DataFileReader<ByteBuffer> reader = open(path)) {
+        try (DataFileReader<ByteBuffer> reader = new AvroFile<>(path)) {
             for (ByteBuffer item : reader) {
                 if (!item.hasRemaining()) {
                     requireEnd(reader);
@@ -75,13 +76,9 @@ public record BackupFile(String name, Path path, Definition definition) {
         throw new TarnException(ErrorCode.INVALID, name + " is cut short");
     }
 
-    private void requireEnd(DataFileReader<?> reader) {
-        if (reader.hasNext() || reader.previousSync() != path.toFile().length()) {
+    private void requireEnd(DataFileReader<?> reader) throws IOException {
+        if (reader.hasNext() || reader.previousSync() != Files.size(path)) {
             throw new TarnException(ErrorCode.INVALID, name + " goes on after the backup's end");
         }
-    }
-
-    private static DataFileReader<ByteBuffer> open(Path path) throws IOException {
-        return new DataFileReader<>(path.toFile(), new GenericDatumReader<>());
     }
 }

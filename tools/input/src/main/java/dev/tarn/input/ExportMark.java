@@ -85,7 +85,7 @@ public final class ExportMark {
     }
 
     private static Optional<Exported> readAvro(InputFile file) {
-        try (DataFileReader<?> reader = new DataFileReader<>(file.path().toFile(), new GenericDatumReader<>())) {
+        try (DataFileReader<?> reader = new AvroFile<>(file.path())) {
             byte[] mark = reader.getMeta(KEY);
             return mark == null
                     ? Optional.empty()

@@ -1,5 +1,8 @@
 package dev.tarn.input;
 
+import com.google.common.collect.Interners;
+import com.google.common.collect.Interner;
+import java.util.Iterator;
 import dev.tarn.records.AvroTypes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -46,14 +49,16 @@ public final class Input {
                 schema -> schemas.put(schema, textFiles(files).getFirst().name()));
         Function<String, Schema> folderTypes = folderTypes(files, known);
         // Files of one schema share one instance of it, by which the codec knows it again.
-        Map<Schema, Schema> distinct = new HashMap<>();
+        Interner<Schema> distinct = Interners.newStrongInterner();
+        List<InputFile> typed = files.list().stream().filter(file -> !file.format().isText()).toList();
+        Iterator<Schema> declared = files.lookAtEach(typed, file -> distinct.intern(file.schema(known, folderTypes))).iterator();
         for (InputFile file : files.list()) {
             if (file.format() == Format.JSON_LINES) {
                 sources.add(file.textRows(known, InputFile::untyped).map(this::noteNames));
             } else if (file.format() == Format.CSV) {
                 sources.add(file.textRows(known, InputFile::untyped).map(Row.Json::new));
             } else {
-                Schema schema = distinct.computeIfAbsent(file.schema(known, folderTypes), first -> first);
+                Schema schema = declared.next();
                 schemas.putIfAbsent(schema, file.name());
                 sources.add(file.records(schema, known).map(Row.Avro::new));
             }

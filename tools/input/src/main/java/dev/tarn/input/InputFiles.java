@@ -1,5 +1,9 @@
 package dev.tarn.input;
 
+import java.util.stream.Gatherers;
+import java.util.function.Function;
+import java.util.Collections;
+import dev.tarn.input.s3.S3Files;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -26,23 +30,28 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
-/** The data files that some paths stand for. A path is a file, a folder, a pipe, or {@code -} for standard input. */
+/** The data files that some paths stand for. A path is a file, a folder, an S3 URL, a pipe, or {@code -} for standard input. */
 public final class InputFiles implements AutoCloseable {
     private static final Path STANDARD_INPUT = Path.of("-");
     /** A path keeps only one of a URL's slashes. */
     private static final Pattern URL = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]+):/(.*)");
 
+    private static final int REQUESTS_AT_ONCE = 16;
+
+    private final S3Files s3 = new S3Files();
+    private final List<Path> given;
     private final List<Path> paths;
     private final InputOptions options;
     private final List<Found> found;
     private final List<InputFile> files = new ArrayList<>();
-    private final List<Path> copies = new ArrayList<>();
+    private final List<Path> copies = Collections.synchronizedList(new ArrayList<>());
     private long bytes;
     private boolean open;
 
     /** Lists the files, and reads none. Refuses a path that doesn't exist, and a folder that isn't finished. */
-    public InputFiles(List<Path> paths, InputOptions options) {
-        this.paths = paths;
+    public InputFiles(List<Path> given, InputOptions options) {
+        this.given = given;
+        this.paths = resolve();
         this.options = options;
         this.found = list(paths);
     }
@@ -65,9 +74,8 @@ public final class InputFiles implements AutoCloseable {
         open = true;
         String name = "";
         try {
-            for (Found file : found) {
-                name = file.path().toString();
-                addFile(name, file.path(), file.columns());
+            for (Optional<InputFile> file : lookAtEach(found, this::examine)) {
+                add(file);
             }
             for (Path pipe : paths.stream().filter(InputFiles::isPipe).toList()) {
                 boolean standard = pipe.equals(STANDARD_INPUT);
@@ -184,7 +192,7 @@ public final class InputFiles implements AutoCloseable {
 
     /** Refuses the input if a file has come, gone or changed since it was listed, as in a copy that still runs. */
     public void requireUnchanged() {
-        for (Found changed : Sets.symmetricDifference(Set.copyOf(found), Set.copyOf(list(paths)))) {
+        for (Found changed : Sets.symmetricDifference(Set.copyOf(found), Set.copyOf(list(resolve())))) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     changed.path() + " changed while the input was read. Wait until it is written or copied");
@@ -193,6 +201,17 @@ public final class InputFiles implements AutoCloseable {
 
     List<InputFile> list() {
         return files;
+    }
+
+    /** In order. A look at an object is mostly waiting, so several are taken at once. */
+    <T, R> List<R> lookAtEach(List<T> all, Function<T, R> look) {
+        return paths.stream().anyMatch(S3Files::isRemote)
+                ? all.stream().gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, look)).toList()
+                : all.stream().map(look).toList();
+    }
+
+    private List<Path> resolve() {
+        return given.stream().map(s3::resolve).toList();
     }
 
     InputOptions options() {
@@ -236,14 +255,14 @@ public final class InputFiles implements AutoCloseable {
                 ErrorCode.INVALID,
                 url.group(1).equals("file")
                         ? "Give a local path without file://, as /" + url.group(2)
-                        : url.group(1) + "://" + url.group(2) + " is not a local path. To push from S3, GCS, Azure or"
+                        : url.group(1) + "://" + url.group(2) + " is neither a local path nor in S3. To push from GCS, Azure or"
                                 + " HDFS, or an Iceberg or Delta table, use Spark or PySpark (docs/guides/spark.md). Or copy"
                                 + " the files here, or pipe one to -");
     }
 
     private void addPipe(String name, InputStream pipe, boolean streaming) throws IOException {
         if (!streaming) {
-            addFile(name, copy(pipe), Map.of());
+            add(examine(name, copy(pipe), Map.of()));
             return;
         }
         TextStream content = TextStream.of(pipe, true);
@@ -251,19 +270,34 @@ public final class InputFiles implements AutoCloseable {
         if (format.isText()) {
             files.add(new InputFile(name, STANDARD_INPUT, format, Map.of(), options, content));
         } else {
-            addFile(name, copy(content.text()), Map.of());
+            add(examine(name, copy(content.text()), Map.of()));
         }
     }
 
-    private void addFile(String name, Path path, Map<String, @Nullable String> columns) throws IOException {
+    private void add(Optional<InputFile> file) throws IOException {
+        if (file.isPresent()) {
+            files.add(file.get());
+            bytes += Files.size(file.get().path());
+        }
+    }
+
+    private Optional<InputFile> examine(Found file) {
+        try {
+            return examine(file.path().toString(), file.path(), file.columns());
+        } catch (IOException | RuntimeException e) {
+            throw Source.unreadable(file.path().toString(), e);
+        }
+    }
+
+    private Optional<InputFile> examine(String name, Path path, Map<String, @Nullable String> columns) throws IOException {
         TextStream content = TextStream.of(path);
         try (InputStream text = content.text()) {
             Format format = Format.of(name, content);
-            if (format != Format.EMPTY) {
-                Path plain = needsUnpacking(content, format) ? copy(text) : path;
-                files.add(new InputFile(name, plain, format, columns, options, null));
-                bytes += Files.size(plain);
+            if (format == Format.EMPTY) {
+                return Optional.empty();
             }
+            Path plain = needsUnpacking(content, format) ? copy(text) : path;
+            return Optional.of(new InputFile(name, plain, format, columns, options, null));
         }
     }
 
@@ -285,6 +319,7 @@ public final class InputFiles implements AutoCloseable {
 
     @Override
     public void close() {
-        copies.forEach(copy -> FileUtils.deleteQuietly(copy.toFile()));
+        s3.close();
+        List.copyOf(copies).forEach(copy -> FileUtils.deleteQuietly(copy.toFile()));
     }
 }

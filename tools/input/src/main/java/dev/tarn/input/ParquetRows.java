@@ -1,5 +1,6 @@
 package dev.tarn.input;
 
+import dev.tarn.input.s3.S3Files;
 import dev.hardwood.reader.ParquetReadException;
 import java.io.BufferedOutputStream;
 import java.io.OutputStream;
@@ -56,7 +57,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     ParquetRows(String name, Path path, Columns known) throws IOException {
         this.name = name;
         fileBytes = Files.size(path);
-        InputFile content = InputFile.of(path);
+        InputFile content = S3Files.parquet(path);
         file = withoutPadding(open(name, path, content), content);
         root = ParquetField.root(file);
         rows = rows(file);
@@ -125,7 +126,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     }
 
     static long count(Path path) {
-        try (ParquetFileReader file = open(path.toString(), path, InputFile.of(path))) {
+        try (ParquetFileReader file = open(path.toString(), path, S3Files.parquet(path))) {
             return rows(file);
         } catch (IOException | RuntimeException e) {
             throw Source.unreadable(path.toString(), e);
@@ -133,7 +134,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     }
 
     static Schema schema(Path path, Columns known) throws IOException {
-        try (ParquetFileReader file = open("it", path, InputFile.of(path))) {
+        try (ParquetFileReader file = open("it", path, S3Files.parquet(path))) {
             return index(file, ParquetField.root(file), known).schema();
         }
     }

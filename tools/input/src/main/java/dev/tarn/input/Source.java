@@ -20,8 +20,10 @@ record Source<T>(String name, Opener<T> opener) {
 
     /** Libraries report a damaged file with all kinds of exceptions, and without its name. */
     static TarnException unreadable(String name, Throwable failure) {
-        if (failure instanceof TarnException known) {
-            return known;
+        for (Throwable cause : Throwables.getCausalChain(failure)) {
+            if (cause instanceof TarnException known) {
+                return known;
+            }
         }
         return new TarnException(ErrorCode.INVALID, name + " can't be read: " + reason(failure), failure);
     }

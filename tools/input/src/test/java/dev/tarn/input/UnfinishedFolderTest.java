@@ -308,8 +308,8 @@ class UnfinishedFolderTest {
 
     @Test
     void pointsFromARemotePathToSpark() {
-        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), Path.of("s3://bucket/night")))
-                .hasMessageContainingAll("s3://bucket/night", "Spark");
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), Path.of("gs://bucket/night")))
+                .hasMessageContainingAll("gs://bucket/night", "Spark");
     }
 
     private Loaded load() {

@@ -41,7 +41,7 @@ public final class PushCommand extends Subcommand {
             arity = "1..*",
             paramLabel = "PATH",
             description =
-                    "Parquet, JSON Lines, Avro, CSV or TSV files, folders of them, a .backup, or - for standard input.")
+                    "Parquet, JSON Lines, Avro, CSV or TSV files, folders of them, or a .backup, here or at s3://BUCKET/PREFIX; or - for standard input.")
     List<Path> paths;
 
     @Option(
