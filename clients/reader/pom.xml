@@ -125,13 +125,15 @@
                   <outputDirectory>${project.build.directory}/oldest</outputDirectory>
                   <artifactItems>
                     <item><groupId>org.apache.avro</groupId><artifactId>avro</artifactId><version>1.12.0</version></item>
-                    <item><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId><version>2.15.4</version></item>
-                    <item><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId><version>2.15.4</version></item>
-                    <item><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-annotations</artifactId><version>2.15.4</version></item>
+                    <item><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId><version>2.17.2</version></item>
+                    <item><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId><version>2.17.2</version></item>
+                    <item><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-annotations</artifactId><version>2.17.2</version></item>
                     <item><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId><version>1.7.36</version></item>
                     <item><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId><version>1.5.6-4</version></item>
                     <item><groupId>io.micrometer</groupId><artifactId>micrometer-core</artifactId><version>1.12.13</version></item>
                     <item><groupId>io.micrometer</groupId><artifactId>micrometer-commons</artifactId><version>1.12.13</version></item>
+                    <item><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId><version>2.2.2</version></item>
+                    <item><groupId>org.latencyutils</groupId><artifactId>LatencyUtils</artifactId><version>2.0.3</version></item>
                     <item><groupId>org.apache.kafka</groupId><artifactId>kafka-clients</artifactId><version>3.9.1</version></item>
                     <item><groupId>io.netty</groupId><artifactId>netty-common</artifactId><version>4.1.118.Final</version></item>
                     <item><groupId>io.netty</groupId><artifactId>netty-buffer</artifactId><version>4.1.118.Final</version></item>

@@ -91,6 +91,7 @@ public final class TarnClient implements AutoCloseable {
 
     /** Returns once the client has the routing map. Throws UNAVAILABLE if no node answers. See also {@link #prepare}. */
     public static TarnClient connect(Path clusterFile, String region) {
+        SharedLibraries.check();
         return connect(ClusterFile.read(clusterFile), region);
     }
 

@@ -1,11 +1,7 @@
 package dev.tarn.reader;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -14,15 +10,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The jars for applications, in processes of their own, against a secure cluster. */
 class ReaderJarIT {
@@ -62,7 +58,11 @@ class ReaderJarIT {
                     "with its own Netty");
             assertReads(besideOldest("reader"), cluster.file().toString());
 
-            CommandResult writer = run(besideOldest("java-jar", "push-jar", "embedded-jar"), "Writer.java", cluster.file().toString(), dir.toString());
+            CommandResult writer = run(
+                    besideOldest("java-jar", "push-jar", "embedded-jar"),
+                    "Writer.java",
+                    cluster.file().toString(),
+                    dir.toString());
             assertThat(writer.stdout())
                     .as(writer.stderr())
                     .contains("own Kafka 3.9.1", "resolver true", "pushed 2", "read 600", "embedded 600", "login true");
@@ -81,13 +81,15 @@ class ReaderJarIT {
 
     private static List<String> besideOldest(String... modules) throws IOException {
         try (Stream<Path> oldest = Files.list(Path.of("target/oldest"))) {
-            return Stream.concat(oldest.map(Path::toString), Stream.of(modules).map(ReaderJarIT::jarOf)).toList();
+            return Stream.concat(oldest.map(Path::toString), Stream.of(modules).map(ReaderJarIT::jarOf))
+                    .toList();
         }
     }
 
     private static String jarOf(String module) {
         String artifact = module.replace("-jar", "").replace("java", "client");
-        return "../" + module + "/target/" + Path.of(JAR).getFileName().toString().replace("reader", artifact);
+        return "../" + module + "/target/"
+                + Path.of(JAR).getFileName().toString().replace("reader", artifact);
     }
 
     private static CommandResult run(List<String> classPath, String program, String... arguments) {

@@ -83,7 +83,7 @@ record PushWrite(WriteOptions options) implements V1Write {
     /** Spark gives one result for each task, and those attempts alone count. */
     private List<TaskResult> run(Dataset<Row> rows, RowEncoder encoder, TarnPush push) {
         try (StageRetries retries = new StageRetries(rows.sparkSession(), options.deterministic());
- AbortWatch unused = new AbortWatch(rows.sparkSession().sparkContext(), push.job.whenStopped())) {
+                AbortWatch unused = new AbortWatch(rows.sparkSession().sparkContext(), push.job.whenStopped())) {
             JavaRDD<Row> entries = rows.queryExecution().toRdd().toJavaRDD().mapPartitions(encoder);
             if (options.compress()) {
                 await(push.job.compress(sample(entries)));

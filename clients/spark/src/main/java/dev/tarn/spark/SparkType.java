@@ -1,9 +1,9 @@
 package dev.tarn.spark;
 
-import dev.tarn.records.ColumnList;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroTypes;
+import dev.tarn.records.ColumnList;
 import dev.tarn.records.MapEntries;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -19,7 +19,8 @@ record WriteOptions(CaseInsensitiveStringMap given) {
     private static final String DETERMINISTIC = "deterministic";
     private static final String EXPECT_ROWS = "expectRows";
     private static final List<String> TO_BEGIN = List.of("cluster", "user", "region", "dataset", "asOf");
-    private static final List<String> ALWAYS = List.of(COMPRESS, DETERMINISTIC, CANARY, EXPECT_ROWS, NULL_ITEMS, "hold", "confirm");
+    private static final List<String> ALWAYS =
+            List.of(COMPRESS, DETERMINISTIC, CANARY, EXPECT_ROWS, NULL_ITEMS, "hold", "confirm");
 
     WriteOptions {
         boolean begun = given.containsKey(PUSH);

@@ -1,9 +1,5 @@
 package dev.tarn.spark;
 
-import org.awaitility.Awaitility;
-import java.time.Duration;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
@@ -19,8 +15,11 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,6 +37,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.util.TaskCompletionListener;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,8 +103,10 @@ class SparkWriteIT {
     void anAbortEndsTasksThatWaitForTheLog() {
         create("aborted");
         Dataset<Row> endless = spark.range(0, Long.MAX_VALUE / 2, 1, 1).selectExpr("id", "sha2(string(id), 512) text");
-        CompletableFuture<Void> write = CompletableFuture.runAsync(writer(endless, "aborted")::save, task -> new Thread(task).start());
-        Callable<Integer> running = () -> spark.sparkContext().statusTracker().getExecutorInfos()[0].numRunningTasks();
+        CompletableFuture<Void> write =
+                CompletableFuture.runAsync(writer(endless, "aborted")::save, task -> new Thread(task).start());
+        Callable<Integer> running =
+                () -> spark.sparkContext().statusTracker().getExecutorInfos()[0].numRunningTasks();
         Awaitility.await().atMost(Duration.ofSeconds(60)).until(running, tasks -> tasks > 0);
 
         cluster.tarn("abort", "aborted");

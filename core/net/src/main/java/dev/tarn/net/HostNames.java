@@ -1,6 +1,5 @@
 package dev.tarn.net;
 
-import com.google.common.base.Ascii;
 import com.google.common.net.InetAddresses;
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;

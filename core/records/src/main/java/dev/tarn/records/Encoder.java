@@ -116,9 +116,7 @@ final class Encoder {
                 return;
             }
         }
-        writeBranch(
-                types.hasChoice ? types.narrow(types.type, branchOf(types.source, value)) : types,
-                value);
+        writeBranch(types.hasChoice ? types.narrow(types.type, branchOf(types.source, value)) : types, value);
     }
 
     /** Neither type leaves a choice any more. */
@@ -228,7 +226,8 @@ final class Encoder {
         }
         for (int i = 0; i < branches.size(); i++) {
             Schema branch = branches.get(i);
-            if (takesOnlyRaw(branch, text, guess) && tryBranch(i, union.narrow(branch, null), text.as(branch), refusals)) {
+            if (takesOnlyRaw(branch, text, guess)
+                    && tryBranch(i, union.narrow(branch, null), text.as(branch), refusals)) {
                 return true;
             }
         }

@@ -126,7 +126,8 @@ public final class KeyCodec {
             throw new Misfit("A key has one part for each of " + columns + ", and this one has " + given.size());
         }
         List<Given> parts = new ArrayList<>(given.size());
-        given.forEach(part -> parts.add(part instanceof Typed typed ? new Given(typed.value(), typed.type()) : new Given(part, null)));
+        given.forEach(part -> parts.add(
+                part instanceof Typed typed ? new Given(typed.value(), typed.type()) : new Given(part, null)));
         return encode(parts);
     }
 

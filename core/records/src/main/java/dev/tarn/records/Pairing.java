@@ -1,11 +1,11 @@
 package dev.tarn.records;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import com.google.common.collect.MapMaker;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +81,9 @@ final class Pairing {
             }
         }
         Pairing made = new Pairing(branch, from);
-        narrowed = List.copyOf(Stream.concat(Stream.of(made), known.stream()).limit(MAX_NARROWED).toList());
+        narrowed = List.copyOf(Stream.concat(Stream.of(made), known.stream())
+                .limit(MAX_NARROWED)
+                .toList());
         return made;
     }
 

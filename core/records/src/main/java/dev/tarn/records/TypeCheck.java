@@ -9,7 +9,8 @@ import org.apache.avro.Schema;
 /** The check that bytes are a value of one type. It is compiled once, and never consults the schema again. */
 final class TypeCheck {
     /** Not a {@link Memo}, whose function may not call it again. */
-    private static final Map<Schema, TypeCheck> KNOWN = new MapMaker().weakKeys().makeMap();
+    private static final Map<Schema, TypeCheck> KNOWN =
+            new MapMaker().weakKeys().makeMap();
 
     private enum Step {
         /** So many bytes of any content. */

@@ -59,7 +59,8 @@ class ColumnListTest {
 
     @Test
     void aColumnIsNeverNarrowedInSilence() {
-        ValueCodec values = codec(listOf(record("T", "a 'int'", "b 'float'", "c 'int'", "d 'double'"))).values();
+        ValueCodec values = codec(listOf(record("T", "a 'int'", "b 'float'", "c 'int'", "d 'double'")))
+                .values();
         assertRefused(() -> values.fromRecord(rowOf(columns(100))), "].a' expects int");
     }
 
@@ -78,7 +79,9 @@ class ColumnListTest {
 
     private static ColumnList columns(int size) {
         Random random = new Random(size);
-        long[] a = LongStream.generate(() -> random.nextLong() >> random.nextInt(64)).limit(size + 3).toArray();
+        long[] a = LongStream.generate(() -> random.nextLong() >> random.nextInt(64))
+                .limit(size + 3)
+                .toArray();
         int[] c = random.ints(a.length).toArray();
         double[] d = random.doubles(a.length).toArray();
         float[] b = new float[a.length];
@@ -86,7 +89,8 @@ class ColumnListTest {
             b[i] = random.nextFloat();
         }
         return new ColumnList(new Object[] {a, b, c, d}, 2, size + 2, i -> {
-            GenericData.Record item = new GenericData.Record(SOURCE.getField("v").schema().getElementType());
+            GenericData.Record item =
+                    new GenericData.Record(SOURCE.getField("v").schema().getElementType());
             item.put("a", a[i]);
             item.put("b", b[i]);
             item.put("c", c[i]);

@@ -1,13 +1,12 @@
 package dev.tarn.cli;
 
-import com.google.common.primitives.Longs;
-import java.net.InetSocketAddress;
-import com.sun.net.httpserver.HttpServer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.common.primitives.Longs;
+import com.sun.net.httpserver.HttpServer;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordDataset;
@@ -20,6 +19,7 @@ import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -106,7 +106,8 @@ class IngestIT {
         HttpServer registry = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
             String schema = exchange.getRequestURI().getPath().equals("/schemas/ids/1") ? SCHEMA : wider;
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(Output.object().put("schema", schema).toString().getBytes(UTF_8));
+            exchange.getResponseBody()
+                    .write(Output.object().put("schema", schema).toString().getBytes(UTF_8));
             exchange.close();
         });
         for (byte[] value : new byte[][] {{0, 0, 0, 0, 1, 2, 2}, {0, 0, 0, 0, 2, 4, 4, 14}, {0, 0, 0, 0, 1, 6, 6}}) {
@@ -116,7 +117,12 @@ class IngestIT {
 
         registry.start();
         try {
-            cluster.tarn(ingest(name, "--once", "--replace", "--schema-registry", "http://127.0.0.1:" + registry.getAddress().getPort()));
+            cluster.tarn(ingest(
+                    name,
+                    "--once",
+                    "--replace",
+                    "--schema-registry",
+                    "http://127.0.0.1:" + registry.getAddress().getPort()));
         } finally {
             registry.stop(0);
         }

@@ -23,24 +23,29 @@ final class AvroFile<T> extends DataFileReader<T> {
 
     private record Content(SeekableByteChannel channel) implements SeekableInput {
 
-    @Override
-    public long tell() throws IOException {
-        return channel.position();
+        @Override
+        public long tell() throws IOException {
+            return channel.position();
+        }
+
+        @Override
+        public long length() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public int read(byte[] into, int start, int length) throws IOException {
+            return channel.read(ByteBuffer.wrap(into, start, length));
+        }
+
+        @Override
+        public void seek(long position) throws IOException {
+            channel.position(position);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
     }
-
-    @Override
-    public long length() throws IOException {
-        return channel.size();
-    }
-
-    @Override
-    public int read(byte[] into, int start, int length) throws IOException {
-        return channel.read(ByteBuffer.wrap(into, start, length));
-    }
-
-@Override
-public void seek(long position) throws IOException { channel.position(position); }
-
-@Override
-public void close() throws IOException { channel.close(); }
-}}
+}

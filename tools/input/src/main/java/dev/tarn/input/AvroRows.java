@@ -16,8 +16,6 @@ import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.InvalidNumberEncodingException;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileConstants;
-import org.apache.avro.file.DataFileReader;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
@@ -125,7 +123,8 @@ final class AvroRows implements ChunkReader<GenericRecord> {
     }
 
     private byte[] markerBefore(long position) throws IOException {
-        return Channels.newInputStream(content.position(position - DataFileConstants.SYNC_SIZE)).readNBytes(DataFileConstants.SYNC_SIZE);
+        return Channels.newInputStream(content.position(position - DataFileConstants.SYNC_SIZE))
+                .readNBytes(DataFileConstants.SYNC_SIZE);
     }
 
     private TarnException damaged(@Nullable String how) {

@@ -1,6 +1,5 @@
 package dev.tarn.input;
 
-import java.nio.file.Files;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Definitions;
 import dev.tarn.proto.KeptKey;
@@ -8,6 +7,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -15,7 +15,6 @@ import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.generic.GenericDatumReader;
 
 /**
  * All that a dataset had, as {@code tarn export} writes it to a {@code .backup} file. That is an Avro file of bytes, with

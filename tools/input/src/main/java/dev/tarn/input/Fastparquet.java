@@ -1,22 +1,17 @@
 package dev.tarn.input;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.util.Optional;
-import dev.hardwood.internal.HardwoodContextImpl;
-import com.google.common.primitives.Bytes;
-import dev.hardwood.HardwoodContext;
-import dev.hardwood.internal.metadata.DictionaryPageHeader;
-import dev.hardwood.internal.metadata.DataPageHeader;
-import dev.hardwood.internal.metadata.PageHeader;
-import dev.hardwood.internal.DecodeBuffers;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.CountingOutputStream;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
-import dev.hardwood.internal.compression.DecompressorFactory;
+import dev.hardwood.internal.HardwoodContextImpl;
+import dev.hardwood.internal.metadata.DataPageHeader;
+import dev.hardwood.internal.metadata.DictionaryPageHeader;
+import dev.hardwood.internal.metadata.PageHeader;
 import dev.hardwood.internal.thrift.FileMetaDataWriter;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.PageHeaderWriter;
@@ -31,8 +26,11 @@ import dev.hardwood.metadata.RowGroup;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Mends the two habits of fastparquet that the library refuses: it ends each data page with eight zero bytes, and it
@@ -59,7 +57,8 @@ final class Fastparquet {
 
     /** For a file that the library has refused. Empty unless that was for its empty list of row groups. */
     static Optional<InputFile> mendEmpty(Path file, RuntimeException refusal) throws IOException {
-        if (!String.valueOf(refusal.getMessage()).contains("FileMetaData.row_groups") || Files.size(file) > MAX_FOOTER_BYTES) {
+        if (!String.valueOf(refusal.getMessage()).contains("FileMetaData.row_groups")
+                || Files.size(file) > MAX_FOOTER_BYTES) {
             return Optional.empty();
         }
         byte[] bytes = Files.readAllBytes(file);
@@ -88,7 +87,8 @@ final class Fastparquet {
         return false;
     }
 
-    static void copyUnpadded(InputFile content, FileMetaData footer, HardwoodContext decoders, OutputStream out) throws IOException {
+    static void copyUnpadded(InputFile content, FileMetaData footer, HardwoodContext decoders, OutputStream out)
+            throws IOException {
         Fastparquet copier = new Fastparquet(content, decoders, out);
         copier.out.write(MAGIC);
         List<RowGroup> groups = new ArrayList<>();
@@ -102,7 +102,14 @@ final class Fastparquet {
         ThriftCompactWriter thrift = new ThriftCompactWriter();
         FileMetaDataWriter.write(
                 thrift,
-                new FileMetaData(footer.version(), footer.schema(), footer.numRows(), groups, footer.keyValueMetadata(), footer.createdBy(), List.of()));
+                new FileMetaData(
+                        footer.version(),
+                        footer.schema(),
+                        footer.numRows(),
+                        groups,
+                        footer.keyValueMetadata(),
+                        footer.createdBy(),
+                        List.of()));
         byte[] written = thrift.toByteArray();
         out.write(written);
         out.write(Ints.toByteArray(Integer.reverseBytes(written.length)));
@@ -120,8 +127,22 @@ final class Fastparquet {
         }
         long bytes = out.getCount() - start;
         ColumnMetaData moved = new ColumnMetaData(
-                old.type(), old.encodings(), old.pathInSchema(), CompressionCodec.UNCOMPRESSED, old.numValues(), bytes, bytes,
-                old.keyValueMetadata(), dataStart, dataStart == start ? null : start, null, null, null, null, List.of(), null);
+                old.type(),
+                old.encodings(),
+                old.pathInSchema(),
+                CompressionCodec.UNCOMPRESSED,
+                old.numValues(),
+                bytes,
+                bytes,
+                old.keyValueMetadata(),
+                dataStart,
+                dataStart == start ? null : start,
+                null,
+                null,
+                null,
+                null,
+                List.of(),
+                null);
         return new ColumnChunk(moved, null, null, null, null, column.filePath());
     }
 
@@ -129,14 +150,17 @@ final class Fastparquet {
         DataPageHeader data = page.header.dataPageHeader();
         DictionaryPageHeader dictionary = page.header.dictionaryPageHeader();
         int stored = page.header.uncompressedPageSize();
-        byte[] body = decoders.decode(buffers -> decoders.decompressorFactory().getDecompressor(codec).decompress(page.body, stored, new byte[stored], buffers));
+        byte[] body = decoders.decode(buffers -> decoders.decompressorFactory()
+                .getDecompressor(codec)
+                .decompress(page.body, stored, new byte[stored], buffers));
         int size = data != null && data.encoding() == Encoding.PLAIN ? stored - PADDING_BYTES : stored;
         int crc = Hashing.crc32().hashBytes(body, 0, size).asInt();
         ThriftCompactWriter header = new ThriftCompactWriter();
         if (data != null) {
             PageHeaderWriter.writeDataPageV1(header, data.numValues(), size, size, crc, data.encoding());
         } else if (dictionary != null) {
-            PageHeaderWriter.writeDictionaryPageV1(header, dictionary.numValues(), size, size, crc, dictionary.encoding());
+            PageHeaderWriter.writeDictionaryPageV1(
+                    header, dictionary.numValues(), size, size, crc, dictionary.encoding());
         } else {
             throw new IOException("it mixes both versions of Parquet's data pages");
         }
@@ -145,7 +169,8 @@ final class Fastparquet {
     }
 
     private static ByteBuffer pages(InputFile content, ColumnChunk column) throws IOException {
-        return content.readRange(column.chunkStartOffset(), Math.toIntExact(column.metaData().totalCompressedSize()));
+        return content.readRange(
+                column.chunkStartOffset(), Math.toIntExact(column.metaData().totalCompressedSize()));
     }
 
     private record Page(PageHeader header, ByteBuffer body) {

@@ -1,19 +1,18 @@
 package dev.tarn.input;
 
-import com.google.common.collect.Interners;
-import com.google.common.collect.Interner;
-import java.util.Iterator;
-import dev.tarn.records.AvroTypes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import dev.tarn.proto.Dataset;
+import dev.tarn.records.AvroTypes;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row;
 import dev.tarn.records.Schemas;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +49,10 @@ public final class Input {
         Function<String, Schema> folderTypes = folderTypes(files, known);
         // Files of one schema share one instance of it, by which the codec knows it again.
         Interner<Schema> distinct = Interners.newStrongInterner();
-        List<InputFile> typed = files.list().stream().filter(file -> !file.format().isText()).toList();
-        Iterator<Schema> declared = files.lookAtEach(typed, file -> distinct.intern(file.schema(known, folderTypes))).iterator();
+        List<InputFile> typed =
+                files.list().stream().filter(file -> !file.format().isText()).toList();
+        Iterator<Schema> declared = files.lookAtEach(typed, file -> distinct.intern(file.schema(known, folderTypes)))
+                .iterator();
         for (InputFile file : files.list()) {
             if (file.format() == Format.JSON_LINES) {
                 sources.add(file.textRows(known, InputFile::untyped).map(this::noteNames));

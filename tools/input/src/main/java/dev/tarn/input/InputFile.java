@@ -74,7 +74,9 @@ record InputFile(
     /** A Parquet or Avro file's schema, and then the folders' columns. */
     Schema schema(Columns columns, Function<String, Schema> folderTypes) {
         try {
-            Schema stored = format == Format.PARQUET ? AvroTypes.withVectors(ParquetRows.schema(path, columns), column -> options.nullItems()) : AvroRows.schema(path);
+            Schema stored = format == Format.PARQUET
+                    ? AvroTypes.withVectors(ParquetRows.schema(path, columns), column -> options.nullItems())
+                    : AvroRows.schema(path);
             List<String> own =
                     stored.getFields().stream().map(Schema.Field::name).toList();
             List<Schema> types = new ArrayList<>(

@@ -1,15 +1,12 @@
 package dev.tarn.input;
 
-import java.util.stream.Gatherers;
-import java.util.function.Function;
-import java.util.Collections;
-import dev.tarn.input.s3.S3Files;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import dev.tarn.input.Folders.Found;
+import dev.tarn.input.s3.S3Files;
 import dev.tarn.proto.Exported;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -20,12 +17,15 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -206,7 +206,9 @@ public final class InputFiles implements AutoCloseable {
     /** In order. A look at an object is mostly waiting, so several are taken at once. */
     <T, R> List<R> lookAtEach(List<T> all, Function<T, R> look) {
         return paths.stream().anyMatch(S3Files::isRemote)
-                ? all.stream().gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, look)).toList()
+                ? all.stream()
+                        .gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, look))
+                        .toList()
                 : all.stream().map(look).toList();
     }
 
@@ -248,14 +250,15 @@ public final class InputFiles implements AutoCloseable {
 
     private static TarnException missing(Path path) {
         var url = URL.matcher(path.toString());
-        if (!url.matches()) {
+        if (!url.matches() || S3Files.isRemote(path)) {
             return new TarnException(ErrorCode.NOT_FOUND, path + " does not exist");
         }
         return new TarnException(
                 ErrorCode.INVALID,
                 url.group(1).equals("file")
                         ? "Give a local path without file://, as /" + url.group(2)
-                        : url.group(1) + "://" + url.group(2) + " is neither a local path nor in S3. To push from GCS, Azure or"
+                        : url.group(1) + "://" + url.group(2)
+                                + " is neither a local path nor in S3. To push from GCS, Azure or"
                                 + " HDFS, or an Iceberg or Delta table, use Spark or PySpark (docs/guides/spark.md). Or copy"
                                 + " the files here, or pipe one to -");
     }
@@ -289,7 +292,8 @@ public final class InputFiles implements AutoCloseable {
         }
     }
 
-    private Optional<InputFile> examine(String name, Path path, Map<String, @Nullable String> columns) throws IOException {
+    private Optional<InputFile> examine(String name, Path path, Map<String, @Nullable String> columns)
+            throws IOException {
         TextStream content = TextStream.of(path);
         try (InputStream text = content.text()) {
             Format format = Format.of(name, content);

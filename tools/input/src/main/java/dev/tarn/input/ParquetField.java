@@ -1,26 +1,25 @@
 package dev.tarn.input;
 
-import com.google.common.collect.Interners;
 import com.google.common.collect.Interner;
-import dev.tarn.records.ColumnList;
+import com.google.common.collect.Interners;
+import dev.hardwood.Validity;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.Validity;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroTypes;
+import dev.tarn.records.ColumnList;
 import dev.tarn.records.MapEntries;
 import dev.tarn.records.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
@@ -84,13 +83,11 @@ record ParquetField(Schema schema, Binder binder) {
     }
 
     private ParquetField orNull(SchemaNode node, Function<ColumnReader, Validity> validity) {
-        return new ParquetField(
-                AvroTypes.nullable(schema),
-                batch -> {
-                    Validity nulls = validity.apply(firstColumn(node, batch));
-                    IntFunction<@Nullable Object> values = binder.bind(batch);
-                    return nulls.hasNulls() ? item -> nulls.isNull(item) ? null : values.apply(item) : values;
-                });
+        return new ParquetField(AvroTypes.nullable(schema), batch -> {
+            Validity nulls = validity.apply(firstColumn(node, batch));
+            IntFunction<@Nullable Object> values = binder.bind(batch);
+            return nulls.hasNulls() ? item -> nulls.isNull(item) ? null : values.apply(item) : values;
+        });
     }
 
     private static ParquetField struct(List<SchemaNode> nodes, Position at) {
@@ -138,7 +135,8 @@ record ParquetField(Schema schema, Binder binder) {
     }
 
     /** Adds the columns of a plain number, or of a struct of those. False for any other node, or if this batch has a null. */
-    private static boolean addNumbers(SchemaNode node, Schema declared, int layer, ColumnReaders batch, List<Object> columns) {
+    private static boolean addNumbers(
+            SchemaNode node, Schema declared, int layer, ColumnReaders batch, List<Object> columns) {
         ColumnReader column = firstColumn(node, batch);
         Schema type = Types.nonNull(declared);
         boolean optional = node.repetitionType() == RepetitionType.OPTIONAL;

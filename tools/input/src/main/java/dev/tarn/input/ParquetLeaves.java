@@ -1,6 +1,5 @@
 package dev.tarn.input;
 
-import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.LogicalType.DecimalType;
 import dev.hardwood.metadata.LogicalType.IntType;
@@ -8,6 +7,7 @@ import dev.hardwood.metadata.LogicalType.TimeType;
 import dev.hardwood.metadata.LogicalType.TimeUnit;
 import dev.hardwood.metadata.LogicalType.TimestampType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import dev.tarn.protocol.ErrorCode;
@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Function;
@@ -180,12 +179,10 @@ final class ParquetLeaves {
     }
 
     private ParquetField field(Schema schema, Function<Object, Object> convert) {
-        return new ParquetField(
-                schema,
-                batch -> {
-                    IntFunction<Object> values = physicalValues(batch.getColumnReader(node.columnIndex()));
-                    return item -> convert.apply(values.apply(item));
-                });
+        return new ParquetField(schema, batch -> {
+            IntFunction<Object> values = physicalValues(batch.getColumnReader(node.columnIndex()));
+            return item -> convert.apply(values.apply(item));
+        });
     }
 
     private Schema physicalSchema() {

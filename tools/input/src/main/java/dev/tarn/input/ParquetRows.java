@@ -1,29 +1,23 @@
 package dev.tarn.input;
 
-import dev.tarn.input.s3.S3Files;
-import dev.hardwood.reader.ParquetReadException;
-import java.io.BufferedOutputStream;
-import java.io.OutputStream;
-import dev.hardwood.metadata.ColumnChunk;
 import static java.util.Objects.requireNonNull;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
-import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.RowReader;
+import dev.hardwood.reader.ParquetReadException;
 import dev.hardwood.schema.ColumnProjection;
-import dev.hardwood.schema.SchemaNode;
-import dev.hardwood.schema.SchemaNode.GroupNode;
+import dev.tarn.input.s3.S3Files;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.IntFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;

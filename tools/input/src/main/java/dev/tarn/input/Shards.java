@@ -3,7 +3,7 @@ package dev.tarn.input;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -96,8 +96,8 @@ final class Shards {
     }
 
     private static boolean endsWithLineBreak(Folders.Found file) throws IOException {
-        try (RandomAccessFile content = new RandomAccessFile(file.path().toFile(), "r")) {
-            content.seek(Math.max(0, file.bytes() - 2));
+        try (InputStream content = Files.newInputStream(file.path())) {
+            content.skipNBytes(Math.max(0, file.bytes() - 2));
             int before = content.read();
             int last = content.read();
             // The second is UTF-16's.

@@ -41,7 +41,9 @@ class S3InputIT {
 
     @Test
     void readsAPrefixOfSeveralPagesAsAFolder() {
-        IntStream.range(0, 1010).parallel().forEach(i -> put("paged/city=a b+é/part-%05d.csv".formatted(i), "id\n" + i + "\n"));
+        IntStream.range(0, 1010)
+                .parallel()
+                .forEach(i -> put("paged/city=a b+é/part-%05d.csv".formatted(i), "id\n" + i + "\n"));
         put("paged/_SUCCESS", "");
         put("paged-old/part-00000.csv", "id\n-1\n");
 
@@ -51,12 +53,19 @@ class S3InputIT {
 
     @Test
     void readsEveryFormatWholeThroughBrokenConnections() throws IOException {
-        Schema schema = SchemaBuilder.record("R").fields().requiredLong("id").requiredString("s").endRecord();
+        Schema schema = SchemaBuilder.record("R")
+                .fields()
+                .requiredLong("id")
+                .requiredString("s")
+                .endRecord();
         ByteArrayOutputStream avro = new ByteArrayOutputStream();
         StringBuilder csv = new StringBuilder("id,s\n");
         try (var writer = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>()).create(schema, avro)) {
             for (long id = 0; id < 5_000; id++) {
-                writer.append(new GenericRecordBuilder(schema).set("id", id).set("s", text("" + id)).build());
+                writer.append(new GenericRecordBuilder(schema)
+                        .set("id", id)
+                        .set("s", text("" + id))
+                        .build());
                 csv.append(id + "," + text("" + id) + "\n");
             }
         }
@@ -66,10 +75,13 @@ class S3InputIT {
 
         s3.cutAfterBytes = 300_000;
         for (String key : List.of("cut/a.avro", "cut/a.csv")) {
-            assertThat(load(key).rows()).hasSize(5_000).allSatisfy((id, row) -> assertThat(row).isEqualTo("{'s':'" + text(id) + "'}"));
+            assertThat(load(key).rows())
+                    .hasSize(5_000)
+                    .allSatisfy((id, row) -> assertThat(row).isEqualTo("{'s':'" + text(id) + "'}"));
         }
         s3.cutAfterBytes = 3_000;
-        assertThat(load("cut/a.parquet").rows()).isEqualTo(Loaded.from(keyedBy("id"), PARQUET).rows());
+        assertThat(load("cut/a.parquet").rows())
+                .isEqualTo(Loaded.from(keyedBy("id"), PARQUET).rows());
         assertThat(s3.cuts).hasValueGreaterThan(20);
     }
 

@@ -1,6 +1,5 @@
 package dev.tarn.input;
 
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -35,9 +35,19 @@ final class S3Server implements AutoCloseable {
     S3Server(Path dir) throws IOException {
         Files.writeString(dir.resolve("users.json"), """
                 {"identities": [{"name": "a", "credentials": [{"accessKey": "a", "secretKey": "b"}], "actions": ["Admin"]}]}""");
-        List<String> command = new ArrayList<>(List.of("weed", "server", "-s3", "-ip=127.0.0.1", "-dir=" + dir,
-                "-s3.config=users.json", "-s3.port.iceberg=0", "-master.telemetry=false", "-master.peers=none",
-                "-volume.max=100", "-volume.minFreeSpace=0", "-master.volumeSizeLimitMB=64"));
+        List<String> command = new ArrayList<>(List.of(
+                "weed",
+                "server",
+                "-s3",
+                "-ip=127.0.0.1",
+                "-dir=" + dir,
+                "-s3.config=users.json",
+                "-s3.port.iceberg=0",
+                "-master.telemetry=false",
+                "-master.peers=none",
+                "-volume.max=100",
+                "-volume.minFreeSpace=0",
+                "-master.volumeSizeLimitMB=64"));
         List<ServerSocket> free = new ArrayList<>();
         for (String part : List.of("s3", "master", "volume", "filer")) {
             for (String kind : List.of("port", "port.grpc")) {
@@ -49,15 +59,22 @@ final class S3Server implements AutoCloseable {
         for (ServerSocket socket : free) {
             socket.close();
         }
-        System.getProperties().putAll(Map.of(
-                "aws.endpointUrl", "http://localhost:" + proxy.getLocalPort(),
-                "aws.region", "us-east-1",
-                "aws.accessKeyId", "a",
-                "aws.secretAccessKey", "b",
-                "aws.disableEc2Metadata", "true"));
-        server = start(new ProcessBuilder(command).directory(dir.toFile()).redirectErrorStream(true).redirectOutput(dir.resolve("log").toFile()));
+        System.getProperties()
+                .putAll(Map.of(
+                        "aws.endpointUrl", "http://localhost:" + proxy.getLocalPort(),
+                        "aws.region", "us-east-1",
+                        "aws.accessKeyId", "a",
+                        "aws.secretAccessKey", "b",
+                        "aws.disableEc2Metadata", "true"));
+        server = start(new ProcessBuilder(command)
+                .directory(dir.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(dir.resolve("log").toFile()));
         Runtime.getRuntime().addShutdownHook(new Thread(server::destroyForcibly));
-        direct = S3Client.builder().requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED).endpointOverride(URI.create("http://127.0.0.1:" + port)).build();
+        direct = S3Client.builder()
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .endpointOverride(URI.create("http://127.0.0.1:" + port))
+                .build();
         await().atMost(Duration.ofMinutes(2)).ignoreExceptions().until(() -> {
             if (direct.listBuckets().buckets().isEmpty()) {
                 direct.createBucket(request -> request.bucket("lake"));
@@ -94,7 +111,8 @@ final class S3Server implements AutoCloseable {
     }
 
     private void pass(Socket from, Socket to, boolean isReply) {
-        try (from; to) {
+        try (from;
+                to) {
             to.setTcpNoDelay(true);
             byte[] buffer = new byte[16 << 10];
             long passed = 0;

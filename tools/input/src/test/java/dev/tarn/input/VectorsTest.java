@@ -22,7 +22,8 @@ class VectorsTest {
         Loaded first = Loaded.from(keyedBy("id"), WHOLE);
 
         assertThat(first.dataset().getSchemas(0)).contains("\"items\":\"float\"");
-        assertThat(first.rows().values()).containsExactly("{'v':[1.5,2.0]}", "{'v':null}", "{'v':[]}", "{'v':[3.0,4.0]}");
+        assertThat(first.rows().values())
+                .containsExactly("{'v':[1.5,2.0]}", "{'v':null}", "{'v':[]}", "{'v':[3.0,4.0]}");
         for (Dataset dataset : List.of(keyedBy("id"), first.dataset())) {
             assertThatThrownBy(() -> Loaded.from(dataset, WITH_NULL))
                     .hasMessageContainingAll("row 4", "'v[1]' expects float, not null", "--null-items");

@@ -1,8 +1,8 @@
 package dev.tarn.protocol.config;
 
-import com.google.common.collect.Streams;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.regex.Pattern;
 

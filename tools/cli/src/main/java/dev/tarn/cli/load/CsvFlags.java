@@ -29,10 +29,12 @@ final class CsvFlags {
 
     @Option(
             names = "--null-items",
-            description = "Let the lists of floats or doubles that are new to the dataset hold nulls, at a byte for each item.")
+            description =
+                    "Let the lists of floats or doubles that are new to the dataset hold nulls, at a byte for each item.")
     boolean nullItems;
 
     InputOptions options(Consumer<String> notes) {
-        return new InputOptions(quotes, nulls, nullItems, new Warnings(warning -> notes.accept("Warning: " + warning + ".")));
+        return new InputOptions(
+                quotes, nulls, nullItems, new Warnings(warning -> notes.accept("Warning: " + warning + ".")));
     }
 }

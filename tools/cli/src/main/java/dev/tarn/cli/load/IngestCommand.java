@@ -1,6 +1,5 @@
 package dev.tarn.cli.load;
 
-import dev.tarn.input.kafka.SchemaRegistry;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -9,6 +8,7 @@ import dev.tarn.cli.Subcommand;
 import dev.tarn.cli.TextFile;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.kafka.Ingest;
+import dev.tarn.input.kafka.SchemaRegistry;
 import dev.tarn.records.Schemas;
 import java.io.IOException;
 import java.io.StringReader;
@@ -52,7 +52,8 @@ public final class IngestCommand extends Subcommand {
     @Option(
             names = "--schema-registry",
             paramLabel = "URL[,...]",
-            description = "Values are Avro, and name their schemas in this registry. New fields are added to the dataset.")
+            description =
+                    "Values are Avro, and name their schemas in this registry. New fields are added to the dataset.")
     @Nullable
     String registry;
 
@@ -130,7 +131,8 @@ public final class IngestCommand extends Subcommand {
         Ingest.Options options = new Ingest.Options(
                 topic,
                 settings,
- schemas, urls == null ? null : checkUsage(() -> new SchemaRegistry(urls, settings)),
+                schemas,
+                urls == null ? null : checkUsage(() -> new SchemaRegistry(urls, settings)),
                 keys,
                 checkUsage(writes::rules),
                 grownAt,

@@ -1,8 +1,5 @@
 package dev.tarn.input.kafka;
 
-import java.util.Set;
-import java.util.Map;
-import org.apache.avro.Schema;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -19,7 +16,10 @@ import dev.tarn.push.write.Change;
 import dev.tarn.push.write.CountedWrites;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -87,12 +87,14 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable
     @Override
     public void adopt(Schema producers) {
         while (true) {
-            SchemaPlan plan = SchemaPlan.forWrites(dataset(), options.rules(), () -> Map.of(producers, "its schema doesn't fit the dataset"));
+            SchemaPlan plan = SchemaPlan.forWrites(
+                    dataset(), options.rules(), () -> Map.of(producers, "its schema doesn't fit the dataset"));
             try {
                 plan.register(client.admin());
                 return;
             } catch (TarnException e) {
-                if (!Set.of(ErrorCode.CONFLICT, ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN).contains(e.code())) {
+                if (!Set.of(ErrorCode.CONFLICT, ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN)
+                        .contains(e.code())) {
                     throw e;
                 }
                 LOG.warn("A producer's new schema isn't registered yet. Trying again: {}", e.getMessage());

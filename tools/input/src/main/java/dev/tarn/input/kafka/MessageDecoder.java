@@ -1,21 +1,22 @@
 package dev.tarn.input.kafka;
 
 import static java.util.function.Predicate.not;
-import java.util.Set;
-import java.util.Optional;
-import dev.tarn.push.write.OptionNeeded;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
+import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Row;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.avro.Schema;
@@ -39,7 +40,12 @@ final class MessageDecoder {
     private boolean lookedAround;
 
     /** With schemas, values are plain Avro binary. With neither those nor a registry, they are JSON objects. */
-    MessageDecoder(RowWrites writes, List<Schema> avroSchemas, @Nullable SchemaRegistry registry, @Nullable KeyFormat keyFormat, Neighbours neighbours) {
+    MessageDecoder(
+            RowWrites writes,
+            List<Schema> avroSchemas,
+            @Nullable SchemaRegistry registry,
+            @Nullable KeyFormat keyFormat,
+            Neighbours neighbours) {
         this.writes = writes;
         this.avro = avroSchemas.isEmpty() ? null : new AvroValues(avroSchemas);
         this.registered = registry == null ? null : new RegistryAvro(registry);
@@ -69,7 +75,8 @@ final class MessageDecoder {
         try {
             return registered == null || message.value() == null || known.contains(registered.schema(message.value()))
                     ? Optional.empty()
-                    : Optional.of(((Row.Avro) parse(message)).fields().getSchema()).filter(not(known::contains));
+                    : Optional.of(((Row.Avro) parse(message)).fields().getSchema())
+                            .filter(not(known::contains));
         } catch (TarnException fault) {
             return Optional.empty();
         }
@@ -147,7 +154,8 @@ final class MessageDecoder {
         byte[] value = message.value();
         if (registered != null) {
             if (message.headers().lastHeader("__value_schema_id") != null) {
-                throw new OptionNeeded("the message names its schema in a header, which can't be read. Give that schema with --avro");
+                throw new OptionNeeded(
+                        "the message names its schema in a header, which can't be read. Give that schema with --avro");
             }
             return new Row.Avro(registered.readRow(value));
         }

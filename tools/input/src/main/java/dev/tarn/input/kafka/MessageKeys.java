@@ -1,9 +1,5 @@
 package dev.tarn.input.kafka;
 
-import dev.tarn.records.Typed;
-import org.apache.avro.generic.GenericRecord;
-import java.util.List;
-import java.math.BigInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,8 +12,12 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.records.Json;
 import dev.tarn.records.KeyCodec;
+import dev.tarn.records.Typed;
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
+import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +128,8 @@ final class MessageKeys {
 
     private static boolean looksBinary(byte[] messageKey) {
         return (hasNumbersLength(messageKey) || RegistryAvro.hasPrefix(messageKey))
-                && (!Utf8.isWellFormed(messageKey) || CharMatcher.javaIsoControl().matchesAnyOf(new String(messageKey, UTF_8)));
+                && (!Utf8.isWellFormed(messageKey)
+                        || CharMatcher.javaIsoControl().matchesAnyOf(new String(messageKey, UTF_8)));
     }
 
     private static byte @Nullable [] choose(Readings readings, @Nullable KeyFormat format) {

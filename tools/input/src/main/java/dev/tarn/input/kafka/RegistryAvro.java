@@ -59,7 +59,8 @@ final class RegistryAvro {
 
     private GenericDatumReader<?> reader(byte[] bytes) {
         if (!hasPrefix(bytes)) {
-            throw new TarnException(ErrorCode.INVALID, "it lacks a schema registry's prefix, a zero byte and a schema's id");
+            throw new TarnException(
+                    ErrorCode.INVALID, "it lacks a schema registry's prefix, a zero byte and a schema's id");
         }
         return readers.computeIfAbsent(ByteBuffer.wrap(bytes).getInt(1), id -> new ExactAvroReader(registry.fetch(id)));
     }

@@ -1,7 +1,5 @@
 package dev.tarn.input.kafka;
 
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -22,6 +20,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -82,8 +82,13 @@ public final class SchemaRegistry {
         }
         for (JsonNode reference : entry.path("references")) {
             if (referred.add(reference.path("name").asText())) {
-                String subject = UrlEscapers.urlPathSegmentEscaper().escape(reference.path("subject").asText());
-                var _ = parse("subjects/" + subject + "/versions/" + reference.path("version").asInt(), parser, referred);
+                String subject = UrlEscapers.urlPathSegmentEscaper()
+                        .escape(reference.path("subject").asText());
+                var _ = parse(
+                        "subjects/" + subject + "/versions/"
+                                + reference.path("version").asInt(),
+                        parser,
+                        referred);
             }
         }
         return parser.parse(entry.path("schema").asText());
@@ -114,9 +119,11 @@ public final class SchemaRegistry {
             throw new IOException("status " + status);
         }
         if (status != 200) {
-            throw new OptionNeeded(address + " gives status " + status + (status == 401 || status == 403
-                    ? ". Give a login as basic.auth.user.info or bearer.auth.token in --consumer-config"
-                    : ". Is it the producers' registry? If this message is damaged, move the group past it with Kafka's tools"));
+            throw new OptionNeeded(
+                    address + " gives status " + status
+                            + (status == 401 || status == 403
+                                    ? ". Give a login as basic.auth.user.info or bearer.auth.token in --consumer-config"
+                                    : ". Is it the producers' registry? If this message is damaged, move the group past it with Kafka's tools"));
         }
         hasAnswered = true;
         try {

@@ -1,9 +1,7 @@
 package dev.tarn.input.kafka;
 
-import com.google.common.collect.Sets;
-import org.apache.avro.Schema;
-import java.util.Set;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -15,6 +13,8 @@ import dev.tarn.records.DatasetCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +55,11 @@ final class Screen {
         ordered = !dataset.getSpec().getOrderBy().isEmpty();
         shownSchema = DatasetCodec.of(dataset).schemas().currentId();
         decoder = new MessageDecoder(
-                new RowWrites(dataset, options.rules()), options.avroSchemas(), options.registry(), options.keys(), neighbours);
+                new RowWrites(dataset, options.rules()),
+                options.avroSchemas(),
+                options.registry(),
+                options.keys(),
+                neighbours);
     }
 
     Ingest.Counts counts(long writes) {

@@ -94,7 +94,9 @@ final class Blocks {
         }
 
         @Override
-        public long position() { return position; }
+        public long position() {
+            return position;
+        }
 
         @Override
         public SeekableByteChannel position(long to) {
@@ -103,18 +105,28 @@ final class Blocks {
         }
 
         @Override
-        public long size() { return object.size(); }
+        public long size() {
+            return object.size();
+        }
 
         @Override
-        public int write(ByteBuffer from) { throw new NonWritableChannelException(); }
+        public int write(ByteBuffer from) {
+            throw new NonWritableChannelException();
+        }
 
         @Override
-        public SeekableByteChannel truncate(long size) { throw new NonWritableChannelException(); }
+        public SeekableByteChannel truncate(long size) {
+            throw new NonWritableChannelException();
+        }
 
         @Override
-        public boolean isOpen() { return open; }
+        public boolean isOpen() {
+            return open;
+        }
 
         @Override
-        public void close() { open = false; }
+        public void close() {
+            open = false;
+        }
     }
 }

@@ -59,21 +59,28 @@ final class Bucket implements AutoCloseable {
     List<Entry> list(String prefix, @Nullable String delimiter) {
         List<Entry> entries = new ArrayList<>();
         // XML can't carry every character of a key.
-        client.listObjectsV2Paginator(request -> request.bucket(name).prefix(prefix).delimiter(delimiter).encodingType("url"))
+        client.listObjectsV2Paginator(request ->
+                        request.bucket(name).prefix(prefix).delimiter(delimiter).encodingType("url"))
                 .forEach(page -> {
-                    page.contents().forEach(object -> entries.add(new Entry(object.key(), object.size(), object.eTag(), object.lastModified())));
+                    page.contents()
+                            .forEach(object -> entries.add(
+                                    new Entry(object.key(), object.size(), object.eTag(), object.lastModified())));
                     page.commonPrefixes().forEach(folder -> entries.add(Entry.folder(folder.prefix())));
                 });
         return entries;
     }
 
     boolean hasAny(String prefix) {
-        return !client.listObjectsV2(request -> request.bucket(name).prefix(prefix).maxKeys(1)).contents().isEmpty();
+        return !client.listObjectsV2(
+                        request -> request.bucket(name).prefix(prefix).maxKeys(1))
+                .contents()
+                .isEmpty();
     }
 
     Optional<Entry> find(String key) {
         try {
-            HeadObjectResponse object = client.headObject(request -> request.bucket(name).key(key));
+            HeadObjectResponse object =
+                    client.headObject(request -> request.bucket(name).key(key));
             return Optional.of(new Entry(key, object.contentLength(), object.eTag(), object.lastModified()));
         } catch (S3Exception e) {
             if (e.statusCode() != 404) {
@@ -107,10 +114,11 @@ final class Bucket implements AutoCloseable {
 
     private void fill(Entry object, long start, ByteBuffer bytes) throws IOException {
         String range = start + "-" + (start + bytes.remaining() - 1);
-        try (ResponseInputStream<GetObjectResponse> body = client.getObject(
-                request -> request.bucket(name).key(object.key()).ifMatch(object.eTag()).range("bytes=" + range))) {
+        try (ResponseInputStream<GetObjectResponse> body = client.getObject(request ->
+                request.bucket(name).key(object.key()).ifMatch(object.eTag()).range("bytes=" + range))) {
             // Not every server heeds the condition, or the range.
-            if (!Entry.sameTag(object.eTag(), body.response().eTag()) || body.response().contentLength() != bytes.remaining()) {
+            if (!Entry.sameTag(object.eTag(), body.response().eTag())
+                    || body.response().contentLength() != bytes.remaining()) {
                 body.abort();
                 throw changed(object);
             }

@@ -31,17 +31,27 @@ record Entry(String key, long size, String eTag, Instant modified) implements Ba
     }
 
     @Override
-    public FileTime lastAccessTime() { return lastModifiedTime(); }
+    public FileTime lastAccessTime() {
+        return lastModifiedTime();
+    }
 
     @Override
-    public FileTime creationTime() { return lastModifiedTime(); }
+    public FileTime creationTime() {
+        return lastModifiedTime();
+    }
 
     @Override
-    public boolean isSymbolicLink() { return false; }
+    public boolean isSymbolicLink() {
+        return false;
+    }
 
     @Override
-    public boolean isOther() { return false; }
+    public boolean isOther() {
+        return false;
+    }
 
     @Override
-    public Object fileKey() { return key; }
+    public Object fileKey() {
+        return key;
+    }
 }

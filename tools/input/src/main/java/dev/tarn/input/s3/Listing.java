@@ -29,8 +29,11 @@ final class Listing {
         this.bucket = bucket;
         entries.put(root.getRoot(), Optional.of(Entry.folder("")));
         try {
-            // The right to read one object needn't come with that to list, nor the right to a prefix with that to its name.
-            Optional<Entry> object = root.getParent() == null ? Optional.empty() : orIfForbidden(root, () -> bucket.find(key(root)), Optional.empty());
+            // The right to read one object needn't come with that to list, nor the right to a prefix with that to its
+            // name.
+            Optional<Entry> object = root.getParent() == null
+                    ? Optional.empty()
+                    : orIfForbidden(root, () -> bucket.find(key(root)), Optional.empty());
             if (object.isEmpty() || object.get().size() == 0) {
                 bucket.list(prefix(root), null).forEach(entry -> add(entry, root));
             }
@@ -44,9 +47,11 @@ final class Listing {
         if (children.containsKey(path.getParent())) {
             return entries.getOrDefault(path, Optional.empty());
         }
-        return entries.computeIfAbsent(path, _ -> orIfForbidden(path, () -> bucket.hasAny(prefix(path)), false)
-                ? Optional.of(Entry.folder(prefix(path)))
-                : orIfForbidden(path, () -> bucket.find(key(path)), Optional.empty()));
+        return entries.computeIfAbsent(
+                path,
+                _ -> orIfForbidden(path, () -> bucket.hasAny(prefix(path)), false)
+                        ? Optional.of(Entry.folder(prefix(path)))
+                        : orIfForbidden(path, () -> bucket.find(key(path)), Optional.empty()));
     }
 
     synchronized List<Path> children(Path folder) {

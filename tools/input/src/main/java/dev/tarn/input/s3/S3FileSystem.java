@@ -1,14 +1,14 @@
 package dev.tarn.input.s3;
 
-import java.util.List;
-import java.util.Set;
-import java.nio.file.Path;
-import java.nio.file.FileSystem;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystem;
+import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.nio.file.WatchService;
 import java.nio.file.attribute.UserPrincipalLookupService;
 import java.nio.file.spi.FileSystemProvider;
+import java.util.List;
+import java.util.Set;
 
 /** A bucket as one listing shows it. It can only be read. */
 final class S3FileSystem extends FileSystem {

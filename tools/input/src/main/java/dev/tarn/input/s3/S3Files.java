@@ -54,10 +54,14 @@ public final class S3Files implements AutoCloseable {
         }
 
         @Override
-        public long length() { return object.size(); }
+        public long length() {
+            return object.size();
+        }
 
         @Override
-        public String name() { return bucket.url(object.key()); }
+        public String name() {
+            return bucket.url(object.key());
+        }
 
         @Override
         public void open() {}

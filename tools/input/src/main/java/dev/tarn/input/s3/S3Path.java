@@ -1,14 +1,14 @@
 package dev.tarn.input.s3;
 
 import java.net.URI;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import java.nio.file.FileSystem;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.WatchEvent;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
-import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
 
 /** @param names the key as a local path would spell it, from the bucket's root. No local file is ever touched. */
 record S3Path(S3FileSystem files, Path names) implements Path {

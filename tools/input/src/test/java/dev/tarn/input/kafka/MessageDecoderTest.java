@@ -87,7 +87,8 @@ class MessageDecoderTest {
     private MessageDecoder decoder(KeyFormat keys) {
         return new MessageDecoder(
                 new RowWrites(DATASET, WriteRules.WHOLE_ROWS),
-                List.of(), null,
+                List.of(),
+                null,
                 keys,
                 (_, action) -> neighbours.forEach(action));
     }

@@ -13,7 +13,6 @@ import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.push.SchemaPlan;
-import dev.tarn.push.write.Change;
 import dev.tarn.push.write.WriteRules;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -54,7 +53,8 @@ class RegistryTest implements Screen.Schemas {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
             String entry = ENTRIES.get(exchange.getRequestURI().getRawPath());
             boolean known = "Basic YTpi".equals(exchange.getRequestHeaders().getFirst("Authorization"));
-            exchange.sendResponseHeaders(failuresLeft.getAndDecrement() > 0 ? 503 : !known ? 401 : entry == null ? 404 : 200, 0);
+            exchange.sendResponseHeaders(
+                    failuresLeft.getAndDecrement() > 0 ? 503 : !known ? 401 : entry == null ? 404 : 200, 0);
             exchange.getResponseBody().write(String.valueOf(entry).getBytes(UTF_8));
             exchange.close();
         });
@@ -116,14 +116,27 @@ class RegistryTest implements Screen.Schemas {
             assertThatThrownBy(() -> keyOf(learning, key, null)).hasMessageContaining("--keys long");
             assertThat(keyOf(learning, key, framed(1, 13, 2))).isEqualTo("-7");
             assertThat(keyOf(learning, key, null)).isEqualTo("-7");
-            assertThat(keyOf(screen(key[0] == 0 ? KeyFormat.AVRO : KeyFormat.LONG, false), key, null)).isEqualTo("-7");
+            assertThat(keyOf(screen(key[0] == 0 ? KeyFormat.AVRO : KeyFormat.LONG, false), key, null))
+                    .isEqualTo("-7");
         }
     }
 
     private Screen screen(KeyFormat keys, boolean ignoreUnknown) {
-        SchemaRegistry registry = new SchemaRegistry("http://127.0.0.1:" + server.getAddress().getPort(), settings);
+        SchemaRegistry registry =
+                new SchemaRegistry("http://127.0.0.1:" + server.getAddress().getPort(), settings);
         Ingest.Options options = new Ingest.Options(
-                "t", settings, List.of(), registry, keys, new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, null), List.of(), true, ignoreUnknown, false, false, false);
+                "t",
+                settings,
+                List.of(),
+                registry,
+                keys,
+                new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, null),
+                List.of(),
+                true,
+                ignoreUnknown,
+                false,
+                false,
+                false);
         return new Screen(options, dataset, this, (_, _) -> {});
     }
 

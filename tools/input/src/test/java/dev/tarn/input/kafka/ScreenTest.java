@@ -259,8 +259,8 @@ class ScreenTest implements Screen.Schemas {
                 .setSpec(OLD.getSpec().toBuilder().setOrderBy("n"))
                 .build();
         WriteRules merge = WriteRules.of(true, false, false, List.of(), List.of(), 0, null, null, null);
-        var merging =
-                new Ingest.Options("t", Map.of(), List.of(), null, null, merge, List.of(), true, true, false, false, false);
+        var merging = new Ingest.Options(
+                "t", Map.of(), List.of(), null, null, merge, List.of(), true, true, false, false, false);
         var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
         assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}).decode(tombstone))
                 .hasMessageContaining("merged after it");
@@ -322,10 +322,12 @@ class ScreenTest implements Screen.Schemas {
                     }
 
                     @Override
-public void adopt(Schema producers) { throw new AssertionError("Only a registry brings schemas"); }
+                    public void adopt(Schema producers) {
+                        throw new AssertionError("Only a registry brings schemas");
+                    }
 
-@Override
-public long catchUp(int partition) {
+                    @Override
+                    public long catchUp(int partition) {
                         return 10;
                     }
                 },
@@ -338,10 +340,12 @@ public long catchUp(int partition) {
     }
 
     @Override
-public void adopt(Schema producers) { throw new AssertionError("Only a registry brings schemas"); }
+    public void adopt(Schema producers) {
+        throw new AssertionError("Only a registry brings schemas");
+    }
 
-@Override
-public long catchUp(int partition) {
+    @Override
+    public long catchUp(int partition) {
         return 10L * ++catchUps;
     }
 
