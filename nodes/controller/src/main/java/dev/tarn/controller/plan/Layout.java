@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * slice, and a batch-get needs one message for each slice that it touches.
  */
 final class Layout {
-    /** With fewer slices, the servers of one would have to be evened out by many moves when one of them goes. */
-    private static final int FEWEST_SLICES = 4;
+    /**
+     * On six servers, slices bring a batch-get from 2.7 messages to 2. The price is that losing a server for good takes two
+     * fifths more copies, as its mates can take nothing from it and are topped up from the other slice.
+     */
+    private static final int FEWEST_SLICES = 2;
 
     /** Keeps planning quick where a server has thousands of partitions. */
     private static final int LINES_COMPARED = 64;
