@@ -65,6 +65,23 @@ class KafkaLogIT {
     }
 
     @Test
+    void cursorsThatOpenBesideAnIdleFetchMissNoRecordNorRepeatOne() throws Exception {
+        Topic topic = create(Topic.stream(-77), 4);
+        List<Log.Cursor> cursors = new ArrayList<>();
+        for (int round = 0; round < 4; round++) {
+            cursors.add(log.open(topic, round, 0, LogRecord.NO_EPOCH));
+            for (int partition = 0; partition <= round; partition++) {
+                long offset = log.append(topic, partition, new byte[1]).get();
+                assertThat(cursors.get(partition).next().get())
+                        .extracting(LogRecord::offset)
+                        .containsExactly(offset);
+            }
+            Thread.sleep(600);
+        }
+        cursors.forEach(Log.Cursor::close);
+    }
+
+    @Test
     void appendsAreSavedAndReadInTheOrderOfTheCalls() throws Exception {
         Topic topic = create(Topic.stream(-1), 2);
         List<CompletableFuture<Long>> offsets = new ArrayList<>();

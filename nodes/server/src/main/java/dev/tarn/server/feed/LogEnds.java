@@ -11,20 +11,29 @@ import dev.tarn.proto.ProvenEnds;
 import dev.tarn.proto.StreamPartition;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Resources;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks log nodes where partitions end, which shows a replica to be fresh without adding to the log. Every copy is asked,
- * and any one's proof will do. Questions for one node travel together. It lives on the loop.
+ * Asks log nodes where partitions end, which shows a replica to be fresh without adding to the log. Any copy's proof will do,
+ * so the quickest is asked, and the others only if it has none in time. Questions for one node travel together. It lives on
+ * the loop.
  */
 public final class LogEnds {
     private static final long GATHER_MS = 2;
     private static final long TIMEOUT_MS = 2_000;
+    private static final long ASK_OTHERS_MS = 150;
+
+    /** A node that is cut off from the voters goes on answering, with a proof that ages. */
+    private static final long CURRENT_PROOF_MS = 600;
 
     /** Outlasts a failover, in which heartbeats for every partition at once would only add to the brokers' work. */
     private static final long PATIENCE_MS = 5_000;
@@ -33,6 +42,9 @@ public final class LogEnds {
     private final Multimap<NodeConfig, Watch> waiting = LinkedHashMultimap.create();
     private Map<Integer, NodeConfig> logNodes = Map.of();
     private List<List<NodeConfig>> byRegion = List.of();
+    private final Set<Watch> awaitingQuickest = new LinkedHashSet<>();
+    private Loop.Timer askingOthers = () -> {};
+    private int memberChanges;
     private int turn;
 
     /** All that was saved before the time lies below the offset. What lies there need not all be saved. */
@@ -48,6 +60,7 @@ public final class LogEnds {
 
     /** For when the members have changed. */
     public void use(List<NodeConfig> members) {
+        memberChanges++;
         logNodes = Maps.uniqueIndex(members, KafkaLayout::brokerId);
         byRegion = List.copyOf(members.stream()
                 .collect(Collectors.groupingBy(NodeConfig::region))
@@ -59,9 +72,14 @@ public final class LogEnds {
         private final StreamPartition partition;
         private final Activity activity;
         private final Listener listener;
+        private List<Integer> copyIds = List.of();
         private List<NodeConfig> copies = List.of();
+        private int membersSeen;
         /** The last proof's time, or else the first question's. */
         private long provenMs = Freshness.NEVER;
+
+        /** The copy that was first with a current proof when all were asked. */
+        private @Nullable NodeConfig quickest;
 
         private boolean asked;
         private boolean proven;
@@ -80,7 +98,15 @@ public final class LogEnds {
                 provenMs = nowMs;
             }
             boolean expected = provenMs > nowMs - PATIENCE_MS;
-            copies.forEach(node -> send(node, this));
+            if (expected && quickest != null) {
+                if (awaitingQuickest.isEmpty()) {
+                    askingOthers = resources.loop().schedule(ASK_OTHERS_MS, LogEnds.this::askOthers);
+                }
+                awaitingQuickest.add(this);
+                send(quickest, this);
+                return true;
+            }
+            askAll();
             if (copies.isEmpty() || !expected) {
                 // Any node knows where the copies are.
                 byRegion.forEach(nodes -> send(nodes.get(Math.floorMod(turn, nodes.size())), this));
@@ -88,13 +114,21 @@ public final class LogEnds {
             return expected;
         }
 
+        private void askAll() {
+            quickest = null;
+            copies.forEach(node -> send(node, this));
+        }
+
         /** For a pause in the questions, which must not count as a time without proofs. */
         void rest() {
             asked = false;
         }
 
-        private void answered(NodeConfig node, ProvenEnd answer, long asOfMs) {
-            if (answer.getCopiesCount() > 0) {
+        private void answered(NodeConfig node, ProvenEnd answer, long sentMs, long asOfMs) {
+            if (answer.getCopiesCount() > 0
+                    && (!answer.getCopiesList().equals(copyIds) || membersSeen != memberChanges)) {
+                copyIds = answer.getCopiesList();
+                membersSeen = memberChanges;
                 boolean first = copies.isEmpty();
                 copies = answer.getCopiesList().stream()
                         .map(logNodes::get)
@@ -104,12 +138,23 @@ public final class LogEnds {
                     copies.stream().filter(copy -> !copy.equals(node)).forEach(copy -> send(copy, this));
                 }
             }
+            if (answer.hasEnd() && asOfMs > sentMs - CURRENT_PROOF_MS) {
+                quickest = quickest == null ? node : quickest;
+                if (awaitingQuickest.remove(this) && awaitingQuickest.isEmpty()) {
+                    askingOthers.cancel();
+                }
+            }
             if (answer.hasEnd()) {
                 provenMs = proven ? Math.max(provenMs, asOfMs) : asOfMs;
                 proven = true;
                 listener.proven(answer.getEnd(), asOfMs);
             }
         }
+    }
+
+    private void askOthers() {
+        awaitingQuickest.forEach(Watch::askAll);
+        awaitingQuickest.clear();
     }
 
     private void send(NodeConfig node, Watch watch) {
@@ -145,7 +190,8 @@ public final class LogEnds {
                             for (int i = 0; i < proofs.getEndsCount(); i++) {
                                 Watch watch = watches.get(i);
                                 ProvenEnd answer = proofs.getEnds(i);
-                                watch.activity.guard(() -> watch.answered(node, answer, sentMs + proofs.getFreshMs()));
+                                watch.activity.guard(
+                                        () -> watch.answered(node, answer, sentMs, sentMs + proofs.getFreshMs()));
                             }
                         },
                         resources.loop());
