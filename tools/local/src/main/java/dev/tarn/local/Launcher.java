@@ -1,5 +1,6 @@
 package dev.tarn.local;
 
+import dev.tarn.protocol.config.Role;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -12,14 +13,20 @@ import java.util.Map;
 /**
  * Starts nodes through the {@code tarn} script, which chooses their JVM flags.
  *
+ * @param large whether servers share processes
  * @param lean whether the nodes give up peak speed for a quick start and little memory, on any machine
  * @param tied whether the nodes exit when this process does
  */
-record Launcher(int nodeCount, boolean lean, boolean tied) {
+record Launcher(int processes, boolean large, boolean lean, boolean tied) {
     private static final int CROWDED_NODES_PER_CORE = 3;
+    /** A server sizes its threads and buffers by the cores that it sees, and hundreds can't each have the whole machine. */
+    private static final String FEW_CORES = "-XX:ActiveProcessorCount=2";
+
+    private static final int PROCESS_HEAP_MIB = 512;
+    private static final int SERVER_HEAP_MIB = 24;
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-    Process launch(List<String> arguments, NodeOptions options, Path logFile) throws IOException {
+    Process launch(List<String> arguments, int nodes, NodeOptions options, Path logFile) throws IOException {
         List<String> command = new ArrayList<>();
         // Out of the terminal's reach, so that neither Ctrl-C nor a hang-up stops the node.
         command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
@@ -31,14 +38,20 @@ record Launcher(int nodeCount, boolean lean, boolean tied) {
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(logFile.toFile()));
+        if (large && arguments.get(0).equals(Role.SERVER.toString())) {
+            String share = FEW_CORES + " -Xmx" + (PROCESS_HEAP_MIB + nodes * SERVER_HEAP_MIB) + "m";
+            // Servers that share their code warm it for each other.
+            share += nodes > 1 ? " -Dtarn.rehearse=false" : "";
+            builder.environment().merge("TARN_JAVA_OPTS", share, (users, ours) -> ours + " " + users);
+        }
         setEnvironment(builder.environment(), options);
         return builder.start();
     }
 
     private void setEnvironment(Map<String, String> environment, NodeOptions options) {
         environment.merge("TARN_JAVA_OPTS", String.join(" ", options.jvmFlags()), (ours, added) -> ours + " " + added);
-        environment.put("TARN_NODES_HERE", String.valueOf(nodeCount));
-        if (lean || nodeCount > CROWDED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()) {
+        environment.put("TARN_NODES_HERE", String.valueOf(processes));
+        if (lean || processes > CROWDED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()) {
             environment.putIfAbsent("TARN_CROWDED", "1");
         }
         if (tied) {

@@ -13,7 +13,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The shape of a new local cluster. Each region has a log node, two controllers, a gateway and some servers, named
- * like {@code east-server-1}. A cluster of one region is for development, and has no standby controller.
+ * like {@code east-server-1}. A cluster of one region is for development, and has no standby controller. A large cluster has
+ * more log nodes, since each can keep the files of only so many partitions open.
  */
 public record Layout(int regions, int serversPerRegion, int firstPort) {
     public static final List<String> REGIONS = List.of("east", "central", "west");
@@ -22,7 +23,13 @@ public record Layout(int regions, int serversPerRegion, int firstPort) {
 
     static final String HOST = "127.0.0.1";
 
-    private static final int MAX_SERVERS = 128;
+    private static final int MAX_SERVERS = 300;
+
+    /** In a region of more, most servers share a process with the others of their zone. */
+    static final int MOST_SEPARATE_SERVERS = 32;
+
+    private static final int ZONES_OF_LARGE_REGION = 6;
+    private static final int SERVERS_PER_LOG_NODE = 40;
     // Below the ports that the kernel gives to outgoing connections, even where those start at 16,384.
     private static final int SEARCH_FROM = 9_000;
     private static final int SEARCH_TO = 15_400;
@@ -73,20 +80,30 @@ public record Layout(int regions, int serversPerRegion, int firstPort) {
                     int port = firstPort + nodes.size() * NodeConfig.PORTS;
                     String data =
                             dir.toAbsolutePath().resolve("data").resolve(name).toString();
-                    // A zone each: with fewer, the servers that are alone in theirs would hold every partition.
-                    nodes.add(new NodeConfig(name, role, region, region + "-" + number, HOST, HOST, port, data));
+
+                    nodes.add(new NodeConfig(name, role, region, region + "-" + zone(number), HOST, HOST, port, data));
                 }
             }
         }
         return new ClusterConfig(UUID.randomUUID().toString(), List.copyOf(nodes));
     }
 
+    /** In a small region each has its own: with fewer, the servers that are alone in theirs would hold every partition. */
+    private int zone(int number) {
+        return serversPerRegion <= MOST_SEPARATE_SERVERS ? number : (number - 1) % ZONES_OF_LARGE_REGION + 1;
+    }
+
     private int count(Role role) {
         return switch (role) {
-            case LOG, GATEWAY -> 1;
+            case LOG -> logNodes(serversPerRegion);
+            case GATEWAY -> 1;
             case CONTROLLER -> controllers(regions);
             case SERVER -> serversPerRegion;
         };
+    }
+
+    private static int logNodes(int serversPerRegion) {
+        return (serversPerRegion - 1) / SERVERS_PER_LOG_NODE + 1;
     }
 
     private static int controllers(int regions) {
@@ -94,6 +111,6 @@ public record Layout(int regions, int serversPerRegion, int firstPort) {
     }
 
     private static int portCount(int regions, int serversPerRegion) {
-        return regions * (serversPerRegion + controllers(regions) + 2) * NodeConfig.PORTS;
+        return regions * (serversPerRegion + controllers(regions) + logNodes(serversPerRegion) + 1) * NodeConfig.PORTS;
     }
 }

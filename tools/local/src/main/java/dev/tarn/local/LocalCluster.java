@@ -216,7 +216,16 @@ public final class LocalCluster {
             whileLocked(dir(), () -> {
                 wanted.stream().distinct().filter(node -> !node.isUp()).forEach(down::add);
                 down.forEach(node -> checkPorts(node.config()));
-                down.forEach(node -> node.launch(new Launcher(nodes.size(), isForDevelopment(), tied)));
+                List<List<LocalNode>> processes = Processes.of(nodes);
+                Launcher launcher =
+                        new Launcher(processes.size(), processes.size() < nodes.size(), isForDevelopment(), tied);
+                for (List<LocalNode> process : processes) {
+                    List<LocalNode> due =
+                            process.stream().filter(down::contains).toList();
+                    if (!due.isEmpty()) {
+                        due.get(0).launch(launcher, due.subList(1, due.size()));
+                    }
+                }
             });
         }
         return down;

@@ -16,9 +16,12 @@ import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
@@ -33,17 +36,17 @@ public final class LocalNode {
     private final @Nullable SecurityConfig security;
     private final Path logFile;
     private final Path pidFile;
-    private final List<String> arguments;
+    private final List<String> clusterOption;
 
     private volatile @Nullable Process child;
-    private volatile NodeOptions options = NodeOptions.DEFAULT;
+    private volatile @Nullable NodeOptions options;
 
     LocalNode(NodeConfig config, @Nullable SecurityConfig security, Path clusterFile) {
         this.config = config;
         this.security = security;
         this.logFile = clusterFile.resolveSibling("logs").resolve(config.name() + ".log");
         this.pidFile = clusterFile.resolveSibling("pids").resolve(config.name() + ".pid");
-        this.arguments = List.of(config.role().toString(), config.name(), "--cluster", clusterFile.toString());
+        this.clusterOption = List.of("--cluster", clusterFile.toString());
     }
 
     public NodeConfig config() {
@@ -63,9 +66,13 @@ public final class LocalNode {
         return logFile;
     }
 
-    /** Applies from the next start by this object. */
+    /** Applies from the next start by this object, and gives the node a process of its own. */
     public void setOptions(NodeOptions options) {
         this.options = options;
+    }
+
+    boolean hasOptions() {
+        return options != null;
     }
 
     /** Empty while the node is down. Another program that has been given its old pid doesn't count. */
@@ -96,7 +103,7 @@ public final class LocalNode {
         return isUp() ? fetch("/metrics") : Optional.empty();
     }
 
-    /** As {@code kill -9}. Returns once the process is gone. */
+    /** As {@code kill -9}. Returns once the process is gone, with any servers that {@linkplain Processes share} it. */
     public void kill() {
         process().ifPresent(ProcessHandle::destroyForcibly);
         if (!Poll.until(EXIT_TIMEOUT, () -> !isUp())) {
@@ -119,16 +126,33 @@ public final class LocalNode {
         resume();
     }
 
-    void launch(Launcher launcher) {
+    /** Starts a process for this node and the others, which all write to this one's log. */
+    void launch(Launcher launcher, List<LocalNode> others) {
         try {
             Files.createDirectories(logFile.getParent());
             Files.createDirectories(pidFile.getParent());
-            Process started = launcher.launch(arguments, options, logFile);
-            child = started;
-            Files.writeString(pidFile, started.pid() + "\n");
+            List<String> arguments = new ArrayList<>(List.of(config.role().toString(), name()));
+            others.forEach(other -> arguments.add(other.name()));
+            arguments.addAll(clusterOption);
+            Process started = launcher.launch(
+                    arguments, 1 + others.size(), Objects.requireNonNullElse(options, NodeOptions.DEFAULT), logFile);
+            runsIn(started);
+            for (LocalNode other : others) {
+                other.runsIn(started);
+                Files.writeString(
+                        other.logFile,
+                        "It shares a process, whose log is " + logFile + "\n",
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.APPEND);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException("Can't start " + name(), e);
         }
+    }
+
+    private void runsIn(Process started) throws IOException {
+        child = started;
+        Files.writeString(pidFile, started.pid() + "\n");
     }
 
     /** The last line that it logged, stack frames aside. A node that fails to start ends with the cause. */
@@ -146,8 +170,12 @@ public final class LocalNode {
 
     private boolean runsThisNode(ProcessHandle process) {
         List<String> actual = Arrays.asList(process.info().arguments().orElse(new String[0]));
-        return actual.subList(Math.max(0, actual.size() - arguments.size()), actual.size())
-                .equals(arguments);
+        int role = actual.lastIndexOf(config.role().toString());
+        int end = actual.size() - clusterOption.size();
+        return role >= 0
+                && role < end
+                && actual.subList(role, end).contains(name())
+                && actual.subList(end, actual.size()).equals(clusterOption);
     }
 
     private void signal(String signal) {

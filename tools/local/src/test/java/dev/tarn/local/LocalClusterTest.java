@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +31,25 @@ class LocalClusterTest {
         assertThat(config.nodes(Role.SERVER, "west"))
                 .extracting(NodeConfig::zone)
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void serversOfALargeClusterShareProcessesOnlyWithinTheirZone() throws IOException {
+        ClusterFile.write(dir.resolve(LocalCluster.FILE_NAME), new Layout(300, 9000).toConfig(dir));
+        LocalCluster cluster = LocalCluster.open(dir);
+        cluster.node("west-server-200").setOptions(NodeOptions.DEFAULT);
+
+        List<List<LocalNode>> processes = Processes.of(cluster.nodes());
+
+        assertThat(processes.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(cluster.nodes());
+        assertThat(processes)
+                .hasSizeLessThan(70)
+                .contains(List.of(cluster.node("east-server-12")), List.of(cluster.node("west-server-200")))
+                .allMatch(nodes -> nodes.stream()
+                                .map(node -> node.config().zone())
+                                .distinct()
+                                .count()
+                        == 1);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.tarn.cli.node;
 
 import com.google.common.base.Strings;
+import com.google.common.io.Closer;
 import dev.tarn.broker.BrokerNode;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.controller.ControllerNode;
@@ -17,9 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -27,15 +28,17 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** Runs one node of the cluster file in the foreground, until a signal stops it. */
+/** Runs one node of the cluster file, or several servers, in the foreground until a signal stops them. */
 public abstract class NodeCommand extends Subcommand {
     private final Role role;
     private final Starter starter;
 
     // Optional only so that `tarn server drain NODE` parses.
-    @Parameters(paramLabel = "NODE", arity = "0..1", description = "The node's name in the cluster file.")
-    @Nullable
-    String name;
+    @Parameters(
+            paramLabel = "NODE",
+            arity = "0..*",
+            description = "The node's name in the cluster file. For tests, several servers may share a process.")
+    List<String> names = new ArrayList<>();
 
     @Mixin
     Exposure exposure = new Exposure();
@@ -51,38 +54,55 @@ public abstract class NodeCommand extends Subcommand {
 
     @Override
     protected final void run() throws IOException, InterruptedException {
-        NodeConfig node = findNode();
-        exposure.check(cluster(), node);
-        hideData(node);
+        List<NodeConfig> nodes = findNodes();
+        for (NodeConfig node : nodes) {
+            exposure.check(cluster(), node);
+            hideData(node);
+        }
         openAllJars();
         exitWithOwner();
+        try (Closer monitors = Closer.create()) {
+            for (NodeConfig node : nodes) {
+                start(node, monitors);
+            }
+            Thread.currentThread().join();
+        }
+    }
+
+    /** For a log node it never returns. */
+    private void start(NodeConfig node, Closer monitors) throws InterruptedException {
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         log.info("Starting {} on {}", node.name(), node.address());
         ClusterConfig cluster = cluster().asNode(node.name());
         Enrolment enrolment = new Enrolment(cluster, node);
         enrolment.require();
-        try (MonitoringServer monitoring = new MonitoringServer(node, cluster.security())) {
-            RunningNode started = starter.start(cluster, node, monitoring.registry());
-            monitoring.setReadiness(started::ready);
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(started, monitoring, log), "stop"));
-            if (role == Role.LOG) {
-                enrolment.keepNote();
-            }
-            Thread.currentThread().join();
+        MonitoringServer monitoring = monitors.register(new MonitoringServer(node, cluster.security()));
+        RunningNode started = starter.start(cluster, node, monitoring.registry());
+        monitoring.setReadiness(started::ready);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(started, monitoring, log), "stop"));
+        if (role == Role.LOG) {
+            enrolment.keepNote();
         }
     }
 
     /** At its first start, a node has yet to make its folder. */
     @Override
     protected final String[] ownFolders() {
-        Path dir = Path.of(findNode().dir());
+        Path dir = Path.of(findNodes().getFirst().dir());
         return new String[] {String.valueOf(Files.isDirectory(dir) ? dir : dir.getParent())};
     }
 
-    private NodeConfig findNode() {
-        if (name == null) {
+    private List<NodeConfig> findNodes() {
+        if (names.isEmpty()) {
             throw wrongUsage("Missing required parameter: 'NODE'");
         }
+        if (names.size() > 1 && role != Role.SERVER) {
+            throw wrongUsage("Each " + role + " node needs a process of its own. Name only one");
+        }
+        return names.stream().distinct().map(this::findNode).toList();
+    }
+
+    private NodeConfig findNode(String name) {
         NodeConfig node = cluster().node(name);
         if (node.role() != role) {
             throw wrongUsage(name + " is a " + node.role() + " node; start it with: tarn " + node.role() + " " + name);
