@@ -114,10 +114,31 @@ class LoadTest {
             return CompletableFuture.completedFuture(new Target.Answer(values, 1, 3));
         };
         Target.Reader broken = keys -> CompletableFuture.failedFuture(new IOException());
-        Target target = new Target() {
+        WindowReport window = new Load(workload, readThrough(sound, broken), Duration.ofMinutes(1))
+                .run(List.of(), _ -> {})
+                .getFirst();
+        assertThat(window.wrongReads()).isZero();
+        assertThat(window.failedReads()).isBetween(60L, 140L);
+        assertThat(window.keysPerSecond()).isEqualTo(50 * (window.reads() - window.failedReads()));
+        assertThat(window.p99Ms()).isGreaterThan(59_000);
+    }
+
+    @Test
+    void aRunThatCannotHoldItsLimitEndsEarly() {
+        Target broken = readThrough(keys -> CompletableFuture.failedFuture(new IOException()));
+        Load load = new Load(Workload.of(SMALL, "seconds = 600"), broken, Duration.ofMinutes(1));
+        load.giveUpAbove(5);
+        var last = load.at(Duration.ofSeconds(599), load::gaveUp);
+
+        assertThat(load.run(List.of(last), _ -> {})).singleElement().matches(window -> window.p99Ms() > 5);
+        assertThat(last.resultNow()).isTrue();
+    }
+
+    private static Target readThrough(Target.Reader... readers) {
+        return new Target() {
             @Override
             public List<Reader> readers() {
-                return List.of(sound, broken);
+                return List.of(readers);
             }
 
             @Override
@@ -130,13 +151,6 @@ class LoadTest {
                 return 0;
             }
         };
-        WindowReport window = new Load(workload, target, Duration.ofMinutes(1))
-                .run(List.of(), _ -> {})
-                .getFirst();
-        assertThat(window.wrongReads()).isZero();
-        assertThat(window.failedReads()).isBetween(60L, 140L);
-        assertThat(window.keysPerSecond()).isEqualTo(50 * (window.reads() - window.failedReads()));
-        assertThat(window.p99Ms()).isGreaterThan(59_000);
     }
 
     private static Target.Answer answer(byte[]... values) {

@@ -72,7 +72,7 @@ abstract class PeerConnection extends ByteToMessageDecoder {
 
     void connect(EventLoop loop, int port, @Nullable SslContext tls) {
         InetAddress host = InetAddress.getLoopbackAddress();
-        channel = new Bootstrap()
+        new Bootstrap()
                 .group(loop)
                 .channel(Sockets.clientChannel())
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 512 << 10))
@@ -86,8 +86,12 @@ abstract class PeerConnection extends ByteToMessageDecoder {
                     }
                 })
                 .connect(host, port)
-                .syncUninterruptibly()
-                .channel();
+                .syncUninterruptibly();
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        channel = context.channel();
     }
 
     int unanswered() {

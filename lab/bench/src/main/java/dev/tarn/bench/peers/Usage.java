@@ -72,8 +72,13 @@ record Usage(
     }
 
     String threadLines() {
-        return "  server: " + largestFirst(serverThreads, serverThreads.size()) + "\n  client: "
-                + largestFirst(clientThreads, CLIENT_THREADS_SHOWN);
+        // A young server's compilers take whatever time is left, and so hide a change in the rest.
+        double lasting = serverThreads.entrySet().stream()
+                .filter(group -> !CpuSample.isCompiler(group.getKey()))
+                .mapToDouble(Map.Entry::getValue)
+                .sum();
+        return "  server: " + largestFirst(serverThreads, serverThreads.size()) + "; without compilers " + Math.round(lasting)
+                + "\n  client: " + largestFirst(clientThreads, CLIENT_THREADS_SHOWN);
     }
 
     static String largestFirst(Map<String, Double> costs, int most) {

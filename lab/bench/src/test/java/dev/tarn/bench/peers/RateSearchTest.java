@@ -28,6 +28,25 @@ class RateSearchTest {
     }
 
     @Test
+    void aQuickSearchEndsAtTheFirstWholeTrialThatHolds() {
+        AtomicInteger held = new AtomicInteger();
+        RateSearch search = new RateSearch(1000, RateSearch.Effort.QUICK, (rate, length) -> {
+            boolean slow = rate > (length == Length.WHOLE ? 3000 : 3600);
+            held.addAndGet(length == Length.WHOLE && !slow ? 1 : 0);
+            return trial(rate, slow, 0, 0);
+        });
+        assertThat(search.peak().worst().keysPerSecond()).isBetween(2830L, 3000L);
+        assertThat(search.lowestFailed()).isBetween(3000.0, 3180.0);
+        assertThat(held).hasValue(1);
+    }
+
+    @Test
+    void aQuickSearchStopsOnAHostThatKeepsMuchOfTheTime() {
+        RateSearch search = new RateSearch(1000, RateSearch.Effort.QUICK, (rate, _) -> new Trial(trial(rate, true, 0, 0).windows(), 0.3, 0, true, 0, Usage.UNKNOWN));
+        assertThatThrownBy(search::peak).hasMessageContaining("The host keeps 30%");
+    }
+
+    @Test
     void saysWhenTheGeneratorSetTheLimit() {
         RateSearch search = new RateSearch(1000, (rate, _) -> trial(rate, rate > 2000, rate > 2000 ? 4 : 0, 0));
         assertThat(search.peak().worst().keysPerSecond()).isBetween(1880L, 2000L);
