@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 interface Peer {
     String name();
 
-    /** @param primaryPort that of the first copy of this server's shard, which may be its own */
+    /** One server's command. The primary is the first copy of its shard, which may be this server. */
     ProcessBuilder server(int port, int primaryPort, Path dir) throws IOException;
 
     /** What a server prints once it is ready, if listening is not enough. */

@@ -136,7 +136,8 @@ public final class Stage implements AutoCloseable {
     private Contender startPeer(Peer peer, Workload workload) throws IOException {
         int connections = shape.connectionsOfEach(clients());
         if (peer instanceof Valkey) {
-            // Each of its connections may await little, so few of them would leave it idle while reads queue in the client.
+            // Each of its connections may await little, so few of them would leave it idle while reads queue in the
+            // client.
             connections = Math.max(connections, Math.ceilDiv(MAX_CLIENTS_PER_SERVER, clients()));
         }
         PeerTarget target = new PeerTarget(peer, new Corpus(workload), clients(), connections);

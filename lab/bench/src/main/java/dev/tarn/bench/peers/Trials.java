@@ -71,7 +71,7 @@ final class Trials {
 
     /** Runs the step to its end, and describes it. The store's first step follows a warm-up. */
     String run(Step step, Path scratch) throws IOException {
-        double readsPerSecond = shape.readsPerSecond(step.keysPerSecond());
+        double readsPerSecond = shape.readsPerSecond((double) step.keysPerSecond());
         if (!warm) {
             warm = true;
             WARM_UP_SHARES.forEach(share -> warmUp(share * readsPerSecond));

@@ -77,8 +77,8 @@ record Usage(
                 .filter(group -> !CpuSample.isCompiler(group.getKey()))
                 .mapToDouble(Map.Entry::getValue)
                 .sum();
-        return "  server: " + largestFirst(serverThreads, serverThreads.size()) + "; without compilers " + Math.round(lasting)
-                + "\n  client: " + largestFirst(clientThreads, CLIENT_THREADS_SHOWN);
+        return "  server: " + largestFirst(serverThreads, serverThreads.size()) + "; without compilers "
+                + Math.round(lasting) + "\n  client: " + largestFirst(clientThreads, CLIENT_THREADS_SHOWN);
     }
 
     static String largestFirst(Map<String, Double> costs, int most) {

@@ -1,12 +1,12 @@
 package dev.tarn.bench.peers;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 
 class LadderTest {
     @Test
@@ -19,7 +19,8 @@ class LadderTest {
 
     @Test
     void threadsAreGroupedByTheirNamesWithoutNumbers() {
-        assertThat(Stream.of("tarn-reader-11-\n", "tarn-listener-2", "C2 CompilerThre", "GC Thread#3").map(CpuSample::groupOf))
+        assertThat(Stream.of("tarn-reader-11-\n", "tarn-listener-2", "C2 CompilerThre", "GC Thread#3")
+                        .map(CpuSample::groupOf))
                 .containsExactly("reader", "listener", "C2", "GC");
     }
 
@@ -27,11 +28,15 @@ class LadderTest {
     void usageIsTheGrowthForEachKey() {
         CpuSample first = new CpuSample(0, Map.of("reads", 1000L), Map.of(), Map.of(0, 5.0, 1, 5.0, 2, 5.0));
         CpuSample last = new CpuSample(
-                2_000_000_000, Map.of("reads", 7000L, "C2", 2000L), Map.of("driver", 400L), Map.of(0, 6.0, 1, 7.0, 2, 5.1));
+                2_000_000_000,
+                Map.of("reads", 7000L, "C2", 2000L),
+                Map.of("driver", 400L),
+                Map.of(0, 6.0, 1, 7.0, 2, 5.1));
 
         Usage usage = Usage.between(first, last, new Cores(List.of(0), List.of(1), List.of(2)), 10, 2);
 
-        assertThat(usage.threadLines()).isEqualTo("  server: reads 300, C2 100; without compilers 300\n  client: driver 20");
+        assertThat(usage.threadLines())
+                .isEqualTo("  server: reads 300, C2 100; without compilers 300\n  client: driver 20");
         assertThat(usage.summary()).endsWith("servers 50 readers 95 writers 0 log 0");
         assertThat(usage.readersWereSaturated()).isTrue();
     }
@@ -47,7 +52,13 @@ class LadderTest {
                 """;
 
         assertThat(Profile.summarize(samples.lines(), 1000))
-                .contains("kernel-wake 500", "look-up 500", "request 500", "other-threads 500", " Probe.find 500", "live:Interpreter 500")
+                .contains(
+                        "kernel-wake 500",
+                        "look-up 500",
+                        "request 500",
+                        "other-threads 500",
+                        " Probe.find 500",
+                        "live:Interpreter 500")
                 .doesNotContain("halt");
     }
 }

@@ -1,19 +1,21 @@
 package dev.tarn.bench.peers;
 
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class PeerConnectionTest {
     private static List<byte[]> words(String... words) {
-        return Stream.of(words).map(word -> word.getBytes(StandardCharsets.US_ASCII)).toList();
+        return Stream.of(words)
+                .map(word -> word.getBytes(StandardCharsets.US_ASCII))
+                .toList();
     }
 
     /** Returns what the connection sent, and gives it the reply one byte at a time. */
@@ -36,7 +38,9 @@ class PeerConnectionTest {
         var values = connection.get(words("a", "b"));
         var refused = connection.set(words("c", "x"));
 
-        String sent = exchange(channel, "STORED\r\nSTORED\r\nVALUE a 0 5\r\nEND\r\n\r\nVALUE b 0 1\r\nV\r\nEND\r\nSERVER_ERROR full\r\n");
+        String sent = exchange(
+                channel,
+                "STORED\r\nSTORED\r\nVALUE a 0 5\r\nEND\r\n\r\nVALUE b 0 1\r\nV\r\nEND\r\nSERVER_ERROR full\r\n");
 
         assertThat(sent).isEqualTo("set a 0 0 5\r\nEND\r\n\r\nset b 0 0 1\r\nV\r\nget a b\r\nset c 0 0 1\r\nx\r\n");
         assertThat(stored).isCompleted();
@@ -51,7 +55,8 @@ class PeerConnectionTest {
         var first = connection.get(words("a", "b"));
         var second = connection.get(words("c"));
 
-        assertThat(exchange(channel, "*2\r\n$1\r\n1\r\n$2\r\n\r\n\r\n")).isEqualTo("*3\r\n$4\r\nMGET\r\n$1\r\na\r\n$1\r\nb\r\n");
+        assertThat(exchange(channel, "*2\r\n$1\r\n1\r\n$2\r\n\r\n\r\n"))
+                .isEqualTo("*3\r\n$4\r\nMGET\r\n$1\r\na\r\n$1\r\nb\r\n");
         assertThat(exchange(channel, "*1\r\n$-1\r\n")).isEqualTo("*2\r\n$4\r\nMGET\r\n$1\r\nc\r\n");
         assertThat(List.of(first.resultNow())).containsExactlyElementsOf(words("1", "\r\n"));
         assertThat(second.resultNow()[0]).isNull();

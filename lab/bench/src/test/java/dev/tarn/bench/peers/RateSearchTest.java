@@ -42,7 +42,10 @@ class RateSearchTest {
 
     @Test
     void aQuickSearchStopsOnAHostThatKeepsMuchOfTheTime() {
-        RateSearch search = new RateSearch(1000, RateSearch.Effort.QUICK, (rate, _) -> new Trial(trial(rate, true, 0, 0).windows(), 0.3, 0, true, 0, Usage.UNKNOWN));
+        RateSearch search = new RateSearch(
+                1000,
+                RateSearch.Effort.QUICK,
+                (rate, _) -> new Trial(trial(rate, true, 0, 0).windows(), 0.3, 0, true, 0, Usage.UNKNOWN));
         assertThatThrownBy(search::peak).hasMessageContaining("The host keeps 30%");
     }
 
