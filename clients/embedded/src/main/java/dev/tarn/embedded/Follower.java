@@ -23,6 +23,7 @@ import dev.tarn.server.space.Room;
 import dev.tarn.server.space.ServerDisk;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.LogTurn;
 import dev.tarn.server.work.Resources;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +118,7 @@ final class Follower {
                 disk,
                 new Room(disk, resources.machine().indexBytes(), resources.loop()::nowMs),
                 new Budget(resources.loop(), false, resources.sizes().bulkChunk()),
+                new LogTurn(resources.loop(), () -> 0),
                 new LogEnds(resources, List.of()),
                 () -> {},
                 () -> {});

@@ -52,6 +52,7 @@ public final class Controller implements CallHandler, AutoCloseable {
 
     private final ClusterConfig cluster;
     private final NodeConfig node;
+    private final LogTurns logTurns = new LogTurns();
     private final Loop loop;
     private final InstantSource wallClock;
     private final LogAdmin admin;
@@ -217,6 +218,12 @@ public final class Controller implements CallHandler, AutoCloseable {
                 .thenApply(offset -> Reply.newBuilder().setCommandOffset(offset).build());
     }
 
+    private long logNodesHere() {
+        return state().getMembers().getLogNodesList().stream()
+                .filter(member -> member.getRegion().equals(node.region()))
+                .count();
+    }
+
     private Reply take(ServerReport report) {
         Server server = report.getServer();
         if (server.getName().isEmpty() || !server.getRegion().equals(node.region())) {
@@ -240,7 +247,10 @@ public final class Controller implements CallHandler, AutoCloseable {
         managing()
                 .orElseThrow(() -> new TarnException(ErrorCode.UNAVAILABLE, node.name() + " is a standby"))
                 .take(report);
-        return Reply.newBuilder().setDone(Nothing.getDefaultInstance()).build();
+        long rate = logTurns.grant(report, report.getWantsLogTurn() ? logNodesHere() : 0, loop.nowMs());
+        return rate > 0
+                ? Reply.newBuilder().setLogBytesPerSecond(rate).build()
+                : Reply.newBuilder().setDone(Nothing.getDefaultInstance()).build();
     }
 
     private Optional<RegionManager> managing() {

@@ -1,12 +1,14 @@
 package dev.tarn.server;
 
 import dev.tarn.proto.Call;
+import dev.tarn.proto.Reply;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.LogTurn;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +28,18 @@ final class Reporter {
     private final Transport transport;
     private final Supplier<String> controller;
     private final Supplier<ServerReport> report;
+    private final LogTurn logTurn;
     private boolean due;
     private @Nullable String refusal;
 
     /** {@code controller} gives an address, or an empty string while none is known. */
-    Reporter(Activity activity, Transport transport, Supplier<String> controller, Supplier<ServerReport> report) {
+    Reporter(
+            Activity activity,
+            Transport transport,
+            Supplier<String> controller,
+            Supplier<ServerReport> report,
+            LogTurn logTurn) {
+        this.logTurn = logTurn;
         this.activity = activity;
         this.transport = transport;
         this.controller = controller;
@@ -56,8 +65,13 @@ final class Reporter {
         Call call = Call.newBuilder().setReport(report.get()).build();
         String address = controller.get();
         if (!address.isEmpty()) {
-            activity.when(transport.call(address, call, TIMEOUT_MS), reply -> refusal = null, this::failed);
+            activity.when(transport.call(address, call, TIMEOUT_MS), this::answered, this::failed);
         }
+    }
+
+    private void answered(Reply reply) {
+        refusal = null;
+        logTurn.grant(reply.getLogBytesPerSecond());
     }
 
     private void failed(TarnException failure) {

@@ -35,6 +35,7 @@ import dev.tarn.server.space.Room;
 import dev.tarn.server.space.ServerDisk;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.LogTurn;
 import dev.tarn.server.work.ReadBaseline;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.Gauge;
@@ -72,6 +73,7 @@ public final class ServerCore implements CallHandler {
     private final Reporter reporter;
     private final ReadRate readRate;
     private final ReadBaseline baseline = new ReadBaseline();
+    private final LogTurn logTurn;
     private final Budget inbound;
     private final Budget outbound;
     private final EmbeddedBudgets embedded;
@@ -110,7 +112,8 @@ public final class ServerCore implements CallHandler {
         List<String> sources = StateSources.of(cluster, node);
         control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, disk.savedState());
         readRate = new ReadRate(resources.meters(), resources.loop());
-        reporter = new Reporter(activity, resources.live().transport(), this::controllerAddress, this::report);
+        logTurn = new LogTurn(resources.loop(), readRate::keysPerSecond);
+        reporter = new Reporter(activity, resources.live().transport(), this::controllerAddress, this::report, logTurn);
         inbound = new Budget(
                 resources.loop(),
                 resources.unlimitedBudgets(),
@@ -135,6 +138,7 @@ public final class ServerCore implements CallHandler {
                 disk,
                 room,
                 inbound,
+                logTurn,
                 logEnds,
                 reporter::sendSoon,
                 control::refresh));
@@ -301,6 +305,7 @@ public final class ServerCore implements CallHandler {
                 .setFreeDiskBytes(room.freeBytes())
                 .setProcessId(resources.machine().processId())
                 .setReadP99Micros(lastReadP99Micros)
+                .setWantsLogTurn(logTurn.isWanted())
                 .setKeysPerSecond(readRate.keysPerSecond())
                 .addAllTraffic(catalog.traffic(resources.loop().nowMs()))
                 .setMayHaveLostNote(note.isEmpty())

@@ -40,6 +40,17 @@ class BudgetTest {
     }
 
     @Test
+    void aBadPeriodNowAndThenLeavesTheRateSteady() {
+        start(new Budget(loop, false, STEP_BYTES));
+        for (int period = 0; period < 100; period++) {
+            load = period % 8 == 7 ? Load.SUFFERING : Load.BUSY;
+            moved.clear();
+            loop.runFor(500);
+            assertThat(2 * (moved.get(Use.REBUILD) + moved.get(Use.PUSH))).isGreaterThan(550L * STEP_BYTES);
+        }
+    }
+
+    @Test
     void aServerWithSmallStepsSlowsDownFurther() {
         load = Load.SUFFERING;
         start(new Budget(loop, false, Resources.Sizes.forCores(1).bulkChunk()));

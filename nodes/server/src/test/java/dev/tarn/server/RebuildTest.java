@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.log.Topic;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Placement;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts at version 1, with one key that the stream has overwritten. */
@@ -66,6 +68,29 @@ class RebuildTest {
         });
         assertThat(server.text(1, PUSHED)).isEqualTo("night 1");
         assertThat(server.text(1, STREAMED)).isEqualTo(STREAMED_VALUE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, true", "false, true, true", "true, false, true", "true, true, false"})
+    void aRebuildSparesBusyPeersIfItGetsATurnAtALogThatAnswers(boolean busy, boolean granted, boolean logAnswers) throws IOException {
+        rig.pushVersion(102, rows("x".repeat(4_000_000)), "a", "b", "c", "w");
+        rig.logTurnBytesPerSecond = granted ? 10_000_000 : 0;
+        if (!logAnswers) {
+            rig.await(rig.log.delete(Topic.batch(Rig.DATASET, 102)));
+        }
+        for (TestServer peer : List.of(rig.server("a"), rig.server("c"))) {
+            peer.readP99Micros = 1_000;
+            rig.loop.repeat(100, () -> peer.meters.counter("tarn.read.keys").increment(busy ? 1000 : 1));
+        }
+        rig.loop.runFor(5_000);
+        b.stop();
+        b.wipe();
+        b.start();
+        rig.awaitServing("b");
+        assertThat(b.text(2, PUSHED)).hasSize(4_000_000);
+        double fromLog = b.count("base.bytes", "source", "log_turn");
+        assertThat(fromLog > 0).isEqualTo(busy && granted && logAnswers);
+        assertThat(b.count("base.reread.bytes")).isZero();
     }
 
     @Test

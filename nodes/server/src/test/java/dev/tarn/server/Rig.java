@@ -57,6 +57,7 @@ final class Rig implements AutoCloseable {
     final MemoryConnection log = memory.connect();
     final ClusterConfig cluster;
     boolean controllerUp = true;
+    long logTurnBytesPerSecond;
 
     private final Map<String, TestServer> servers = new LinkedHashMap<>();
     private final StateFeed control = new StateFeed(loop, ControlFold.EMPTY);
@@ -133,7 +134,12 @@ final class Rig implements AutoCloseable {
         }
         return call.hasSyncState()
                 ? control.answer(call.getSyncState())
-                : CompletableFuture.completedFuture(Reply.getDefaultInstance());
+                : CompletableFuture.completedFuture(
+                        call.getReport().getWantsLogTurn()
+                                ? Reply.newBuilder()
+                                        .setLogBytesPerSecond(logTurnBytesPerSecond)
+                                        .build()
+                                : Reply.getDefaultInstance());
     }
 
     Dataset dataset() {

@@ -13,6 +13,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Digest;
 import dev.tarn.proto.DigestResult;
 import dev.tarn.proto.Nothing;
+import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,14 @@ import org.jspecify.annotations.Nullable;
  * replica gives its digest as it passes there. If writes have carried one past it already, it aims further ahead.
  */
 public final class Verifier {
-    private static final int CONCURRENT_PARTITIONS = 32;
+    /** A server digests about so much at once. Small partitions mostly wait for their position, so many go together. */
+    private static final long BYTES_PER_SERVER = 2L << 30;
+
+    private static final int FEWEST_PER_SERVER = 2;
+    private static final int MOST_PER_SERVER = 32;
+    /** A digest's share of the lowest rate that a busy server's budget allows. */
+    private static final long SLOWEST_BYTES_PER_MS = 1 << 10;
+
     private static final int ATTEMPTS = 10;
     /** Heartbeats carry an idle partition this far in about a second. */
     private static final long FIRST_MARGIN = 2;
@@ -63,21 +72,33 @@ public final class Verifier {
     }
 
     public CompletableFuture<VerifyReport> run() {
-        List<CompletableFuture<List<Answer>>> partitions = new ArrayList<>();
-        for (int i = 0; i < dataset.getSpec().getPartitions(); i++) {
-            int partition = i;
-            CompletableFuture<?> turn =
-                    i < CONCURRENT_PARTITIONS ? completedFuture(null) : partitions.get(i - CONCURRENT_PARTITIONS);
-            partitions.add(turn.thenCompose(unused -> digests(partition, FIRST_MARGIN, 1)));
-        }
+        long fitting = BYTES_PER_SERVER / Math.max(1, pushedBytesPerPartition());
+        ServerTurns turns = new ServerTurns((int) Math.max(FEWEST_PER_SERVER, Math.min(MOST_PER_SERVER, fitting)));
+        List<CompletableFuture<List<Answer>>> partitions = IntStream.range(
+                        0, dataset.getSpec().getPartitions())
+                .mapToObj(partition -> turns.run(
+                        liveReplicas(partition).stream().map(Server::getName).toList(),
+                        () -> digests(partition, FIRST_MARGIN, 1)))
+                .toList();
         return all(partitions).thenApply(this::report);
     }
 
-    private CompletableFuture<List<Answer>> digests(int partition, long margin, int attempt) {
-        List<Server> up = Placements.replicas(state, dataset, partition).stream()
+    private long pushedBytesPerPartition() {
+        return States.pushBeneath(dataset, States.currentVersion(dataset).getPushId()).stream()
+                .flatMap(push -> push.getManifest().getPartitionsList().stream())
+                .mapToLong(PartitionManifest::getBytes)
+                .max()
+                .orElse(0);
+    }
+
+    private List<Server> liveReplicas(int partition) {
+        return Placements.replicas(state, dataset, partition).stream()
                 .filter(Server::getUp)
                 .toList();
-        return ask(up, DESCRIBE, DESCRIBE_TIMEOUT_MS)
+    }
+
+    private CompletableFuture<List<Answer>> digests(int partition, long margin, int attempt) {
+        return ask(liveReplicas(partition), DESCRIBE, DESCRIBE_TIMEOUT_MS)
                 .thenCompose(reports -> digestsAhead(partition, reports, margin))
                 .thenCompose(answers -> {
                     Predicate<ErrorCode> any = code -> answers.stream().anyMatch(answer -> answer.failedWith(code));
@@ -97,12 +118,14 @@ public final class Verifier {
                 .filter(report -> !report.failedWith(ErrorCode.UNAVAILABLE))
                 .map(Answer::server)
                 .toList();
-        long highest = reports.stream()
+        List<ReplicaReport> replicas = reports.stream()
                 .flatMap(report -> report.reply().getServerReport().getReplicasList().stream())
                 .filter(replica -> replica.getDatasetId() == dataset.getId() && replica.getPartition() == partition)
-                .mapToLong(ReplicaReport::getPosition)
-                .max()
-                .orElse(0);
+                .toList();
+        long highest =
+                replicas.stream().mapToLong(ReplicaReport::getPosition).max().orElse(0);
+        long bytes =
+                replicas.stream().mapToLong(ReplicaReport::getDiskBytes).max().orElse(0);
         Digest.Builder digest = Digest.newBuilder()
                 .setDatasetId(dataset.getId())
                 .setPartition(partition)
@@ -112,7 +135,7 @@ public final class Verifier {
         List<Answer> silent = reports.stream()
                 .filter(report -> report.failedWith(ErrorCode.UNAVAILABLE))
                 .toList();
-        return ask(live, Call.newBuilder().setDigest(digest).build(), DIGEST_TIMEOUT_MS)
+        return ask(live, Call.newBuilder().setDigest(digest).build(), DIGEST_TIMEOUT_MS + bytes / SLOWEST_BYTES_PER_MS)
                 .thenApply(answers ->
                         Stream.concat(answers.stream(), silent.stream()).toList());
     }

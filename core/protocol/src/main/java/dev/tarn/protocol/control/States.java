@@ -32,6 +32,8 @@ public final class States {
 
     /** How often a server reports to its region's active controller, besides reporting each change at once. */
     public static final long REPORT_MS = 500;
+    /** How long a rebuild's turn at the log outlasts the report that got it. */
+    public static final long LOG_TURN_MS = 5_000;
 
     /** No write follows an accepted loss within this time, unless the loss was reported. So a state of that age shows it. */
     public static final long LOSS_NEWS_MS = 2_500;

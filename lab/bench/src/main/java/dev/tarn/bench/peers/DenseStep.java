@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
  */
 public record DenseStep(
         String name, List<WindowReport> windows, boolean complete, Map<String, Double> serverThreads, String note) {
-    private static final int WARMUP_SECONDS = 15;
+    private static final int WARMUP_SECONDS = 24;
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     /** Reads one store. */

@@ -21,6 +21,7 @@ import dev.tarn.server.host.ReplicaState;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.source.Source;
 import dev.tarn.server.source.SourceRule;
+import dev.tarn.server.source.Survey;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.store.Base;
@@ -31,10 +32,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Fills a base with the blocks of its push, from the source that the {@link SourceRule} names. */
+/**
+ * Fills a base with the blocks of its push, from the source that the {@link SourceRule} names. A rebuild reads the log in
+ * place of a busy donor, while the server has a {@link dev.tarn.server.work.LogTurn}.
+ */
 final class BasePuller {
     private static final long REVIEW_MS = 200;
     private static final long SURVEY_MS = 2_000;
+    private static final long LOG_SILENT_MS = 5_000;
     /** Outlasts a failover of the log, so that a slow leader doesn't send all its followers there. */
     private static final long STALLED_MS = 10_000;
 
@@ -52,6 +57,8 @@ final class BasePuller {
     private long nextSearchMs;
     private boolean inStep;
     private boolean bypassesLeader;
+    private boolean sparesDonor;
+    private boolean logFailed;
     private long reviewedPosition = -1;
     private long progressedMs;
 
@@ -84,7 +91,11 @@ final class BasePuller {
     private void review() {
         // A job of an earlier source may have brought the last block.
         hosted.sealIfComplete();
-        if (activity.stopped() || source instanceof Source.Donor) {
+        if (activity.stopped()) {
+            return;
+        }
+        reviewLogTurn();
+        if (sparesDonor || source instanceof Source.Donor) {
             return;
         }
         if (source == null && replica.bases().yieldsToCurrent(hosted.push())) {
@@ -105,6 +116,25 @@ final class BasePuller {
             }
             case ReplicaState.Leading _ -> take(new Source.TheLog());
             default -> {}
+        }
+    }
+
+    private void reviewLogTurn() {
+        if (sparesDonor) {
+            progressedMs = inStep || base.position() != reviewedPosition ? host.nowMs() : progressedMs;
+            reviewedPosition = base.position();
+            logFailed |= host.nowMs() - progressedMs >= LOG_SILENT_MS;
+            if (logFailed || !host.logTurn().ask()) {
+                leave();
+            }
+        } else if (source instanceof Source.Donor(Survey.Answer donor)
+                && donor.feed().getBusy()
+                && use() == Budget.Use.REBUILD
+                && !logFailed
+                && host.logTurn().ask()) {
+            take(new Source.TheLog());
+            sparesDonor = true;
+            progressedMs = host.nowMs();
         }
     }
 
@@ -150,6 +180,7 @@ final class BasePuller {
     /** The next review chooses again. */
     private void leave() {
         source = null;
+        sparesDonor = false;
         stopReading();
     }
 
@@ -175,16 +206,26 @@ final class BasePuller {
                 open.next(),
                 records -> {
                     BaseFeed feed = asFeed(records);
-                    host.count(Count.BASE_REREAD, beganAsRebuild ? feed.getSerializedSize() : 0);
+                    long dueMs = host.nowMs() + (sparesDonor ? host.logTurn().chargeMs(feed.getSerializedSize()) : 0);
+                    host.count(Count.BASE_REREAD, beganAsRebuild && !sparesDonor ? feed.getSerializedSize() : 0);
                     budgeted(
-                            Count.BASE_FROM_LOG,
+                            sparesDonor ? Count.BASE_FROM_LOG_TURN : Count.BASE_FROM_LOG,
                             () -> append(by, from, feed, () -> records.forEach(LogRecord::recycle)),
-                            done -> readLog(open, feed.getTo()));
+                            done -> readLogAt(dueMs, open, feed.getTo()));
                 },
                 failure -> {
+                    logFailed = true;
                     replica.warn("can't read a batch log", failure.getMessage());
                     leave();
                 });
+    }
+
+    private void readLogAt(long dueMs, Log.Cursor open, long from) {
+        if (dueMs > host.nowMs()) {
+            reading.after(dueMs - host.nowMs(), () -> readLog(open, from));
+        } else {
+            readLog(open, from);
+        }
     }
 
     private static BaseFeed asFeed(List<LogRecord> records) {
@@ -285,9 +326,12 @@ final class BasePuller {
                 });
     }
 
-    /** The log is read for a version that is being served only when no peer has its base. */
+    /** Whether it reads the log because no peer has the base of a version that is being served. */
     private boolean isRescue() {
-        return source instanceof Source.TheLog && use() == Budget.Use.REBUILD && !replica.servesCurrentVersion();
+        return source instanceof Source.TheLog
+                && !sparesDonor
+                && use() == Budget.Use.REBUILD
+                && !replica.servesCurrentVersion();
     }
 
     private Budget.Use use() {

@@ -107,7 +107,8 @@ public final class FeedServer {
                 ? standing(replica, arrivedMs)
                 : StreamFeed.newBuilder().setIncomplete(true);
         replica.bases().whole().forEach(base -> feed.addWholeBases(base.push().getId()));
-        return feed.putAllPartialBases(replica.bases().partial());
+        return feed.putAllPartialBases(replica.bases().partial())
+                .setBusy(replica.host().logTurn().isBusy());
     }
 
     /** Throws unless this server has a replica whose stream the caller may take. */
@@ -212,7 +213,7 @@ public final class FeedServer {
     }
 
     public CompletableFuture<Reply> answer(Digest digest) {
-        return new Digester(require(digest.getDatasetId(), digest.getPartition()), digest)
+        return new Digester(require(digest.getDatasetId(), digest.getPartition()), digest, outbound)
                 .run()
                 .thenApply(result -> Reply.newBuilder().setDigestResult(result).build());
     }

@@ -10,6 +10,7 @@ public enum Count {
     STREAM_FROM_LEADER("stream.bytes", "source", "leader"),
     STREAM_FROM_COPY("stream.bytes", "source", "copy"),
     BASE_FROM_LOG("base.bytes", "source", "log"),
+    BASE_FROM_LOG_TURN("base.bytes", "source", "log_turn"),
     BASE_FROM_PEER("base.bytes", "source", "peer"),
     /** From the log, for a push that had ended before the replica began on it. */
     BASE_REREAD("base.reread.bytes"),

@@ -7,6 +7,7 @@ import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.space.Room;
 import dev.tarn.server.space.ServerDisk;
 import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.LogTurn;
 import dev.tarn.server.work.Resources;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -28,6 +29,7 @@ public record Host(
         ServerDisk disk,
         Room room,
         Budget inbound,
+        LogTurn logTurn,
         LogEnds logEnds,
         Runnable onNews,
         Runnable refreshState) {

@@ -5,11 +5,11 @@ import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
-import io.micrometer.core.instrument.distribution.TimeWindowPercentileHistogram;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
 
 /** What the read path counts. */
 final class ReadMeters {
@@ -24,8 +24,8 @@ final class ReadMeters {
     private final Counter keys;
     private final Counter bytes;
     private final Timer latency;
-    private final TimeWindowPercentileHistogram recentMicros;
-    private long countAtLastCall;
+    private final Recorder recentMicros = new Recorder(2);
+    private Histogram period = recentMicros.getIntervalHistogram();
 
     ReadMeters(MeterRegistry registry) {
         clock = registry.config().clock();
@@ -40,15 +40,6 @@ final class ReadMeters {
                         .mapToObj(micros -> Duration.ofNanos(micros * 1000))
                         .toArray(Duration[]::new))
                 .register(registry);
-        recentMicros = new TimeWindowPercentileHistogram(
-                clock,
-                DistributionStatisticConfig.builder()
-                        .percentiles(0.5, 0.9, 0.99)
-                        .expiry(Duration.ofSeconds(2))
-                        .bufferLength(2)
-                        .build()
-                        .merge(DistributionStatisticConfig.DEFAULT),
-                false);
     }
 
     long keysRead() {
@@ -66,19 +57,14 @@ final class ReadMeters {
         keys.increment(keyCount);
         bytes.increment((double) byteCount);
         latency.record(nanos, TimeUnit.NANOSECONDS);
-        recentMicros.recordLong((nanos + Turns.ofThisThread().waitedNanos()) / 1000);
+        recentMicros.recordValue(Math.max(1, (nanos + Turns.ofThisThread().waitedNanos()) / 1000));
         return nanos;
     }
 
-    /** With few reads since the last call it is a lower percentile, since theirs would be the one slowest read. */
-    long p99Micros() {
-        long count = latency.count();
-        long reads = count - countAtLastCall;
-        countAtLastCall = count;
-        int percentile = reads < FEWEST_FOR_P90 ? 0 : reads < 10 * FEWEST_FOR_P90 ? 1 : 2;
-        return (long) recentMicros
-                .takeSnapshot(0, 0, 0)
-                .percentileValues()[percentile]
-                .value();
+    /** Of the reads since the last call. For a few it is a lower percentile, since theirs would be the slowest one. */
+    synchronized long p99Micros() {
+        period = recentMicros.getIntervalHistogram(period);
+        long reads = period.getTotalCount();
+        return period.getValueAtPercentile(reads < FEWEST_FOR_P90 ? 50 : reads < 10 * FEWEST_FOR_P90 ? 90 : 99);
     }
 }

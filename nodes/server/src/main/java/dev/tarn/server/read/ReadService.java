@@ -74,7 +74,7 @@ public final class ReadService implements GetService {
         };
     }
 
-    /** Of the last second or two, waits for the thread and the disk included; 0 when idle. */
+    /** Since the last call, waits for the thread and the disk included; 0 when idle. */
     public long p99Micros() {
         return meters.p99Micros();
     }

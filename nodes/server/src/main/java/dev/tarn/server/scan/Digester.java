@@ -15,6 +15,7 @@ import dev.tarn.server.feed.StreamWriter;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
 import dev.tarn.store.StreamState;
 import java.util.concurrent.CompletableFuture;
@@ -22,11 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sums up what a version reads as at one exact position. The replica stands there only until it has taken a snapshot,
- * which is then read in short jobs. The sum doesn't depend on the rows' order.
+ * which is then read in short jobs, under the budget for copies.
+ * The sum doesn't depend on the rows' order.
  */
 public final class Digester {
     private static final long WAIT_MS = 30_000;
-    private static final int STEP_BYTES = 4 << 20;
+    private static final long PATIENCE_MS = 600_000;
     private static final int ROW_OVERHEAD_BYTES = 256;
 
     private final HostedReplica replica;
@@ -35,10 +37,13 @@ public final class Digester {
     private final StreamWriter writer;
     private final Digest request;
     private final CompletableFuture<DigestResult> result = new CompletableFuture<>();
+    private final Budget budget;
+    private boolean done;
     private long keys;
     private long sum;
 
-    public Digester(HostedReplica replica, Digest request) {
+    public Digester(HostedReplica replica, Digest request, Budget budget) {
+        this.budget = budget;
         this.replica = replica;
         this.request = request;
         resources = replica.host().resources();
@@ -84,13 +89,17 @@ public final class Digester {
     }
 
     private void step(RowCursor rows) {
-        replica.jobs()
-                .use(activity, resources.slowWork(), () -> addSome(rows))
-                .whenComplete((more, failure) -> stepped(rows, more, failure));
+        budget.run(
+                        Budget.Use.REBUILD,
+                        replica.id().datasetId(),
+                        PATIENCE_MS,
+                        () -> replica.jobs().use(activity, resources.slowWork(), () -> addSome(rows)),
+                        Long::longValue)
+                .whenComplete((_, failure) -> stepped(rows, failure));
     }
 
-    private void stepped(RowCursor rows, @Nullable Boolean more, @Nullable Throwable failure) {
-        if (Boolean.TRUE.equals(more)) {
+    private void stepped(RowCursor rows, @Nullable Throwable failure) {
+        if (failure == null && !done) {
             step(rows);
             return;
         }
@@ -103,13 +112,15 @@ public final class Digester {
         }
     }
 
-    /** False once all rows are counted. */
-    private boolean addSome(RowCursor rows) {
-        for (long bytes = 0; bytes < STEP_BYTES; bytes += ROW_OVERHEAD_BYTES) {
+    /** Returns about how many bytes that took. */
+    private long addSome(RowCursor rows) {
+        long bytes = 0;
+        for (; bytes < resources.sizes().bulkChunk(); bytes += ROW_OVERHEAD_BYTES) {
             try {
                 RowCursor.Row row = rows.next();
                 if (row == null) {
-                    return false;
+                    done = true;
+                    break;
                 }
                 count(row.key(), row.stored());
                 bytes += row.stored().length;
@@ -117,7 +128,7 @@ public final class Digester {
                 count(row.key(), Long.toString(row.offset()).getBytes(UTF_8));
             }
         }
-        return true;
+        return bytes;
     }
 
     private void count(byte[] key, byte[] value) {

@@ -46,6 +46,8 @@ public final class Budget {
     private final FairQueue<Runnable> rebuilds = new FairQueue<>();
     private final FairQueue<Runnable> pushes = new FairQueue<>();
     private volatile long bytesPerSecond = FASTEST_BYTES_PER_SECOND;
+    private boolean suffered;
+    private long harmfulBytesPerSecond;
     private int running;
     private int rebuildStepsInARow;
     private double paidUntilMs = Double.NEGATIVE_INFINITY;
@@ -86,15 +88,21 @@ public final class Budget {
         return result;
     }
 
-    /** Call it about twice a second. Beside reads, the rate stays near what has been seen to do no harm. */
+    /**
+     * Call it about twice a second. Beside reads, the rate stays near what has been seen to do no harm. One bad period is
+     * often chance, so it costs little, and the rate then creeps back. Only a second in a row halves it.
+     */
     public void adjust(Load load) {
         long used = usedBytesPerSecond();
         long cautious = 2 * floor();
         long next = switch (load) {
             case IDLE -> 2 * bytesPerSecond;
-            case BUSY -> Math.min(bytesPerSecond * 5 / 4, Math.max(cautious, 2 * used));
-            case SUFFERING -> Math.min(bytesPerSecond, Math.max(cautious, used)) / 2;
+            case BUSY ->
+                Math.min(bytesPerSecond + bytesPerSecond / (isNearHarm() ? 16 : 4), Math.max(cautious, 2 * used));
+            case SUFFERING -> Math.min(bytesPerSecond, Math.max(cautious, used)) * (suffered ? 2 : 3) / 4;
         };
+        harmfulBytesPerSecond = load == Load.SUFFERING && !suffered ? used : harmfulBytesPerSecond;
+        suffered = load == Load.SUFFERING;
         bytesPerSecond = Math.clamp(next, floor(), FASTEST_BYTES_PER_SECOND);
         bytesSinceAdjusted = 0;
         usesSinceAdjusted.clear();
@@ -104,6 +112,10 @@ public final class Budget {
     /** Whether, since it was last adjusted, copies have run clearly faster than the rate that they always get. */
     public boolean aboveFloor() {
         return usedBytesPerSecond() > floor() * 3 / 2;
+    }
+
+    private boolean isNearHarm() {
+        return bytesPerSecond > harmfulBytesPerSecond * 2 / 3 && bytesPerSecond < harmfulBytesPerSecond * 9 / 8;
     }
 
     private long floor() {
