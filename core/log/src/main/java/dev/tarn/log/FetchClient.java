@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import dev.tarn.protocol.runtime.Recycler;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.apache.kafka.clients.ApiVersions;

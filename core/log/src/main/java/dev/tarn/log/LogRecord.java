@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import dev.tarn.protocol.runtime.Recycler;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -13,8 +14,6 @@ import java.util.Arrays;
 public record LogRecord(long offset, int epoch, long appendTimeMs, byte[] array, int length) {
     public static final int NO_EPOCH = -1;
 
-    private static final Recycler<byte[]> ARRAYS = new Recycler<>(byte[]::new);
-
     public LogRecord(long offset, int epoch, long appendTimeMs, byte[] value) {
         this(offset, epoch, appendTimeMs, value, value.length);
     }
@@ -22,7 +21,7 @@ public record LogRecord(long offset, int epoch, long appendTimeMs, byte[] array,
     /** With a copy of the value, in an array that may have been {@linkplain #recycle recycled}. */
     static LogRecord recyclable(long offset, int epoch, long appendTimeMs, ByteBuffer value) {
         int length = value.remaining();
-        byte[] array = length < Recycler.SMALLEST_BYTES ? new byte[length] : ARRAYS.take(length);
+        byte[] array = Recycler.ARRAYS.take(length);
         value.get(value.position(), array, 0, length);
         return new LogRecord(offset, epoch, appendTimeMs, array, length);
     }
@@ -34,8 +33,9 @@ public record LogRecord(long offset, int epoch, long appendTimeMs, byte[] array,
 
     /** Lets a later record have the array. Call it at most once, when nothing refers to that any more. */
     public void recycle() {
+        // An array that fits exactly may be the caller's own.
         if (length < array.length) {
-            ARRAYS.giveBack(array, array.length);
+            Recycler.ARRAYS.giveBack(array, array.length);
         }
     }
 }

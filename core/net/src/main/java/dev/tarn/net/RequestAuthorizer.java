@@ -82,4 +82,9 @@ final class RequestAuthorizer implements CallHandler, GetService {
                 "The certificate " + certificate().getSubjectX500Principal().getName()
                         + " has expired or been withdrawn, or this node's access.json is older than it");
     }
+
+    @Override
+    public void sent(Reply reply) {
+        calls.sent(reply);
+    }
 }

@@ -123,6 +123,9 @@ final class ServedConnection extends Frames.Reader {
         answer.whenComplete((reply, failure) -> {
             share.addCallBytes(-bytes);
             exchange.answer(reply, failure);
+            if (failure == null) {
+                calls.sent(reply);
+            }
         });
     }
 

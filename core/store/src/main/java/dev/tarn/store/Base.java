@@ -11,6 +11,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.runtime.Recycler;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -189,8 +190,16 @@ public final class Base implements AutoCloseable {
         return portion.feed.build();
     }
 
+    /** Lets later reads have the arrays of a {@link #read}'s blocks. Call it once, when nothing refers to those any more. */
+    public static void recycle(BaseFeed read) {
+        for (OffsetBlock block : read.getBlocksList()) {
+            byte[] array = ArrayRange.of(block.getBlock()).array();
+            Recycler.ARRAYS.giveBack(array, array.length);
+        }
+    }
+
     private void readFile(Portion portion) {
-        try (FrameReader reader = blocks.readNear(portion.to())) {
+        try (FrameReader reader = blocks.readNear(portion.to()).withRecycledArrays()) {
             while (reader.hasNext() && !portion.full) {
                 Frame frame = reader.next();
                 if (frame.to() > portion.to()) {
@@ -297,7 +306,9 @@ public final class Base implements AutoCloseable {
     public long scrub(long cursor, int maxBytes) {
         BaseSlots slots = requireSealed().slots();
         if (cursor < position()) {
-            return read(cursor, maxBytes).getTo();
+            BaseFeed checked = read(cursor, maxBytes);
+            recycle(checked);
+            return checked.getTo();
         }
         long first = cursor - position();
         long end = Math.min(slots.count(), first + 1 + maxBytes / BaseSlots.SLOT_BYTES);

@@ -31,12 +31,14 @@ public final class BaseScan {
         BaseFeed feed = base.read(offset, maxBytes);
         for (OffsetBlock logged : feed.getBlocksList()) {
             if (logged.getOffset() < sealed.endOffset()) {
-                Block block = Block.parse(logged.getBlock().toByteArray());
+                ArrayRange range = ArrayRange.of(logged.getBlock());
+                Block block = Block.parse(range.array(), range.start(), range.end());
                 if (sealed.attempts().contains(block.attempt())) {
                     block.forEach(action);
                 }
             }
         }
+        Base.recycle(feed);
         offset = feed.getTo();
         return true;
     }

@@ -1,6 +1,7 @@
 package dev.tarn.store;
 
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Recycler;
 import dev.tarn.store.io.DirectInput;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
@@ -9,7 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class FrameReader implements AutoCloseable {
     private final LongConsumer beforeReading;
     private final InputStream in;
     private byte[] bytes = new byte[Frame.HEADER_BYTES];
+    private IntFunction<byte[]> allocate = byte[]::new;
     private long position;
 
     /** For a range that doesn't change. */
@@ -80,6 +82,11 @@ final class FrameReader implements AutoCloseable {
         return Files.exists(path) ? Failures.io("read", path, cause) : Failures.corrupt(path + " is missing");
     }
 
+    FrameReader withRecycledArrays() {
+        allocate = Recycler.ARRAYS::take;
+        return this;
+    }
+
     /** Where the next frame starts. */
     long position() {
         return position;
@@ -111,7 +118,9 @@ final class FrameReader implements AutoCloseable {
                 return null;
             }
             if (size > bytes.length) {
-                bytes = Arrays.copyOf(bytes, Math.max(size, bytes.length * 2));
+                byte[] header = bytes;
+                bytes = allocate.apply(Math.max(size, bytes.length * 2));
+                System.arraycopy(header, 0, bytes, 0, Frame.HEADER_BYTES);
             }
             beforeReading.accept(position + size);
             Frame frame = new Frame(bytes);

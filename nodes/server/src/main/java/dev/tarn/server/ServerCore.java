@@ -38,6 +38,7 @@ import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.LogTurn;
 import dev.tarn.server.work.ReadBaseline;
 import dev.tarn.server.work.Resources;
+import dev.tarn.store.Base;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
 import java.util.List;
@@ -112,7 +113,7 @@ public final class ServerCore implements CallHandler {
         List<String> sources = StateSources.of(cluster, node);
         control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, disk.savedState());
         readRate = new ReadRate(resources.meters(), resources.loop());
-        logTurn = new LogTurn(resources.loop(), readRate::keysPerSecond);
+        logTurn = new LogTurn(resources.loop(), readRate::keysPerSecond, this::reportSoon);
         reporter = new Reporter(activity, resources.live().transport(), this::controllerAddress, this::report, logTurn);
         inbound = new Budget(
                 resources.loop(),
@@ -204,6 +205,15 @@ public final class ServerCore implements CallHandler {
         reporter.start();
         checkpointer.start();
         resealer.start();
+    }
+
+    @Override
+    public void sent(Reply reply) {
+        Base.recycle(reply.getBaseFeed());
+    }
+
+    private void reportSoon() {
+        reporter.sendSoon();
     }
 
     private void followMembers(Members members) {

@@ -42,6 +42,7 @@ class BudgetTest {
     @Test
     void aBadPeriodNowAndThenLeavesTheRateSteady() {
         start(new Budget(loop, false, STEP_BYTES));
+        loop.runFor(5_000);
         for (int period = 0; period < 100; period++) {
             load = period % 8 == 7 ? Load.SUFFERING : Load.BUSY;
             moved.clear();

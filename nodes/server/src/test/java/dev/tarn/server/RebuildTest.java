@@ -72,8 +72,9 @@ class RebuildTest {
 
     @ParameterizedTest
     @CsvSource({"true, true, true", "false, true, true", "true, false, true", "true, true, false"})
-    void aRebuildSparesBusyPeersIfItGetsATurnAtALogThatAnswers(boolean busy, boolean granted, boolean logAnswers) throws IOException {
-        rig.pushVersion(102, rows("x".repeat(4_000_000)), "a", "b", "c", "w");
+    void aRebuildSparesBusyPeersIfItGetsATurnAtALogThatAnswers(boolean busy, boolean granted, boolean logAnswers)
+            throws IOException {
+        rig.pushVersion(102, rows("x".repeat(400_000)), "a", "b", "c", "w");
         rig.logTurnBytesPerSecond = granted ? 10_000_000 : 0;
         if (!logAnswers) {
             rig.await(rig.log.delete(Topic.batch(Rig.DATASET, 102)));
@@ -87,10 +88,12 @@ class RebuildTest {
         b.wipe();
         b.start();
         rig.awaitServing("b");
-        assertThat(b.text(2, PUSHED)).hasSize(4_000_000);
+        assertThat(b.text(2, PUSHED)).hasSize(400_000);
         double fromLog = b.count("base.bytes", "source", "log_turn");
         assertThat(fromLog > 0).isEqualTo(busy && granted && logAnswers);
         assertThat(b.count("base.reread.bytes")).isZero();
+        // The rig outlives the test, and the timers of its calls hold their replies.
+        rig.loop.runFor(60_000);
     }
 
     @Test

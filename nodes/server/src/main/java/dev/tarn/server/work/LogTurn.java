@@ -16,13 +16,18 @@ public final class LogTurn {
 
     private final Loop loop;
     private final LongSupplier keysPerSecond;
+    private final Runnable reportSoon;
     private long wantedUntilMs = Long.MIN_VALUE;
     private long heldUntilMs = Long.MIN_VALUE;
     private long bytesPerSecond = 1;
     private double paidUntilMs = Double.NEGATIVE_INFINITY;
 
-    /** @param keysPerSecond those that this server answers */
-    public LogTurn(Loop loop, LongSupplier keysPerSecond) {
+    /**
+     * @param keysPerSecond those that this server answers
+     * @param reportSoon has a report sent
+     */
+    public LogTurn(Loop loop, LongSupplier keysPerSecond, Runnable reportSoon) {
+        this.reportSoon = reportSoon;
         this.loop = loop;
         this.keysPerSecond = keysPerSecond;
     }
@@ -34,6 +39,9 @@ public final class LogTurn {
 
     /** Has the next reports ask for a turn, and returns whether the server holds one. */
     public boolean ask() {
+        if (!isWanted()) {
+            reportSoon.run();
+        }
         wantedUntilMs = loop.nowMs() + WANTED_FOR_MS;
         return loop.nowMs() < heldUntilMs;
     }

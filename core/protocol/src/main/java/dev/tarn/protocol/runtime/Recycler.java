@@ -1,4 +1,4 @@
-package dev.tarn.log;
+package dev.tarn.protocol.runtime;
 
 import java.lang.ref.SoftReference;
 import java.util.Deque;
@@ -11,9 +11,11 @@ import java.util.stream.Stream;
  * Large buffers that are used again. Each new one would bring the next collection nearer, and be copied by it if it were
  * still in use. Their sizes are powers of two, and the collector may take idle ones. Thread-safe.
  */
-final class Recycler<T> {
+public final class Recycler<T> {
     /** Smaller buffers aren't worth it. */
-    static final int SMALLEST_BYTES = 32 << 10;
+    public static final int SMALLEST_BYTES = 32 << 10;
+
+    public static final Recycler<byte[]> ARRAYS = new Recycler<>(byte[]::new);
 
     private final IntFunction<T> allocate;
     private final List<Deque<SoftReference<T>>> bySize = Stream.<Deque<SoftReference<T>>>generate(
@@ -21,12 +23,15 @@ final class Recycler<T> {
             .limit(Integer.SIZE)
             .toList();
 
-    Recycler(IntFunction<T> allocate) {
+    public Recycler(IntFunction<T> allocate) {
         this.allocate = allocate;
     }
 
     /** Of at least this size, with any contents. */
-    T take(int bytes) {
+    public T take(int bytes) {
+        if (bytes < SMALLEST_BYTES) {
+            return allocate.apply(bytes);
+        }
         Deque<SoftReference<T>> idle = bySize.get(sizeClass(bytes));
         for (SoftReference<T> held = idle.poll(); held != null; held = idle.poll()) {
             T buffer = held.get();
@@ -38,8 +43,10 @@ final class Recycler<T> {
     }
 
     /** For one that was taken, and to which nothing refers any more. */
-    void giveBack(T buffer, int capacity) {
-        bySize.get(sizeClass(capacity)).push(new SoftReference<>(buffer));
+    public void giveBack(T buffer, int capacity) {
+        if (capacity >= SMALLEST_BYTES && Integer.bitCount(capacity) == 1) {
+            bySize.get(sizeClass(capacity)).push(new SoftReference<>(buffer));
+        }
     }
 
     private static int sizeClass(int bytes) {
