@@ -128,7 +128,8 @@ final class Truth {
                         .setNumber(activated.getNumber())
                         .build())
                 .orElse(activated);
-        if (version.getNumber() == versions.size()) {
+        // One record may activate more versions than are kept. No server ever serves the first of those.
+        while (version.getNumber() >= versions.size()) {
             versions.add(version);
         }
         lastServed = canary ? lastServed : version.getNumber();
