@@ -38,6 +38,8 @@ final class ClientRig implements AutoCloseable {
 
     private static final String REGION = Layout.REGIONS.getFirst();
     private static final int SERVERS = 3;
+    private static final NodeOptions FULL_SPEED =
+            new NodeOptions(List.of(), List.of("env", "-u", "TARN_CROWDED", "-u", "TARN_NODES_HERE"));
 
     final LocalCluster cluster;
     final List<LocalNode> servers;
@@ -56,7 +58,7 @@ final class ClientRig implements AutoCloseable {
         servers = cluster.nodes(ClientRig::isMeasured);
         cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(rest))));
         for (int i = 0; i < SERVERS; i++) {
-            servers.get(i).setOptions(NodeOptions.DEFAULT.pinnedTo("" + all.get(i % serverCores)));
+            servers.get(i).setOptions(FULL_SPEED.pinnedTo("" + all.get(i % serverCores)));
         }
         cluster.up();
         TarnTarget.holdValues(false);

@@ -75,8 +75,9 @@ final class LargeRegion implements Transport {
 
     private static ClusterConfig config(Path dir) {
         NodeConfig node = new NodeConfig("stand-in", Role.SERVER, "east", "z", "127.0.0.1", "127.0.0.1", 1, "stand-in");
-        NodeConfig neverCalled = new NodeConfig("east-log-1", Role.LOG, "east", "z", "127.0.0.1", "127.0.0.1", 5, "log");
-return new ClusterConfig("fleet", List.of(node, neverCalled)).securedBy(dir);
+        NodeConfig neverCalled =
+                new NodeConfig("east-log-1", Role.LOG, "east", "z", "127.0.0.1", "127.0.0.1", 5, "log");
+        return new ClusterConfig("fleet", List.of(node, neverCalled)).securedBy(dir);
     }
 
     static void run(Path dir, Consumer<String> out) throws IOException, GeneralSecurityException {
