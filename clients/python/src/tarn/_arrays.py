@@ -37,7 +37,7 @@ def read_arrays(content: bytes) -> list[dict[str, Any]]:
 
 
 def _reply(about: dict[str, str], **members: Any) -> dict[str, Any]:
-    return {"version": int(about["version"]), "lag_ms": int(about["lag_ms"]), "session": about["session"], **members}
+    return {**about, "version": int(about["version"]), "lag_ms": int(about["lag_ms"]), **members}
 
 
 def _convert(table: Any) -> dict[str, Any]:

@@ -114,7 +114,9 @@ class Calls(Generic[V]):
     push: str | None = None
 
     def get(self, key: Key, *, fields: Sequence[str] | None = None) -> Call[Value[V]]:
-        return self.get_many([key], fields=fields).then(lambda many: Value(many.values[0], many.version, many.lag_ms))
+        return self.get_many([key], fields=fields).then(
+            lambda many: Value(many.values[0], many.version, many.lag_ms, many.label)
+        )
 
     def get_many(self, keys: Iterable[Key], *, fields: Sequence[str] | None = None) -> Call[Batch[V]]:
         body = self._read(keys, fields=to_json(fields))
@@ -125,7 +127,7 @@ class Calls(Generic[V]):
         from ._arrays import read_arrays
 
         def parse(reply: Document) -> Arrays:
-            return Arrays(reply["arrays"], reply["found"], reply["version"], reply["lag_ms"])
+            return Arrays(reply["arrays"], reply["found"], reply["version"], reply["lag_ms"], reply.get("label"))
 
         return Call(self.name, "get", self._read(keys, fields=to_json(fields)), parse, read_arrays)
 
@@ -151,7 +153,7 @@ class Calls(Generic[V]):
 
         def parse(reply: Document) -> Ranking:
             top = [Ranked(candidates[item["index"]], float(item["score"])) for item in reply["top"]]
-            return Ranking(top, reply["version"], reply["lag_ms"])
+            return Ranking(top, reply["version"], reply["lag_ms"], reply.get("label"))
 
         body = {**self.score(candidates, field, query, metric).body, "top_k": to_json(k)}
         return Call(self.name, "score", body, parse)
@@ -182,7 +184,7 @@ class Calls(Generic[V]):
         """One bad write refuses them all. They are not saved atomically."""
         body = {
             "writes": [
-                {"key": self.encode_key(write.key), **_without_none(id=write.id), **self._change(write)}
+                {"key": self.encode_key(write.key), **_without_none(id=write.id, label=write.label), **self._change(write)}
                 for write in writes
             ]
         }
@@ -257,7 +259,8 @@ def _listed(keys: Any) -> list[Any]:
 
 
 def _batch(reply: Document, member: str, decode: Callable[[Any], T]) -> Batch[T]:
-    return Batch([None if item is None else decode(item) for item in reply[member]], reply["version"], reply["lag_ms"])
+    values = [None if item is None else decode(item) for item in reply[member]]
+    return Batch(values, reply["version"], reply["lag_ms"], reply.get("label"))
 
 
 def _without_none(**members: Any) -> Document:

@@ -20,6 +20,7 @@ class Value(Generic[V]):
     value: V | None
     version: int
     lag_ms: int
+    label: str | None = None
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,7 @@ class Batch(Generic[V]):
     values: list[V | None]
     version: int
     lag_ms: int
+    label: str | None = None
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,7 @@ class Arrays:
     found: Any
     version: int
     lag_ms: int
+    label: str | None = None
 
 
 @dataclass(frozen=True)
@@ -54,14 +57,19 @@ class Ranking:
     top: list[Ranked]
     version: int
     lag_ms: int
+    label: str | None = None
 
 
 @dataclass(frozen=True)
 class _Change:
-    """A write whose `id` its key has had within ten minutes changes nothing."""
+    """A write whose `id` its key has had within ten minutes changes nothing.
+
+    One with a `label` counts only in versions that were pushed with it.
+    """
 
     key: Key
     id: str | None = field(default=None, kw_only=True)
+    label: str | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True)

@@ -132,7 +132,8 @@ final class LocalFirstReads implements ReadSource {
         private CompletableFuture<Optional<ValueViews>> here(Serving serving) {
             Dataset held = serving.view().dataset();
             LocalRead read = new LocalRead(held, keys.apply(held), view, options.session());
-            if (read.versionFloor() > serving.version()) {
+            long exact = options.session() == null ? 0 : options.session().exactVersion();
+            if (read.versionFloor() > serving.version() || (exact != 0 && exact != serving.version())) {
                 return completedFuture(Optional.empty());
             }
             read.require(serving.announced()::get);

@@ -10,7 +10,6 @@ import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.store.Base;
-import dev.tarn.store.Checkpoint;
 import dev.tarn.store.DamagedBaseException;
 import dev.tarn.store.Lookup;
 import java.util.Arrays;
@@ -111,12 +110,14 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
 
         /** Null for the stream store. */
         private @Nullable Base damagedBase(TarnException damage) {
-            Checkpoint checkpoint = layers.beneath().checkpoint();
+
             return switch (damage) {
                 case Lookup.Failed lookup -> lookup.damagedBase();
-                case DamagedBaseException named
-                when checkpoint != null && checkpoint.rows().directory().equals(named.directory()) -> checkpoint.rows();
-                case DamagedBaseException _ -> layers.beneath().base();
+                case DamagedBaseException named ->
+                    layers.bases()
+                            .filter(base -> base.directory().equals(named.directory()))
+                            .findFirst()
+                            .orElse(layers.beneath().base());
                 default -> null;
             };
         }

@@ -205,7 +205,7 @@ public final class Admin {
     }
 
     /** Busy clients put off reading a version that their servers have. */
-    private <T> CompletableFuture<T> onceNamed(T result) {
+    <T> CompletableFuture<T> onceNamed(T result) {
         CompletableFuture<T> named = lifetime.bound(new CompletableFuture<>());
         loop.schedule(VersionChoice.DELAY_MS, () -> named.complete(result));
         return named;
@@ -222,7 +222,9 @@ public final class Admin {
                             : "The push was activated in all regions meanwhile");
         }
         Version canary = dataset.getCanary();
-        return canary.getPushId() == pushId && States.served(state, dataset.getId(), canary.getActivatedOffset() + 1);
+        return dataset.hasCanary()
+                && canary.getNumber() == push.getVersion()
+                && States.served(state, dataset.getId(), canary.getActivatedOffset() + 1);
     }
 
     /** Serves the previous base again, and completes with its new number once the healthy regions serve it. */
@@ -243,6 +245,11 @@ public final class Admin {
         return commands.submit(dataset, command.setRollBackFrom(from), Commands.TIMEOUT_MS)
                 .thenCompose(changed -> awaitServed(dataset.getSpec().getName(), from + 1, SERVED_TIMEOUT))
                 .thenApply(served -> from + 1);
+    }
+
+    /** The handle is cheap, and the group needn't exist yet. */
+    public GroupAdmin group(String name) {
+        return new GroupAdmin(this, name, member -> {});
     }
 
     /** Asks the servers, and leaves out those that don't answer. */

@@ -57,6 +57,15 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
      *     With zero it is not pinned, and needs no controller
      */
     public static CompletableFuture<Cut> take(TarnClient client, String dataset, Duration validFor) {
+        // A checkpoint may pass a cut whose pin is held up. A later cut is as good, since the caller has not yet seen
+        // this one.
+        return takeOnce(client, dataset, validFor)
+                .exceptionallyCompose(failure -> TarnException.from(failure).code() == ErrorCode.CONFLICT
+                        ? takeOnce(client, dataset, validFor)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static CompletableFuture<Cut> takeOnce(TarnClient client, String dataset, Duration validFor) {
         return client.admin()
                 .describe(dataset)
                 .thenCompose(found -> StreamMarks.all(StreamMarks.append(

@@ -54,6 +54,10 @@ public record ReadOptions(
         return new ReadOptions(session, timeout, cache, heldPush, trace);
     }
 
+    ReadOptions withSession(Session session) {
+        return new ReadOptions(session, timeout, cache, heldPush, trace);
+    }
+
     public ReadOptions withTimeout(Duration timeout) {
         return new ReadOptions(session, timeout, cache, heldPush, trace);
     }

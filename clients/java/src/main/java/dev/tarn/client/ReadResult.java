@@ -1,6 +1,9 @@
 package dev.tarn.client;
 
+import com.google.common.base.Strings;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.States;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,14 @@ import org.jspecify.annotations.Nullable;
 public record ReadResult<V>(List<@Nullable V> values, long version, long lagMs, long streamLagMs, Dataset dataset) {
     public ReadResult(List<@Nullable V> values, long version, long lagMs, Dataset dataset) {
         this(values, version, lagMs, lagMs, dataset);
+    }
+
+    /** The label that the version was pushed with. Null if it has none, and for a held push. */
+    public @Nullable String label() {
+        Version read = dataset.hasCanary() && dataset.getCanary().getNumber() == version
+                ? dataset.getCanary()
+                : States.version(dataset, version).orElse(Version.getDefaultInstance());
+        return Strings.emptyToNull(read.getLabel());
     }
 
     <T> ReadResult<T> withValues(List<@Nullable T> replacement) {

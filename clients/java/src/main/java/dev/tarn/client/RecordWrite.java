@@ -82,6 +82,11 @@ public final class RecordWrite {
         return new RecordWrite(schema, encoder.andThen(write -> write.at(event)));
     }
 
+    /** See {@link Write#withLabel}. */
+    public RecordWrite withLabel(String label) {
+        return new RecordWrite(schema, encoder.andThen(write -> write.withLabel(label)));
+    }
+
     /** See {@link Write#withId}. */
     public RecordWrite withId(String id) {
         return new RecordWrite(schema, encoder.andThen(write -> write.withId(id)));

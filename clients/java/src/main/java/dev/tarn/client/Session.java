@@ -13,7 +13,7 @@ import dev.tarn.protocol.control.HorizonRules;
  * the stream position that shows the latest write. It belongs to the dataset that it is first used with. Any thread
  * may use it, and {@link #token} carries it to another process or region.
  */
-public final class Session {
+public sealed class Session permits TentativeSession {
     /** The session has seen writes that it no longer names, all below the {@link Horizon} with this offset. Or 0. */
     private final long horizonFloor;
 
@@ -140,6 +140,12 @@ public final class Session {
     public synchronized void observe(long version, int partition, long position) {
         versionFloor = Math.max(versionFloor, version);
         positions.raise(partition, position);
+    }
+
+    /** The only version that its reads may take, or 0 for the newest. */
+    @Internal
+    public long exactVersion() {
+        return 0;
     }
 
     /** Ties a new session to the dataset. */

@@ -13,6 +13,7 @@ import dev.tarn.client.write.Writer;
 import dev.tarn.log.Log;
 import dev.tarn.net.NettyLanes;
 import dev.tarn.net.NettyTransport;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -270,6 +271,12 @@ public final class TarnClient implements AutoCloseable {
      */
     public Map<String, ReadMetrics> metrics() {
         return reader.metrics();
+    }
+
+    /** Starts a call of several reads, in which the datasets of a group give the same version. */
+    public Together together() {
+        return new Together(
+                name -> control.state().getDatasetsOrDefault(name, Dataset.getDefaultInstance()), loop::nowMs);
     }
 
     public ClusterConfig cluster() {

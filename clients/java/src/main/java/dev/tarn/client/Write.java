@@ -95,6 +95,14 @@ public final class Write {
         return new Write(record.toBuilder().setId(id));
     }
 
+    /** The same write, which counts only in versions that were pushed with this label, later ones included. */
+    public Write withLabel(String label) {
+        if (label.isEmpty()) {
+            throw new TarnException(ErrorCode.INVALID, "A write's label can't be empty");
+        }
+        return new Write(record.toBuilder().setLabel(label));
+    }
+
     /**
      * The same write, which is refused unless the log takes it from one time up to another, by its brokers' clocks. So
      * a writer that takes over from a frozen one can wait until nothing of that one's can count.

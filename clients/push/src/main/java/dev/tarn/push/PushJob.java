@@ -16,6 +16,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.control.Groups;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import java.time.Duration;
@@ -68,7 +69,14 @@ public final class PushJob {
         this.client = client;
         this.admin = client.admin();
         this.dataset = dataset;
-        this.target = new PushTarget(dataset.getId(), pushId, KeyPlacement.of(dataset.getSpec()), null);
+        boolean patch = States.push(dataset, pushId).filter(Push::getPatch).isPresent();
+        this.target = new PushTarget(
+                dataset.getId(),
+                pushId,
+                KeyPlacement.of(dataset.getSpec()),
+                null,
+                patch,
+                patch && dataset.getSpec().getKeyColumnsCount() > 0);
         long windowBytes = Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
         this.sender = new BlockSender(client.log(), target.topic(), windowBytes);
         this.restored = new RestoredWriter(
@@ -81,10 +89,22 @@ public final class PushJob {
      * @param expectedBytes the input's size, so that a push that can't fit is refused at once; 0 if unknown
      */
     public static CompletableFuture<PushJob> begin(TarnClient client, String dataset, AsOf asOf, long expectedBytes) {
+        return begin(client, dataset, asOf, expectedBytes, PushOptions.DEFAULT);
+    }
+
+    /** The same for a patch, or a push with a label. */
+    public static CompletableFuture<PushJob> begin(
+            TarnClient client, String dataset, AsOf asOf, long expectedBytes, PushOptions options) {
         long pushId = client.admin().newId();
         return client.admin()
                 .describe(dataset)
-                .thenCompose(found -> asOf.request(client, found))
+                .thenCompose(found -> {
+                    if (!options.equals(PushOptions.DEFAULT)) {
+                        // An earlier release's controller would take a patch for a full push.
+                        States.requireFormat(client.admin().state(), 4, "A patch or a label");
+                    }
+                    return asOf.request(client, found);
+                })
                 .thenCompose(request -> client.admin()
                         .beginPush(
                                 dataset,
@@ -92,6 +112,8 @@ public final class PushJob {
                                         .setPushId(pushId)
                                         .setRegion(client.region())
                                         .setExpectedBytes(expectedBytes)
+                                        .setPatch(options.patch())
+                                        .setLabel(options.label())
                                         .build()))
                 .thenApply(begun -> {
                     PushJob job = new PushJob(client, begun, pushId);
@@ -118,6 +140,10 @@ public final class PushJob {
      * for a projection or a score. Turn it on for large records that are read whole. See journal/compression.md.
      */
     public CompletableFuture<Void> compress(Sample sample) {
+        if (target.patch()) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "A patch can't be compressed, since it may outlast the push beneath it");
+        }
         Coding coding = sample.train();
         byte[] block = coding.firstBlock().orElseThrow();
         CompletableFuture<?>[] saved = IntStream.range(0, target.partitions())
@@ -164,6 +190,10 @@ public final class PushJob {
      * @param inputs their schemas, each with a name for messages
      */
     public PushColumns checkColumns(SchemaPlan plan, Map<Schema, String> inputs, Option... options) {
+        if (!target.patch() && !List.of(options).contains(Option.HOLD)) {
+            Groups.requireAlone(
+                    dataset, "Push it with --hold, or in Spark the option hold, and then run `tarn activate GROUP`");
+        }
         PushColumns checked = new PushColumns(
                 dataset, plan.dataset(), new StreamedColumns(client, dataset, target.pushId())::requireEmpty);
         checked.check(inputs, List.of(options).contains(Option.CONFIRM));
@@ -181,7 +211,8 @@ public final class PushJob {
         Manifest manifest = TaskResult.manifest(target, results);
         expected.check(States.keys(manifest));
         if (!List.of(options).contains(Option.CONFIRM)) {
-            States.checkKeyCount(States.requireDataset(admin.state(), name(), target.datasetId()), manifest);
+            States.checkKeyCount(
+                    States.requireDataset(admin.state(), name(), target.datasetId()), target.patch(), manifest);
             TarnClient.await(checkStreamedKeys(manifest));
         }
     }
@@ -189,7 +220,7 @@ public final class PushJob {
     /** The fold knows the size of a pushed version, but not that of one that was only streamed. */
     private CompletableFuture<Void> checkStreamedKeys(Manifest manifest) {
         Push push = States.push(dataset, target.pushId()).orElse(Push.getDefaultInstance());
-        if (!push.getOverStream() || !States.neverPushed(dataset, States.currentVersion(dataset))) {
+        if (push.getPatch() || !push.getOverStream() || !States.neverPushed(dataset, States.currentVersion(dataset))) {
             return CompletableFuture.completedFuture(null);
         }
         return admin.streamedKeys(List.of(dataset))
@@ -230,6 +261,10 @@ public final class PushJob {
     }
 
     private CompletableFuture<SealPush> carryDeletes(SealPush seal) {
+        if (target.patch()) {
+            // The layers beneath keep their own.
+            return CompletableFuture.completedFuture(seal);
+        }
         SealPush earlier = withDeletes.get(seal);
         return earlier != null
                 ? CompletableFuture.completedFuture(earlier)

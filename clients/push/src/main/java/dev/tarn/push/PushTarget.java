@@ -11,12 +11,20 @@ import org.jspecify.annotations.Nullable;
  * All that a task needs to know of its push, in whatever process it runs.
  *
  * @param dictionary set if the push is compressed
+ * @param takesDeletes whether it is a patch of records. No opaque value could stand for a delete
  */
 public record PushTarget(
         long datasetId,
         long pushId,
         KeyPlacement placement,
-        @Nullable ByteString dictionary) implements Serializable {
+        @Nullable ByteString dictionary,
+        boolean patch,
+        boolean takesDeletes)
+        implements Serializable {
+    public PushTarget(long datasetId, long pushId, KeyPlacement placement, @Nullable ByteString dictionary) {
+        this(datasetId, pushId, placement, dictionary, false, false);
+    }
+
     public PushTarget(long datasetId, long pushId, int partitions) {
         this(datasetId, pushId, new KeyPlacement(partitions, 0), null);
     }

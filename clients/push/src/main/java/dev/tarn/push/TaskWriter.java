@@ -10,6 +10,8 @@ import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.batch.PackedValues;
+import dev.tarn.protocol.batch.PushedDeletes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +39,7 @@ public final class TaskWriter {
     private final KeyPlacement placement;
     private final Coding coding;
     private final boolean compressed;
+    private final PushTarget target;
     private final long attempt;
     private final long blockBytes;
     private final @Nullable BlockBuilder[] blocks;
@@ -78,6 +81,7 @@ public final class TaskWriter {
     private TaskWriter(BlockSender sender, PushTarget target, long attempt, long bufferBytes, int partitions) {
         this.placement = target.placement();
         this.coding = target.coding();
+        this.target = target;
         this.compressed = target.dictionary() != null;
         this.sender = sender;
         this.attempt = attempt;
@@ -102,6 +106,26 @@ public final class TaskWriter {
         TarnClient.await(putAsync(key, value));
     }
 
+    /** For a patch of a dataset of records: the key is absent as of the patch's cut. It waits as {@link #put} does. */
+    public void delete(byte[] key) {
+        delete(key, PushedDeletes.NO_ORDER);
+    }
+
+    /** The same for a dataset with an order column. Later writes of a lower order are ignored. */
+    public void delete(byte[] key, long order) {
+        TarnClient.await(deleteAsync(key, order));
+    }
+
+    /** As {@link #putAsync}. The order may be {@link PushedDeletes#NO_ORDER}. */
+    public CompletableFuture<Void> deleteAsync(byte[] key, long order) {
+        if (!target.takesDeletes()) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "Only a patch of a dataset of records can delete keys. Stream the delete instead");
+        }
+        return putAsync(key, PushedDeletes.value(key, order));
+    }
+
     /**
      * Adds an entry. Wait for the result before adding the next: it completes when there is room, and fails once the
      * attempt has. Throws TOO_LARGE for a key or value past the limits.
@@ -112,7 +136,7 @@ public final class TaskWriter {
             return allSaved.copy();
         }
         int partition = placement.partition(key);
-        byte[] stored = coding.encode(value);
+        byte[] stored = target.patch() ? PackedValues.escapeForAnyBase(value) : coding.encode(value);
         if (compressed) {
             rawChecksum.add((KeyHash.of(key) | 1) * KeyHash.of(value));
         }

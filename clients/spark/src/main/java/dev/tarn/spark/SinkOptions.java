@@ -23,6 +23,7 @@ record SinkOptions(CaseInsensitiveStringMap given) {
             "keepLast",
             "at",
             "id",
+            "label",
             WriteOptions.NULL_ITEMS,
             "confirm");
 
@@ -44,15 +45,16 @@ record SinkOptions(CaseInsensitiveStringMap given) {
 
     WriteRules rules() {
         return WriteRules.of(
-                flag("merge"),
-                flag("replace"),
-                flag("delete"),
-                columns("add"),
-                columns("append"),
-                given.getInt("keepLast", 0),
-                given.get("at"),
-                given.get("id"),
-                given.get("deleteIf"));
+                        flag("merge"),
+                        flag("replace"),
+                        flag("delete"),
+                        columns("add"),
+                        columns("append"),
+                        given.getInt("keepLast", 0),
+                        given.get("at"),
+                        given.get("id"),
+                        given.get("deleteIf"))
+                .withLabel(given.get("label"));
     }
 
     boolean nullItems() {

@@ -7,6 +7,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
+import dev.tarn.push.PushOptions;
 import dev.tarn.push.PushResult;
 import java.util.HexFormat;
 import java.util.Map;
@@ -31,12 +32,12 @@ public final class TarnPush implements AutoCloseable {
     private @Nullable PushResult result;
     private boolean ended;
 
-    TarnPush(Target target, AsOf asOf) {
+    TarnPush(Target target, AsOf asOf, PushOptions options) {
         this.cluster = target.cluster();
         this.region = target.region();
         this.client = TarnClient.connect(cluster, this.region);
         try {
-            this.job = await(PushJob.begin(client, target.dataset(), asOf, 0));
+            this.job = await(PushJob.begin(client, target.dataset(), asOf, 0, options));
         } catch (TarnException e) {
             client.close();
             throw e;
@@ -50,7 +51,13 @@ public final class TarnPush implements AutoCloseable {
 
     /** As a user of a secure cluster, whose files the executors must have at the same paths as the driver. */
     public static TarnPush begin(String clusterFile, @Nullable String user, String region, String dataset) {
-        TarnPush push = new TarnPush(Target.of(clusterFile, user, region, dataset), AsOf.NOW);
+        return begin(clusterFile, user, region, dataset, PushOptions.DEFAULT);
+    }
+
+    /** The same for a patch, or a push with a label. */
+    public static TarnPush begin(
+            String clusterFile, @Nullable String user, String region, String dataset, PushOptions options) {
+        TarnPush push = new TarnPush(Target.of(clusterFile, user, region, dataset), AsOf.NOW, options);
         UNCLAIMED.put(push.id(), push);
         return push;
     }

@@ -2,6 +2,7 @@ package dev.tarn.spark;
 
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
+import dev.tarn.push.PushOptions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -18,7 +19,8 @@ record WriteOptions(CaseInsensitiveStringMap given) {
     private static final String COMPRESS = "compress";
     private static final String DETERMINISTIC = "deterministic";
     private static final String EXPECT_ROWS = "expectRows";
-    private static final List<String> TO_BEGIN = List.of("cluster", "user", "region", "dataset", "asOf");
+    private static final List<String> TO_BEGIN =
+            List.of("cluster", "user", "region", "dataset", "asOf", "patch", "label");
     private static final List<String> ALWAYS =
             List.of(COMPRESS, DETERMINISTIC, CANARY, EXPECT_ROWS, NULL_ITEMS, "hold", "confirm");
 
@@ -42,7 +44,10 @@ record WriteOptions(CaseInsensitiveStringMap given) {
             return TarnPush.claim(given.get(PUSH));
         }
         AsOf asOf = given.containsKey("asOf") ? AsOf.parse(given.get("asOf")) : AsOf.DEFAULT;
-        return new TarnPush(Target.of(given), asOf);
+        return new TarnPush(
+                Target.of(given),
+                asOf,
+                new PushOptions(given.getBoolean("patch", false), given.getOrDefault("label", "")));
     }
 
     /** See {@link PushJob#compress} for what it gains, and why it is off. */

@@ -22,6 +22,11 @@ public final class Limits {
 
     /** Of one dataset. Each has a base on every replica. */
     public static final int KEPT_VERSIONS = 32;
+    /** Over one full push. */
+    public static final int PATCHES = 32;
+
+    public static final int GROUP_MEMBERS = 16;
+    public static final int LABEL_BYTES = 128;
     /** How long a cut can be kept valid. The stream is not trimmed past it meanwhile. */
     public static final int PIN_DAYS = 365;
 

@@ -28,7 +28,7 @@ public final class StreamRecords {
 
     /** The lowest that can say what the record does, which is the one that it must state. */
     public static int formatOf(StreamRecordOrBuilder record) {
-        if (record.hasDeletesUpTo()) {
+        if (record.hasDeletesUpTo() || !record.getLabelBytes().isEmpty()) {
             return 4;
         }
         if (record.getSkippedMs() != 0) {
@@ -110,6 +110,7 @@ public final class StreamRecords {
     public static void validate(StreamRecord record, DatasetCodec codec, Origin origin) {
         Limits.checkKeyLength(record.getKey().size());
         Limits.check("A write id's size in bytes", record.getIdBytes().size(), Limits.WRITE_ID_BYTES);
+        Limits.check("A label's size in bytes", record.getLabelBytes().size(), Limits.LABEL_BYTES);
         Limits.check("A value's size in bytes", record.getPut().size(), Limits.VALUE_BYTES);
         if (record.hasEventMs() && !record.hasAdd() && !record.hasAppend()) {
             throw new Misfit("Only an add or an append has an event time");
@@ -159,6 +160,13 @@ public final class StreamRecords {
             return codec.orderColumn(column).ofValue(row(record));
         }
         return record.hasOrder() ? OptionalLong.of(record.getOrder()) : OptionalLong.empty();
+    }
+
+    /** What tells a repeat of a write that has an id. Ids match only within one label, and no text has the byte between the two. */
+    public static ByteString identity(StreamRecord record) {
+        return record.getLabelBytes().isEmpty()
+                ? record.getIdBytes()
+                : record.getIdBytes().concat(ByteString.fromHex("ff")).concat(record.getLabelBytes());
     }
 
     /** Those of a set, an add or an append, else none. */

@@ -51,6 +51,15 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
 
     /** The fold finds a command's dataset by its name, so the id can't reach another. */
     private static void check(Caller caller, Command command) {
+        if (command.getMembersCount() > 0) {
+            command.getMembersList()
+                    .forEach(member -> caller.require(command.hasReleaseGroup() ? Right.WRITE : Right.ADMIN, member));
+            if (command.hasCreateGroup()) {
+                // A group takes a name that no dataset can then have.
+                caller.require(Right.ADMIN, command.getDataset());
+            }
+            return;
+        }
         if (command.getBeginPush().hasCheckpointOf() || command.hasResealPush() || command.hasLossMarked()) {
             caller.requireNode();
         }

@@ -379,6 +379,19 @@ public final class Base implements AutoCloseable {
         Disk.delete(directory);
     }
 
+    /** False if its index shows that it has no key with this {@code KeyHash}. If it can't be read, a look-up will say why. */
+    public boolean mayHave(long hash) {
+        SealedBase rows = readable();
+        try {
+            boolean may = rows == null || rows.slots().mayHold(hash);
+            Mapping.raisePendingFault();
+            return may;
+        } catch (IllegalStateException | InternalError _) {
+            Arenas.clearInterrupt();
+            return true;
+        }
+    }
+
     @Nullable
     SealedBase readable() {
         return sealed;

@@ -93,6 +93,21 @@ final class BaseSlots {
         }
     }
 
+    /** Whether {@link #find} would return anything but NONE. It needs no pin. */
+    boolean mayHold(long hash) {
+        for (long slot = home(hash); ; slot = next(slot)) {
+            if (!intact(slot)) {
+                return true;
+            }
+            if (place(slot) == 0) {
+                return false;
+            }
+            if ((guard(slot) ^ hash) >>> 32 == 0) {
+                return true;
+            }
+        }
+    }
+
     boolean intact(long slot) {
         long guard = guard(slot);
         return guard == guard(slot, place(slot), guard);

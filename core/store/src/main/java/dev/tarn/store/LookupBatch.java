@@ -277,6 +277,14 @@ public final class LookupBatch {
         return probes[key].base();
     }
 
+    public byte[] key(int key) {
+        return probes[key].key();
+    }
+
+    public long hash(int key) {
+        return probes[key].hash();
+    }
+
     public int count() {
         return count;
     }

@@ -71,7 +71,7 @@ public final class StoredWrites {
      */
     public static void add(FeedChunkBuilder chunk, ByteString key, StoredWrite write, boolean ordered, long run) {
         Delta delta = write.getDelta();
-        if (ordered || write.getMerges() || delta.hasExpiresAtMs()) {
+        if (ordered || write.getMerges() || delta.getHidesBase() || delta.hasExpiresAtMs()) {
             chunk.add(key, delta.getOffset(), Kind.UPDATE, write.toByteString());
         } else {
             chunk.add(key, delta.getOffset(), Kind.SET, numbered(shape(write, run), write.toByteString()));
@@ -80,6 +80,9 @@ public final class StoredWrites {
 
     private static long shape(StoredWrite set, long run) {
         StringBuilder shape = new StringBuilder().append(run).append(set.getIfPresent() ? '?' : ':');
+        if (!set.getLabel().isEmpty()) {
+            shape.append('#').append(set.getLabel().length()).append(' ').append(set.getLabel());
+        }
         for (FieldChange change : set.getDelta().getChangesList()) {
             FieldValue field = change.getSet();
             shape.append(field.getSchemaId()).append(' ').append(field.getName().length());

@@ -16,6 +16,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.time.Instant;
@@ -198,7 +199,7 @@ final class Cuts {
      */
     private static BeginPush taken(Survey survey, BeginPush begin, long nowMs) {
         List<Long> cut = begin.getCutList();
-        Version current = States.newestVersion(survey.dataset);
+        Version current = Patches.floor(survey.dataset, States.newestVersion(survey.dataset), begin.getPatch());
         List<Long> ends = survey.ends.offsets();
         if (cut.size() != ends.size()
                 || IntStream.range(0, ends.size())
@@ -266,7 +267,7 @@ final class Cuts {
                         .max()
                         .orElse(SLACK_MS)
                 : SLACK_MS;
-        DoubtfulSpan doubtful = new DoubtfulSpan(world, survey.dataset, timeMs, earlyMs, begin.hasExported());
+        DoubtfulSpan doubtful = new DoubtfulSpan(world, survey.dataset, timeMs, earlyMs, begin);
         if (survey.dataset.getSpec().getKeyColumnsCount() == 0) {
             // Opaque values take no additions, so only what lies below the current version's cut is read.
             return find(survey, begin, timeMs, -earlyMs).thenComposeAsync(cut -> doubtful.cut(cut, cut), loop);

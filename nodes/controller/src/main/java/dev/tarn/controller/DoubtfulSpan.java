@@ -4,11 +4,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.time.Instant;
@@ -32,22 +34,23 @@ final class DoubtfulSpan {
     private final long timeMs;
     private final CompletableFuture<Void> verdict = new CompletableFuture<>();
     private final long earlyMs;
+    /** The push has what was saved by then, whatever its event times, so those settle nothing. */
     private final boolean exported;
+
     private final List<Long> cut = new ArrayList<>();
     private int nextPartition;
 
     /**
      * @param earlyMs how far the log's stamps may be behind
-     * @param exported the push has what was saved by then, whatever its event times, so those settle nothing
      */
-    DoubtfulSpan(Controller.Environment world, Dataset dataset, long timeMs, long earlyMs, boolean exported) {
-        this.exported = exported;
+    DoubtfulSpan(Controller.Environment world, Dataset dataset, long timeMs, long earlyMs, BeginPush begin) {
+        exported = begin.hasExported();
         this.earlyMs = earlyMs;
         loop = world.loop();
         log = world.log();
         this.dataset = dataset;
         this.timeMs = timeMs;
-        current = States.newestVersion(dataset);
+        current = Patches.floor(dataset, States.newestVersion(dataset), begin.getPatch());
     }
 
     /** The span is [from, to) in each partition. The fold raises a cut to the current version's, so it reaches that far too. */

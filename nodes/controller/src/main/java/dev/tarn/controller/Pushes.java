@@ -14,8 +14,8 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.KeptVersions;
 import dev.tarn.protocol.control.PushSchemas;
-import dev.tarn.protocol.control.PushState;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.VersionRules;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.SchemaJoin;
 import java.util.HashMap;
@@ -60,7 +60,7 @@ final class Pushes {
                     writing.put(push.getId(), checkTouched(dataset, push, nowMs));
                 } else if (push.getStage() == Push.Stage.SEALED && PushSchemas.outdated(dataset, push)) {
                     joinSchemas(dataset, push);
-                } else if (PushState.of(push) == PushState.LOADING && States.readyToActivate(state, push)) {
+                } else if (VersionRules.mayActivate(state, dataset, push)) {
                     Activate.Builder activate = Activate.newBuilder()
                             .setDataset(dataset.getSpec().getName())
                             .setPushId(push.getId());

@@ -58,7 +58,7 @@ final class Rulings {
         Ruling ruling = new Ruling(log.state());
         List<Request> batch = new ArrayList<>();
         Map<Integer, TarnException> refusals = new HashMap<>();
-        for (long bytes = 0; !queue.isEmpty() && bytes < REQUEST_BYTES_AT_ONCE; ) {
+        for (long bytes = 0; !queue.isEmpty() && bytes < REQUEST_BYTES_AT_ONCE && !ruling.makesVersion(); ) {
             Request request = queue.remove();
             bytes += request.record().getSerializedSize();
             try {

@@ -48,7 +48,7 @@ final class StreamEnds {
 
     private long highestCut(int partition) {
         return dataset.getPushesList().stream()
-                .filter(States::running)
+                .filter(push -> States.running(push) || (push.getPatch() && push.getCutCount() > 0))
                 .mapToLong(push -> push.getCut(partition))
                 .reduce(States.newestVersion(dataset).getCut(partition), Math::max);
     }

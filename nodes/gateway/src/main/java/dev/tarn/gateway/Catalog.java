@@ -1,5 +1,6 @@
 package dev.tarn.gateway;
 
+import dev.tarn.client.GroupAdmin;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.security.Caller;
@@ -22,6 +23,8 @@ interface Catalog {
 
     /** Where the dataset's stream ends now, as a push takes it for its as-of time. */
     CompletableFuture<String> cut(String dataset);
+
+    GroupAdmin group(String name);
 
     /** The JSON that the status page shows. It names every node and dataset. Don't change the array. */
     CompletableFuture<byte[]> overview(Caller viewer);

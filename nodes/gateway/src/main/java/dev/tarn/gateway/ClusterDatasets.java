@@ -1,6 +1,7 @@
 package dev.tarn.gateway;
 
 import dev.tarn.client.Cut;
+import dev.tarn.client.GroupAdmin;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -90,6 +91,11 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletion
     @Override
     public CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         return StreamEnds.reach(client, dataset, keys, session);
+    }
+
+    @Override
+    public GroupAdmin group(String name) {
+        return client.admin().group(name);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.tarn.gateway;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
+import dev.tarn.client.Together;
 import dev.tarn.client.Write;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
@@ -10,6 +11,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,10 @@ interface Datasets {
 
     /** The dataset that is known to have this name now, or else the default instance. */
     Dataset known(String dataset);
+
+    default Together together() {
+        return new Together(this::known, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    }
 
     /** Completes once {@link #known} and new reads lack no change that is older than this. Or fails: UNAVAILABLE. */
     CompletableFuture<?> catchUp(long ageMs);

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -112,12 +113,12 @@ public final class GetDocument implements Json.Content {
         ArrowStream stream = codec.isBytes()
                 ? ArrowStream.ofBytes(result.values(), maxBytes)
                 : ArrowStream.ofRecords(result.values(), codec.schemas().currentId() == 0 ? null : reader(), maxBytes);
-        stream.writeTo(
-                out,
-                ImmutableMap.of(
-                        "version", Long.toString(result.version()),
-                        "lag_ms", Long.toString(result.lagMs()),
-                        "session", token(options)));
+        ImmutableMap.Builder<String, String> metadata = ImmutableMap.<String, String>builder()
+                .put("version", Long.toString(result.version()))
+                .put("lag_ms", Long.toString(result.lagMs()))
+                .put("session", token(options));
+        Optional.ofNullable(result.label()).ifPresent(label -> metadata.put("label", label));
+        stream.writeTo(out, metadata.buildOrThrow());
     }
 
     static ValueReader reader(ReadResult<byte[]> result, @Nullable List<String> fields) {
@@ -132,6 +133,9 @@ public final class GetDocument implements Json.Content {
         json.writeNumberField("lag_ms", result.lagMs());
         json.writeStringField("session", token(options));
         json.writeNumberField("stream_lag_ms", result.streamLagMs());
+        if (result.label() != null) {
+            json.writeStringField("label", result.label());
+        }
     }
 
     /** A held push is read in no session. */

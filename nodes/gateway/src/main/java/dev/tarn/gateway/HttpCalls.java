@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Scores;
 import dev.tarn.client.Session;
+import dev.tarn.client.Together;
 import dev.tarn.client.Write;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -23,11 +24,11 @@ import java.util.function.Supplier;
 /** The HTTP calls that read and write, from the body of a request to the content of its answer. */
 record HttpCalls(Datasets datasets) {
     CompletableFuture<GetDocument> get(String dataset, JsonNode json) {
-        return prepareGet(dataset, new JsonObject(json, "keys", "fields", "push", "session"))
-                .get();
+        JsonObject body = new JsonObject(json, "keys", "fields", "push", "session");
+        return prepareGet(dataset, body).apply(options(body));
     }
 
-    /** Reads several datasets side by side. One failure fails them all. */
+    /** Reads several datasets side by side, and those of a group at one version. One failure fails them all. */
     CompletableFuture<List<GetDocument>> getSeveral(JsonNode json) {
         List<JsonNode> items = new JsonObject(json, "gets").array("gets");
         Inputs.checkDatasets(items.size());
@@ -35,13 +36,17 @@ record HttpCalls(Datasets datasets) {
                 "The number of keys in all gets",
                 items.stream().mapToLong(item -> item.path("keys").size()).sum(),
                 Inputs.KEYS_IN_ALL_GETS);
+        Together call = datasets.together();
         List<Supplier<CompletableFuture<GetDocument>>> gets = each("gets", items, item -> {
             JsonObject body = new JsonObject(item, "dataset", "keys", "fields", "push", "session");
-            return prepareGet(body.text("dataset"), body);
+            String dataset = body.text("dataset");
+            Function<ReadOptions, CompletableFuture<GetDocument>> get = prepareGet(dataset, body);
+            ReadOptions options = options(body);
+            return () -> call.add(dataset, options, get);
         });
         List<CompletableFuture<GetDocument>> sent =
                 gets.stream().map(Supplier::get).toList();
-        return CompletableFuture.allOf(sent.toArray(CompletableFuture<?>[]::new))
+        return call.send()
                 .thenApply(done -> sent.stream().map(CompletableFuture::join).toList());
     }
 
@@ -88,11 +93,11 @@ record HttpCalls(Datasets datasets) {
                 });
     }
 
-    private Supplier<CompletableFuture<GetDocument>> prepareGet(String dataset, JsonObject body) {
+    private Function<ReadOptions, CompletableFuture<GetDocument>> prepareGet(String dataset, JsonObject body) {
         List<JsonNode> keys = body.array("keys");
         List<String> fields = body.has("fields") ? body.texts("fields") : null;
-        ReadOptions options = options(body);
-        return () -> GetDocument.read(datasets, dataset, codec -> each("keys", keys, codec::fromJson), fields, options);
+        return options ->
+                GetDocument.read(datasets, dataset, codec -> each("keys", keys, codec::fromJson), fields, options);
     }
 
     private static void writeTop(List<Scores.Ranked> top, List<JsonNode> keys, JsonGenerator out) throws IOException {

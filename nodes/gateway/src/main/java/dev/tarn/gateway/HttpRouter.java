@@ -29,7 +29,8 @@ import java.util.regex.Pattern;
 /** Takes one connection's HTTP requests, one at a time, to their calls, and encodes the answers. */
 final class HttpRouter {
     private static final String STATUS_PATH = "/v1/status";
-    private static final Pattern CALL_PATH = Pattern.compile("/v1/(?:datasets/([^/]+)(?:/(get|score|write|cut))?|get)");
+    private static final Pattern CALL_PATH = Pattern.compile(
+            "/v1/(?:datasets/([^/]+)(?:/(get|score|write|cut))?|get|groups/([^/]+)/(activate|rollback))");
     private static final Map<HttpMethod, String> ON_A_DATASET =
             Map.of(HttpMethod.GET, "describe", HttpMethod.PUT, "define", HttpMethod.DELETE, "delete");
 
@@ -113,8 +114,9 @@ final class HttpRouter {
                     ErrorCode.NOT_FOUND,
                     "There is nothing at " + Inputs.quote(path) + "; see " + StaticFile.OPENAPI_PATH);
         }
-        String dataset = match.group(1);
-        String action = match.group(2);
+        boolean ofGroup = match.group(3) != null;
+        String dataset = match.group(ofGroup ? 3 : 1);
+        String action = match.group(ofGroup ? 4 : 2);
         if (dataset != null && action == null) {
             if (!ON_A_DATASET.containsKey(head.method())) {
                 return completedFuture(HttpReply.wrongMethod("GET, PUT, DELETE"));
@@ -143,6 +145,8 @@ final class HttpRouter {
             case "get_several" -> read(() -> calls.getSeveral(body), gets -> arrow ? arrow(gets) : several(gets));
             case "score" -> read(() -> calls.score(dataset, body), Content::json);
             case "cut" -> change(changes.cut(dataset, body));
+            case "activate" -> change(new GroupCalls(catalog, caller).activate(dataset, body));
+            case "rollback" -> change(new GroupCalls(catalog, caller).rollBack(dataset, body));
             case "describe" -> changes.describe(dataset);
             case "define" -> change(changes.define(dataset, body));
             case "delete" -> change(changes.delete(dataset, body));

@@ -13,8 +13,8 @@ final class JsonWrites {
     private JsonWrites() {}
 
     static Write parse(JsonNode json, DatasetCodec codec) {
-        JsonObject write =
-                new JsonObject(json, "key", "value", "set", "delete", "add", "append", "keep_last", "at", "id");
+        JsonObject write = new JsonObject(
+                json, "key", "value", "set", "delete", "add", "append", "keep_last", "at", "id", "label");
         byte[] key = codec.keys().fromJson(write.get("key"));
         boolean merges = write.has("add") || write.has("append");
         if (Booleans.countTrue(
@@ -35,7 +35,8 @@ final class JsonWrites {
         }
         Write change = change(write, key, codec);
         Write timed = merges && write.has("at") ? change.at(eventTime(write.text("at"))) : change;
-        return write.has("id") ? timed.withId(write.text("id")) : timed;
+        Write labelled = write.has("label") ? timed.withLabel(write.text("label")) : timed;
+        return write.has("id") ? labelled.withId(write.text("id")) : labelled;
     }
 
     private static Write change(JsonObject write, byte[] key, DatasetCodec codec) {

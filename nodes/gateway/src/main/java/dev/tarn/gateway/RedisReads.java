@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
+import dev.tarn.client.Together;
 import dev.tarn.gateway.RedisRead.Found;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.ValueReader;
@@ -63,21 +64,27 @@ final class RedisReads {
                     () -> read.reply().apply(places.stream().map(Supplier::get).toList()));
         }
         Inputs.checkDatasets(batches.size());
+        Together call = datasets.together();
         CompletableFuture<?>[] sent = batches.entrySet().stream()
-                .map(entry -> send(entry.getKey(), entry.getValue()))
+                .map(entry -> send(call, entry.getKey(), entry.getValue()))
                 .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(sent).thenApply(done -> Lists.transform(replies, RedisReplies::attempt));
+        return call.send()
+                .thenCompose(_ -> CompletableFuture.allOf(sent))
+                .thenApply(done -> Lists.transform(replies, RedisReplies::attempt));
     }
 
-    private CompletableFuture<Void> send(Source source, Batch batch) {
+    private CompletableFuture<Void> send(Together call, Source source, Batch batch) {
         Session session = sessions.get(source.dataset());
-        return datasets.read(
+        return call.add(
                         source.dataset(),
-                        codec -> batch.keys().stream()
-                                .map(key -> key.encode(codec))
-                                .toList(),
-                        source.view(),
-                        ReadOptions.in(session))
+                        ReadOptions.in(session),
+                        options -> datasets.read(
+                                source.dataset(),
+                                codec -> batch.keys().stream()
+                                        .map(key -> key.encode(codec))
+                                        .toList(),
+                                source.view(),
+                                options))
                 .thenAccept(result -> {
                     worstLagMs.accumulateAndGet(result.lagMs(), Math::max);
                     batch.found().complete(found(result, source.view(), session));

@@ -3,6 +3,7 @@ package dev.tarn.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.client.GroupAdmin;
 import dev.tarn.client.OutdatedRevisionException;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
@@ -208,6 +209,11 @@ final class MemoryDatasets implements Datasets, Catalog {
         codec(dataset);
         atTheEnd.add(session);
         return CompletableFuture.supplyAsync(() -> known(dataset), soon());
+    }
+
+    @Override
+    public GroupAdmin group(String name) {
+        throw new TarnException(ErrorCode.NOT_FOUND, "There is no group named " + name);
     }
 
     @Override

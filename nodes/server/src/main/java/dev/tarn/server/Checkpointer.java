@@ -71,6 +71,7 @@ final class Checkpointer {
     static Optional<Version> due(ClusterState state, Dataset dataset) {
         if (!dataset.getStreamed()
                 || !States.inFormat(state, 3)
+                || dataset.hasCanary()
                 || dataset.getPushesList().stream().anyMatch(States::running)) {
             return Optional.empty();
         }
@@ -88,9 +89,11 @@ final class Checkpointer {
 
     /** A version's age is counted in heartbeats. One from format 1 has no count, and the records since bound it. */
     private static long ageMs(ClusterState state, Version current) {
-        long heartbeats = Math.min(
-                state.getHeartbeats() - current.getActivatedHeartbeats(),
-                state.getNextOffset() - current.getActivatedOffset());
+        long heartbeats = current.hasBaseHeartbeats()
+                ? state.getHeartbeats() - current.getBaseHeartbeats()
+                : Math.min(
+                        state.getHeartbeats() - current.getActivatedHeartbeats(),
+                        state.getNextOffset() - current.getActivatedOffset());
         return heartbeats * States.HEARTBEAT_MS / Math.max(1, state.getRegionsCount());
     }
 

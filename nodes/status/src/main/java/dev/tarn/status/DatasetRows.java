@@ -3,6 +3,7 @@ package dev.tarn.status;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Push;
@@ -39,6 +40,7 @@ public final class DatasetRows {
                 .put("rewind_ms", spec.hasRewindMs() ? Long.valueOf(spec.getRewindMs()) : null)
                 .put("ttl_ms", spec.getTtlMs())
                 .put("order_by", spec.getOrderBy().isEmpty() ? null : spec.getOrderBy())
+                .put("group", Strings.emptyToNull(dataset.getGroup()))
                 .put("version", current.getNumber());
         return withSize(summary, dataset, push(dataset, current));
     }
@@ -51,6 +53,8 @@ public final class DatasetRows {
                     .put("version", version.getNumber())
                     .put("current", version.equals(States.currentVersion(dataset)))
                     .put("rollback", version.getRollback())
+                    .put("label", Strings.emptyToNull(version.getLabel()))
+                    .put("patches", version.getPatchesCount())
                     .put("canary", version.getCanaryRegion().isEmpty() ? null : version.getCanaryRegion())
                     .put("as_of", version.getAsOfMs() == 0 ? null : time(version.getAsOfMs()))
                     .put("push", version.getPushId() == 0 ? null : pushId(version.getPushId()));
@@ -68,6 +72,7 @@ public final class DatasetRows {
                         .put("push", pushId(push.getId()))
                         .put("kind", PushKind.of(push).name().toLowerCase(Locale.ROOT))
                         .put("stage", stage(push))
+                        .put("label", Strings.emptyToNull(push.getLabel()))
                         .put("failure", push.hasFailure() ? push.getFailure().getMessage() : null);
                 pushes.add(withSize(row, dataset, push));
             }

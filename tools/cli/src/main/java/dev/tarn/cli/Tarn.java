@@ -10,6 +10,7 @@ import dev.tarn.cli.cluster.SecurityCommand;
 import dev.tarn.cli.cluster.StatusCommand;
 import dev.tarn.cli.cluster.TargetsCommand;
 import dev.tarn.cli.dataset.DatasetCommand;
+import dev.tarn.cli.dataset.GroupCommand;
 import dev.tarn.cli.dataset.RollbackCommand;
 import dev.tarn.cli.dataset.VerifyCommand;
 import dev.tarn.cli.dataset.VersionsCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
             WriteCommand.class,
             IngestCommand.class,
             ExportCommand.class,
+            GroupCommand.class,
             StatusCommand.class,
             VersionsCommand.class,
             RollbackCommand.class,

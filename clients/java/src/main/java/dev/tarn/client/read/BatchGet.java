@@ -57,8 +57,7 @@ final class BatchGet {
         this.popular = popular;
         this.route = route;
         deadlineMs = request.deadlineMs();
-        version =
-                new VersionSelector(route, batch.versionFloor, request.options().heldPush(), nowMs);
+        version = new VersionSelector(route, batch.versionFloor, request.options(), nowMs);
         replicas = new ReplicaSelector(batch.prefix, deadlineMs, salt);
         recovery = new Recovery(request, route.load(), salt);
         read = new VersionRead(version.chosen(), batch, cache, popular, nowMs);

@@ -123,10 +123,11 @@ public final class Delivery {
                 () -> complete(request, showing(ours.apply(control.state()), named), batch, answers, base.coding()));
     }
 
-    /** A version that the state lacks may have shown a schema. */
+    /** A version that the state lacks may have shown a schema, or have another label. */
     private static boolean canRead(Dataset dataset, int schemas, long version) {
         return schemas <= dataset.getSchemasCount()
-                && (dataset.getUnshownSchemasCount() == 0
+                && ((dataset.getUnshownSchemasCount() == 0
+                                && States.currentVersion(dataset).getLabel().isEmpty())
                         || version <= States.newestVersion(dataset).getNumber());
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.client.read;
 
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.route.Route;
 import dev.tarn.client.route.VersionChoice;
 import dev.tarn.protocol.ErrorCode;
@@ -19,7 +20,7 @@ final class VersionSelector {
     private static final long HURRY_MS = 250;
 
     private final long floor;
-    /** The number under which servers know the held push that is read, which is then the only version; or 0. */
+    /** The only version that may be read, or 0. That is a held push's, or the one that a group has agreed on. */
     private final long held;
 
     private long chosen;
@@ -27,9 +28,9 @@ final class VersionSelector {
     /** The oldest version that a reply has given as current. */
     private long oldestCurrent = Long.MAX_VALUE;
 
-    VersionSelector(Route route, long sessionFloor, long heldPush, long nowMs) {
+    VersionSelector(Route route, long sessionFloor, ReadOptions options, long nowMs) {
         floor = sessionFloor;
-        held = heldVersion(route, heldPush);
+        held = options.session() != null ? options.session().exactVersion() : heldVersion(route, options.heldPush());
         chooseNewest(route.versions.forNewRead(nowMs));
     }
 
@@ -45,7 +46,7 @@ final class VersionSelector {
                     route.dataset.getSpec().getName() + " has no held push "
                             + HexFormat.of().toHexDigits(heldPush));
         }
-        return States.previewNumber(heldPush);
+        return States.previewNumber(route.dataset, heldPush);
     }
 
     long chosen() {

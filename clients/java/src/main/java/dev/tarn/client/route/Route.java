@@ -100,7 +100,7 @@ public final class Route {
 
     public boolean hasPush(long version) {
         return States.version(dataset, version)
-                .filter(kept -> kept.getPushId() != 0)
+                .filter(kept -> kept.getPushId() != 0 || kept.getPatchesCount() > 0)
                 .isPresent();
     }
 }

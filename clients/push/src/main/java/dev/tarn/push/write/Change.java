@@ -48,6 +48,10 @@ public record Change(
         return new Change(Kind.SET, key, Write.set(key, fields), (long) key.length + fields.getSerializedSize(), null);
     }
 
+    Change withLabel(@Nullable String label) {
+        return label == null ? this : new Change(kind, key, write.withLabel(label), bytes, id);
+    }
+
     public Change withId(String other) {
         return new Change(kind, key, write, bytes, other);
     }

@@ -74,6 +74,11 @@ public final class RowWrites {
         }
     }
 
+    /** For a value that is in stored form already. */
+    public Change put(byte[] key, byte[] value) {
+        return Change.put(key, value).withLabel(rules.label());
+    }
+
     public DatasetCodec codec() {
         return codec;
     }
@@ -119,7 +124,7 @@ public final class RowWrites {
     public List<Change> of(byte[] key, Row row) {
         Limits.checkKey(key);
         if (codec.isBytes()) {
-            return List.of(put(key, row));
+            return List.of(put(key, row).withLabel(rules.label()));
         }
         codec.requireKeyTypes();
         Map<String, Object> cells = cells(row);
@@ -135,6 +140,7 @@ public final class RowWrites {
             String id = Cells.id(rules.id(), required(rules.id(), cells));
             changes.replaceAll(change -> change.withId(WriteIds.ofUser(id, change, rules)));
         }
+        changes.replaceAll(change -> change.withLabel(rules.label()));
         return changes;
     }
 
@@ -142,10 +148,10 @@ public final class RowWrites {
     public Change tombstone(byte[] key, Instant sent) {
         codec.requireKeyTypes();
         if (orderBy.isEmpty()) {
-            return Change.delete(key);
+            return Change.delete(key).withLabel(rules.label());
         }
         try {
-            return Change.tombstone(key, codec.orderColumn().of(sent));
+            return Change.tombstone(key, codec.orderColumn().of(sent)).withLabel(rules.label());
         } catch (TarnException e) {
             throw new OptionNeeded("a tombstone is ordered by its message's time, but '" + orderBy + "' is not a"
                     + " timestamp. Send deletes as rows with that column and a flag, and add --delete-if");
@@ -268,7 +274,8 @@ public final class RowWrites {
         return new Row.Avro(rest);
     }
 
-    private Schema withoutApart(Schema row) {
+    /** Without the columns that are not set as they are. */
+    public Schema withoutApart(Schema row) {
         List<Schema.Field> rest = row.getFields().stream()
                 .filter(field -> !apart.contains(spelling(field.name())))
                 .toList();

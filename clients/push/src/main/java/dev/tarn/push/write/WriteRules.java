@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param at the event time of those
  * @param id by which a repeat is known
  * @param deleteIf a boolean that makes the row a delete
+ * @param label that of every write, and not a column
  */
 public record WriteRules(
         Mode mode,
@@ -24,7 +25,8 @@ public record WriteRules(
         int keepLast,
         @Nullable String at,
         @Nullable String id,
-        @Nullable String deleteIf)
+        @Nullable String deleteIf,
+        @Nullable String label)
         implements Serializable {
     public static final WriteRules WHOLE_ROWS = new WriteRules(Mode.WHOLE, List.of(), List.of(), 0, null, null, null);
 
@@ -38,6 +40,24 @@ public record WriteRules(
         REPLACE,
         /** Nothing, but for the order column: the key is deleted. */
         DELETE
+    }
+
+    public WriteRules(
+            Mode mode,
+            List<String> add,
+            List<String> append,
+            int keepLast,
+            @Nullable String at,
+            @Nullable String id,
+            @Nullable String deleteIf) {
+        this(mode, add, append, keepLast, at, id, deleteIf, null);
+    }
+
+    public WriteRules withLabel(@Nullable String label) {
+        require(label == null || !label.isEmpty(), "A label can't be empty");
+        // A rerun looks its ids up in the log, and would take another label's for its own.
+        require(label == null || id == null, "--label doesn't go with --id. Send such writes through a client or HTTP");
+        return new WriteRules(mode, add, append, keepLast, at, id, deleteIf, label);
     }
 
     /** From a user's options. Throws if they contradict each other. */

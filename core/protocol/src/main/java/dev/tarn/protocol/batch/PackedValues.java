@@ -51,6 +51,20 @@ public final class PackedValues {
         return isPacked(value, 0, value.length) ? pack(value) : value;
     }
 
+    /** A stream form that reads the same in a base of any {@link Coding}. */
+    public static byte[] escapeForAnyBase(byte[] value) {
+        Limits.checkValue(value);
+        if (!Coding.mayBeCompressed(value)) {
+            return escape(value);
+        }
+        if (value.length < HEAD_BYTES) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "A patch can't hold a value of 4 to 7 bytes that starts like a zstd frame. Stream it instead");
+        }
+        return pack(value);
+    }
+
     public static ByteString escape(ByteString value) {
         byte[] start = value.substring(0, Math.min(value.size(), Long.BYTES)).toByteArray();
         return isPacked(start, 0, start.length) ? UnsafeByteOperations.unsafeWrap(pack(value.toByteArray())) : value;

@@ -3,6 +3,7 @@ package dev.tarn.protocol.control;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.TryPush;
 import dev.tarn.proto.Version;
 
@@ -41,7 +42,22 @@ final class CanaryRules {
     }
 
     static boolean onTrial(Dataset.Builder dataset, long pushId) {
-        return dataset.hasCanary() && dataset.getCanary().getPushId() == pushId;
+        return States.pushOnTrial(dataset)
+                .filter(push -> push.getId() == pushId)
+                .isPresent();
+    }
+
+    /** A member of a group may have a canary without a push of its own. */
+    static void end(ClusterState.Builder state, Dataset.Builder dataset, long offset, String reason) {
+        States.pushOnTrial(dataset)
+                .ifPresentOrElse(
+                        push -> PushRules.abort(
+                                state,
+                                dataset,
+                                offset,
+                                push.getId(),
+                                PushFailure.newBuilder().setMessage(reason).build()),
+                        () -> reject(state, dataset, offset));
     }
 
     /** The caller aborts its push. */

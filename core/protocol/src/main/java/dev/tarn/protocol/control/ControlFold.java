@@ -157,6 +157,10 @@ public final class ControlFold {
         if (States.upgraded(state) && !Preconditions.admit(state, offset, command)) {
             return;
         }
+        if (command.getMembersCount() > 0) {
+            Groups.command(state, offset, command);
+            return;
+        }
         Revisions.check(state, command);
         switch (command.getActionCase()) {
             case CREATE_DATASET -> DatasetRules.create(state, offset, command);
@@ -166,13 +170,26 @@ public final class ControlFold {
             case REMOVE_SERVER -> RegionRules.removeServer(state, command.getRemoveServer());
             case SET_MEMBERS -> MemberRules.change(state, command.getSetMembers());
             case ACTION_NOT_SET -> throw Rejections.invalid("The command has no action that this release knows");
-            default -> state.putDatasets(command.getDataset(), changeDataset(state, offset, command));
+            case CREATE_GROUP, DELETE_GROUP, RELEASE_GROUP ->
+                throw Rejections.invalid("The command names no members of the group");
+            default -> {
+                States.requireDataset(state, command.getDataset(), command.getDatasetId());
+                VersionRules.change(
+                        state, offset, command.getDataset(), dataset -> changeDataset(state, dataset, offset, command));
+                Groups.align(state, offset, command.getDataset());
+            }
         }
     }
 
-    private static Dataset changeDataset(ClusterState.Builder state, long offset, Command command) {
-        Dataset.Builder dataset =
-                States.requireDataset(state, command.getDataset(), command.getDatasetId()).toBuilder();
+    private static void changeDataset(
+            ClusterState.Builder state, Dataset.Builder dataset, long offset, Command command) {
+        long released = command.hasTryPush() ? command.getTryPush().getPushId() : command.getReleasePush();
+        if (command.hasRollBackFrom()
+                || States.push(dataset, released)
+                        .filter(push -> !push.getPatch() || push.getTogetherCount() > 0)
+                        .isPresent()) {
+            Groups.requireAlone(dataset, "Use `tarn activate GROUP` or `tarn rollback GROUP`");
+        }
         switch (command.getActionCase()) {
             case ADD_SCHEMA -> {
                 if (States.inFormat(state, 3)) {
@@ -223,8 +240,6 @@ public final class ControlFold {
             default -> throw new IllegalArgumentException("Not about a dataset: " + command.getActionCase());
         }
         TopicRules.identify(state, dataset, command.getBeginPush().getPushId(), command.getTopicId());
-        TopicRules.noteForgotten(state, dataset);
-        return VersionRules.stamped(state, dataset, offset).build();
     }
 
     static void decision(ClusterState.Builder state, long offset, Decision decision) {

@@ -39,6 +39,9 @@ final class DatasetRules {
             }
             throw Rejections.conflict("Dataset " + name + " already exists");
         }
+        if (!Groups.members(state, name).isEmpty()) {
+            throw Rejections.conflict("A group is named " + name + " already");
+        }
         DatasetSpec spec = create.getSpec().toBuilder().setName(name).build();
         checkSpec(spec);
         if (!spec.getOrderBy().isEmpty()) {
@@ -71,12 +74,15 @@ final class DatasetRules {
         state.putDatasets(name, dataset.build());
     }
 
-    private static void checkSpec(DatasetSpec spec) {
-        if (!NAME.matcher(spec.getName()).matches()) {
-            throw Rejections.invalid(
-                    "'" + spec.getName() + "' can't name a dataset. A name has up to 128 ASCII letters,"
-                            + " digits, '_', '.' and '-', and starts with a letter or a digit");
+    static void checkName(String name, String what) {
+        if (!NAME.matcher(name).matches()) {
+            throw Rejections.invalid("'" + name + "' can't name a " + what + ". A name has up to 128 ASCII letters,"
+                    + " digits, '_', '.' and '-', and starts with a letter or a digit");
         }
+    }
+
+    private static void checkSpec(DatasetSpec spec) {
+        checkName(spec.getName(), "dataset");
         if (spec.getPartitions() < 1) {
             throw Rejections.invalid("A dataset needs at least one partition");
         }
@@ -109,6 +115,7 @@ final class DatasetRules {
                     state,
                     States.requireDataset(state, command.getDataset(), command.getDatasetId())
                             .getId());
+            Groups.requireAlone(state.getDatasetsOrThrow(command.getDataset()), "Run `tarn group delete GROUP` first");
             state.removeDatasets(command.getDataset());
             Revisions.noteDeletion(state, command.getDataset(), offset);
         }

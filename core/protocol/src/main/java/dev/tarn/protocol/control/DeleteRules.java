@@ -6,6 +6,7 @@ import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
+import dev.tarn.proto.Version;
 import java.util.List;
 
 /**
@@ -19,11 +20,13 @@ public final class DeleteRules {
 
     private DeleteRules() {}
 
-    /** The push beneath the current version, or 0. Versions with the same one remember the same deletes. */
+    /** The push beneath the current version or 0, mixed with its patches. Versions with the same one remember the same deletes. */
     public static long source(DatasetOrBuilder dataset) {
-        return States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
+        Version current = States.currentVersion(dataset);
+        long beneath = States.pushBeneath(dataset, current.getPushId())
                 .map(Push::getId)
                 .orElse(0L);
+        return current.getPatchesList().stream().reduce(beneath, (mixed, patch) -> 31 * mixed + patch);
     }
 
     /** Call it once an activation or a rollback has changed the {@link #source}. */
@@ -32,7 +35,7 @@ public final class DeleteRules {
             return;
         }
         for (Push push : List.copyOf(dataset.getPushesList())) {
-            if (States.running(push) && !push.hasCheckpointOf() && !push.getRestored()) {
+            if (States.running(push) && PushKind.of(push) == PushKind.FULL && !push.getRestored()) {
                 Push.Builder stale = push.toBuilder().setStaleDeletes(true);
                 if (!knowsItsRows(push)) {
                     stale.setStage(Push.Stage.ABORTED)

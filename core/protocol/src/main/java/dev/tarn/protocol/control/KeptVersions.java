@@ -8,8 +8,10 @@ import dev.tarn.proto.Manifest;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The fold's rules for which versions stay. A push, its repeats and their checkpoints are <em>alike</em>: they have the same
@@ -19,10 +21,18 @@ public final class KeptVersions {
     /** Replicas that lag need the previous version through a swap. A dataset that keeps one retires it soon after. */
     private static final int FEWEST_KEPT = 2;
 
+    /** Beside the newest version of each kept full push. */
+    private static final int PATCH_VERSIONS_KEPT = 2;
+
     private KeptVersions() {}
 
     public static boolean alike(DatasetOrBuilder dataset, Version first, Version second) {
         return origin(dataset, first) == origin(dataset, second);
+    }
+
+    /** What a rollback knows the version by. */
+    static long identity(Version version) {
+        return version.getFirstNumber() != 0 ? -version.getFirstNumber() : version.getPushId();
     }
 
     /** Whether the version took the place of one that is alike, and so evicted none. */
@@ -45,7 +55,9 @@ public final class KeptVersions {
     static long repeatedBy(DatasetOrBuilder dataset, Push push) {
         Version current = States.currentVersion(dataset);
         return States.pushBeneath(dataset, current.getPushId())
-                .filter(served -> !push.hasCheckpointOf() && !push.getRestored() && !served.getRestored())
+                .filter(served ->
+                        current.getFirstNumber() == 0 && served.getLabel().equals(push.getLabel()))
+                .filter(served -> PushKind.of(push) == PushKind.FULL && !push.getRestored() && !served.getRestored())
                 .filter(served -> sameRows(served.getManifest(), push.getManifest()))
                 .map(unused -> origin(dataset, current))
                 .orElse(0L);
@@ -82,8 +94,19 @@ public final class KeptVersions {
         if (addsNoRows(dataset, States.currentVersion(dataset)) && startIsNoWayBack(dataset)) {
             dataset.removeVersions(0);
         }
-        while (dataset.getVersionsCount() > most(dataset) + (swappedOut < 0 ? 0 : 1)) {
-            dataset.removeVersions(0);
+        Set<Long> fullPushes = new HashSet<>();
+        int patchVersions = 0;
+        for (int index = dataset.getVersionsCount() - 1; index >= 0; index--) {
+            Version version = dataset.getVersions(index);
+            long full = version.getGroupNumber() != 0 ? -version.getGroupNumber() : fullPush(dataset, version);
+            boolean kept = version.getNumber() == swappedOut
+                    || (fullPushes.contains(full)
+                            ? ++patchVersions <= PATCH_VERSIONS_KEPT
+                            : fullPushes.size() < most(dataset) && fullPushes.add(full));
+            if (!kept) {
+
+                remove(dataset, index);
+            }
         }
     }
 
@@ -103,7 +126,9 @@ public final class KeptVersions {
                 .clearMinPosition()
                 .addAllMinPosition(VersionRules.highest(version.getMinPositionList(), States.minPosition(checkpoint)))
                 .setAsOfMs(checkpoint.getAsOfMs());
-        redirect(dataset, version.getPushId(), checkpoint.getId());
+        if (version.getFirstNumber() == 0) {
+            redirect(dataset, version.getPushId(), checkpoint.getId());
+        }
     }
 
     /** Version 0, beneath a first push that replaced nothing. It would hold on to the whole stream. */
@@ -119,10 +144,15 @@ public final class KeptVersions {
     private static void dropForNewer(Dataset.Builder dataset, long number) {
         int index = indexOf(dataset, number);
         Version dropped = dataset.getVersions(index);
+        redirect(dataset, identity(dropped), identity(newestAlike(dataset, dropped)));
+        remove(dataset, index);
+    }
+
+    private static void remove(Dataset.Builder dataset, int index) {
         if (index > 0 && dataset.getVersions(index - 1).getReplacedHeartbeats() == 0) {
-            dataset.getVersionsBuilder(index - 1).setReplacedHeartbeats(dropped.getActivatedHeartbeats());
+            dataset.getVersionsBuilder(index - 1)
+                    .setReplacedHeartbeats(dataset.getVersions(index).getActivatedHeartbeats());
         }
-        redirect(dataset, dropped.getPushId(), newestAlike(dataset, dropped).getPushId());
         dataset.removeVersions(index);
     }
 
@@ -146,6 +176,10 @@ public final class KeptVersions {
     }
 
     private static long origin(DatasetOrBuilder dataset, Version version) {
+        return version.getFirstNumber() != 0 ? identity(version) : fullPush(dataset, version);
+    }
+
+    private static long fullPush(DatasetOrBuilder dataset, Version version) {
         return States.pushBeneath(dataset, version.getPushId())
                 .map(push -> push.getRepeats() != 0 ? push.getRepeats() : push.getId())
                 .orElse(0L);

@@ -45,7 +45,8 @@ public final class Pins {
                 .setUntilHeartbeats(state.getHeartbeats() + heartbeats)
                 .build();
         if (outdates(States.currentVersion(dataset), pin)) {
-            return;
+            throw Rejections.conflict(
+                    "A checkpoint or a push passed the cut before it could be pinned. Take a new one");
         }
         List<Pin> pins = new ArrayList<>(live(state, dataset));
         pins.add(pin);
@@ -71,7 +72,7 @@ public final class Pins {
     static void release(ClusterState.Builder state, Dataset.Builder dataset, Push served) {
         Version current = States.currentVersion(dataset);
         List<Pin> rest = live(state, dataset).stream()
-                .filter(pin -> served.hasCheckpointOf()
+                .filter(pin -> PushKind.of(served) != PushKind.FULL
                         || !(current.getCutList().equals(lastCut(pin)) || outdates(current, pin)))
                 .toList();
         dataset.clearPins().addAllPins(rest);

@@ -44,30 +44,42 @@ final class PushRules {
                     "The cut was taken before a loss of the dataset's log was accepted, or by a client"
                             + " of an earlier release, and could hide newer writes. Take a new one, and read the inputs again");
         }
+        if (begin.getPatch()) {
+            Patches.checkBegin(state, dataset, begin.getLabel());
+        }
+        if (!begin.getLabel().isEmpty()) {
+            States.requireFormat(state, 4, "A label");
+            Limits.check("A label's size in bytes", begin.getLabelBytes().size(), Limits.LABEL_BYTES);
+        }
         boolean exported = States.inFormat(state, 3) && begin.hasExported();
         boolean restores = exported && !dataset.getStreamed() && !begin.hasNow() && !begin.hasTimeMs();
         Version before = begin.hasCheckpointOf() && States.inFormat(state, 4)
                 ? States.version(dataset, begin.getCheckpointOf()).orElseThrow(PushRules::checkpointOutdated)
-                : States.newestVersion(dataset);
+                : Patches.floor(dataset, States.newestVersion(dataset), begin.getPatch());
         long asOfMs = restores
-                ? Math.max(begin.getExported().getAsOfMs(), before.getAsOfMs())
+                ? Math.max(
+                        begin.getExported().getAsOfMs(),
+                        Patches.floor(dataset, before, true).getAsOfMs())
                 : asOfMs(dataset, before, begin);
         if (begin.getCutCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The push's cut doesn't cover the dataset's partitions");
         }
         // Data that is no older than the current version's reflects all that lies below that version's cut.
         List<Long> cut = VersionRules.highest(begin.getCutList(), before.getCutList());
-        Push.Builder push = Push.newBuilder();
+        Push.Builder push = Push.newBuilder()
+                .setLabel(begin.getPatch() || begin.hasCheckpointOf() ? before.getLabel() : begin.getLabel());
         if (begin.hasCheckpointOf()) {
             checkCheckpoint(dataset, before, begin.getCheckpointOf());
             Pins.checkCheckpoint(state, dataset, cut);
-            push.setCheckpointOf(begin.getCheckpointOf()).setSnapshot(States.inFormat(state, 3));
+            push.setCheckpointOf(begin.getCheckpointOf())
+                    .setSnapshot(States.inFormat(state, 3))
+                    .addAllCovers(Patches.coveredBy(dataset, before, cut, asOfMs));
         } else {
             if (States.inFormat(state, 4) && !cut.equals(begin.getCutList())) {
                 checkRaise(begin, before);
             }
             abortCheckpoint(dataset, "A push began");
-            push.setOverStream(States.upgraded(state) && dataset.getStreamed());
+            push.setPatch(begin.getPatch()).setOverStream(States.upgraded(state) && dataset.getStreamed());
         }
         if (States.upgraded(state)) {
             describeStream(push, dataset, before, begin, cut);
@@ -168,7 +180,11 @@ final class PushRules {
             return dataset.getPushesList().stream()
                     .filter(States::running)
                     .mapToLong(Push::getAsOfMs)
-                    .reduce(Math.max(begin.getResolvedAsOfMs(), current.getAsOfMs()), Math::max);
+                    .reduce(
+                            Math.max(
+                                    begin.getResolvedAsOfMs(),
+                                    Patches.floor(dataset, current, true).getAsOfMs()),
+                            Math::max);
         }
         if (!begin.hasTimeMs() && !dataset.getSpec().hasRewindMs()) {
             if (dataset.getStreamed()) {
@@ -179,8 +195,16 @@ final class PushRules {
                                 + " streamed writes then win over it. A `tarn cut` is right only if the job's input has"
                                 + " every write from before the cut. `now` hides all earlier streamed writes");
             }
-            // The cut was read before this record, and so before any write: it can't hide one.
-            return current.getAsOfMs();
+            // The cut was read before this record, and so before any write: it can't hide one. Such a push is
+            // newer than every patch that has begun, and such a patch newer than every push.
+            return dataset.getPushesList().stream()
+                    .filter(push -> States.running(push) && (push.getPatch() || begin.getPatch()))
+                    .mapToLong(Push::getAsOfMs)
+                    .reduce(
+                            Math.max(
+                                    Patches.floor(dataset, current, true).getAsOfMs(),
+                                    begin.getPatch() ? begin.getResolvedAsOfMs() : 0),
+                            Math::max);
         }
         if (begin.getResolvedAsOfMs() < current.getAsOfMs()) {
             throw Rejections.conflict("The push is as of " + Instant.ofEpochMilli(begin.getResolvedAsOfMs())
@@ -219,12 +243,15 @@ final class PushRules {
             throw Rejections.invalid("A checkpoint, and no other push, needs a position for each partition");
         }
         boolean restored = States.inFormat(state, 3) && seal.getRestored();
+        if (restored && push.getPatch()) {
+            throw Rejections.invalid("A backup can't be restored as a patch");
+        }
         if (restored) {
             // What it has restored would lie over such writes, though it is older.
             States.requireNotStreamed(dataset);
         }
         if (!seal.getConfirmed()) {
-            checkKeyCount(dataset, States.keys(seal.getManifest()));
+            checkKeyCount(dataset, push.getPatch(), States.keys(seal.getManifest()));
         }
         Push.Builder sealed = push.toBuilder()
                 .setStage(Push.Stage.SEALED)
@@ -232,11 +259,13 @@ final class PushRules {
                 .addAllMinPosition(seal.getMinPositionList())
                 .setAddedKeys(push.hasOver() ? seal.getAddedKeys() : 0)
                 .setRestored(restored)
-                .setHeld(seal.getHold());
+                .setHeld(seal.getHold()
+                        || (PushKind.of(push) == PushKind.FULL
+                                && !dataset.getGroup().isEmpty()));
         replace(dataset, DeleteRules.sealed(state, dataset, sealed, seal));
     }
 
-    static void checkKeyCount(DatasetOrBuilder dataset, long keys) {
+    static void checkKeyCount(DatasetOrBuilder dataset, boolean patch, long keys) {
         if (keys == 0) {
             throw Rejections.conflict("The push is empty. If that is intended, confirm it (--confirm)");
         }
@@ -245,7 +274,7 @@ final class PushRules {
                 .map(push -> States.keys(dataset, push))
                 .orElse(0L);
         boolean farOff = 2 * keys < before || keys > 4 * before;
-        if (before > 0 && Math.max(keys, before) >= FEW_KEYS && farOff) {
+        if (!patch && before > 0 && Math.max(keys, before) >= FEW_KEYS && farOff) {
             throw Rejections.conflict("The push has " + keys + " keys, but version " + current.getNumber() + " has "
                     + before + ". If that is intended, confirm it (--confirm)");
         }

@@ -36,7 +36,7 @@ public enum PushState {
         return next == this
                 || switch (this) {
                     case WRITING -> next == LOADING || next == HELD || next == ABORTED;
-                    case LOADING -> next == ON_TRIAL || next == ACTIVATED || next == ABORTED;
+                    case LOADING -> next != WRITING;
                     case HELD, ON_TRIAL -> next == LOADING || next == ABORTED;
                     case ACTIVATED, ABORTED -> false;
                 };

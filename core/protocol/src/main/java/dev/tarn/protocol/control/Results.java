@@ -28,7 +28,8 @@ final class Results {
             changeCluster(state, offset, result);
         }
         for (DatasetResult dataset : result.getDatasetsList()) {
-            if (!Edits.isEmpty(dataset.getEdit()) || result.getChangesCount() > 0) {
+            if (!Edits.isEmpty(dataset.getEdit())
+                    || (result.getChangesCount() > 0 && state.containsDatasets(dataset.getDataset()))) {
                 changeDataset(state, offset, dataset);
             }
         }

@@ -48,9 +48,12 @@ final class RollbackRules {
         if (States.inFormat(state, 3) && command.hasRollBackTo()) {
             Version.Builder restored =
                     dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).clearPreviousPush();
-            wayBack.ifPresent(version -> restored.setPreviousPush(version.getPushId()));
+            wayBack.ifPresent(version -> restored.setPreviousPush(KeptVersions.identity(version)));
         }
-        if (!VersionRules.highest(added.getCutList(), current.getCutList()).equals(current.getCutList())) {
+        if (added.getPatchesCount() > 0
+                || !added.getLabel().equals(current.getLabel())
+                || !VersionRules.highest(added.getCutList(), current.getCutList())
+                        .equals(current.getCutList())) {
             VersionRules.abortOvertaken(state, dataset, added);
         }
         DeleteRules.outdate(state, dataset);
@@ -91,8 +94,8 @@ final class RollbackRules {
         Optional<Version> wayBack = previous(dataset, kept);
         Version renewed = VersionRules.restore(dataset, offset, kept, newest);
         // A version of format 1 names none, and has now lost the number by which it is found.
-        wayBack.ifPresent(version ->
-                dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).setPreviousPush(version.getPushId()));
+        wayBack.ifPresent(version -> dataset.getVersionsBuilder(dataset.getVersionsCount() - 1)
+                .setPreviousPush(KeptVersions.identity(version)));
         return renewed.getNumber();
     }
 
@@ -160,16 +163,18 @@ final class RollbackRules {
     }
 
     private static long firstServedAs(Dataset.Builder dataset, Version version) {
-        return States.push(dataset, pushBeneath(dataset, version))
-                .map(Push::getVersion)
-                .orElse(0L);
+        return version.getFirstNumber() != 0
+                ? version.getFirstNumber()
+                : States.push(dataset, pushBeneath(dataset, version))
+                        .map(Push::getVersion)
+                        .orElse(0L);
     }
 
     /** What was served before the version's base first was. So a second rollback never restores what the first rejected. */
     static Optional<Version> previous(Dataset.Builder dataset, Version current) {
         if (current.hasPreviousPush()) {
             return dataset.getVersionsList().stream()
-                    .filter(version -> version.getPushId() == current.getPreviousPush())
+                    .filter(version -> KeptVersions.identity(version) == current.getPreviousPush())
                     .reduce((earlier, later) -> later);
         }
         // Of format 1, or a first push.
@@ -181,6 +186,10 @@ final class RollbackRules {
 
     private static TarnException noEarlierBase(Dataset.Builder dataset, Version current) {
         String version = "Version " + current.getNumber() + " of " + name(dataset);
+        if (current.hasPreviousPush() && current.getFirstNumber() != 0) {
+            return Rejections.conflict(version
+                    + " followed one that is no longer kept. Choose one of `tarn versions` with --to, or push again");
+        }
         if (push(dataset, current).hasCheckpointOf()) {
             return Rejections.conflict(version
                     + " is a checkpoint of its stream, and no earlier push is kept. Push again to change the data");
@@ -199,7 +208,7 @@ final class RollbackRules {
     /** Versions with the same one read the same. */
     private static long pushBeneath(Dataset.Builder dataset, Version version) {
         Push push = push(dataset, version);
-        return push.hasOver() ? push.getOver() : push.getId();
+        return push.hasOver() && version.getFirstNumber() == 0 ? push.getOver() : KeptVersions.identity(version);
     }
 
     private static Push push(Dataset.Builder dataset, Version version) {

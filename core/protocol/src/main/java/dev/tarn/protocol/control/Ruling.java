@@ -74,6 +74,9 @@ public final class Ruling {
             aboutCluster = true;
         } else {
             datasets.add(subject);
+            datasets.addAll(request.getCommand().getMembersList());
+            datasets.addAll(
+                    Groups.names(Groups.members(state, dataset(state, subject).getGroup())));
         }
         ClusterState.Builder next = state.toBuilder();
         Command command = request.getCommand();
@@ -90,6 +93,14 @@ public final class Ruling {
         changedDatasets(state, after).forEach(name -> PushState.checkSteps(dataset(state, name), dataset(after, name)));
         state = after;
         return this;
+    }
+
+    /** No further request may then be added, so that each version stands in some state, with an offset of its own. */
+    public boolean makesVersion() {
+        return datasets.stream()
+                .map(name -> dataset(state, name))
+                .anyMatch(dataset -> dataset.getVersionsCount() > 0
+                        && States.newestVersion(dataset).getActivatedOffset() == Results.OWN_OFFSET);
     }
 
     public ControlRecord record() {

@@ -194,8 +194,8 @@ public final class States {
     }
 
     /** Refuses a manifest as the fold would refuse its seal, unless that is confirmed. */
-    public static void checkKeyCount(Dataset dataset, Manifest manifest) {
-        PushRules.checkKeyCount(dataset, keys(manifest));
+    public static void checkKeyCount(Dataset dataset, boolean patch, Manifest manifest) {
+        PushRules.checkKeyCount(dataset, patch, keys(manifest));
     }
 
     public static Version currentVersion(DatasetOrBuilder dataset) {
@@ -224,18 +224,25 @@ public final class States {
         }
         dataset.getPushesList().stream()
                 .filter(push -> PushState.of(push).awaitsUser())
-                .forEach(push -> versions.add(Version.newBuilder()
-                        .setNumber(previewNumber(push.getId()))
-                        .setPushId(push.getId())
-                        .addAllCut(push.getCutList())
-                        .addAllMinPosition(minPosition(push))
+                .forEach(push -> versions.add(Patches.prospect(dataset, push).toBuilder()
+                        .setNumber(previewNumber(dataset, push.getId()))
                         .build()));
         return versions;
     }
 
-    /** Negative, and so no version's. */
-    public static long previewNumber(long pushId) {
-        return pushId | Long.MIN_VALUE;
+    /** Negative, and so no version's. A patch's changes with the base beneath it, as clients remember each number's dictionary. */
+    public static long previewNumber(DatasetOrBuilder dataset, long pushId) {
+        boolean patch = push(dataset, pushId).filter(Push::getPatch).isPresent();
+        return (patch ? pushId ^ Long.rotateLeft(currentVersion(dataset).getPushId(), 32) : pushId) | Long.MIN_VALUE;
+    }
+
+    /** The push whose version is the dataset's canary. */
+    public static Optional<Push> pushOnTrial(DatasetOrBuilder dataset) {
+        return dataset.getPushesList().stream()
+                .filter(push -> dataset.hasCanary()
+                        && running(push)
+                        && push.getVersion() == dataset.getCanary().getNumber())
+                .findFirst();
     }
 
     /** Before format 4 nothing recorded that, so any stream may have had one. */
@@ -297,7 +304,10 @@ public final class States {
      */
     public static List<Push> neededPushes(DatasetOrBuilder dataset) {
         Set<Long> ids = new HashSet<>();
-        dataset.getVersionsList().forEach(version -> ids.add(version.getPushId()));
+        for (Version version : dataset.getVersionsList()) {
+            ids.add(version.getPushId());
+            ids.addAll(version.getPatchesList());
+        }
         dataset.getPushesList().stream()
                 .filter(push -> running(push) || ids.contains(push.getId()))
                 .toList()
@@ -353,9 +363,10 @@ public final class States {
 
     /** False for a version that is only the stream, or a checkpoint of that. */
     public static boolean hasPushedRows(DatasetOrBuilder dataset, Version version) {
-        return push(dataset, version.getPushId())
-                .filter(push -> !push.hasOver() || push.getOver() != 0)
-                .isPresent();
+        return version.getPatchesCount() > 0
+                || push(dataset, version.getPushId())
+                        .filter(push -> !push.hasOver() || push.getOver() != 0)
+                        .isPresent();
     }
 
     /** Whether it has no data, and none on its way. */

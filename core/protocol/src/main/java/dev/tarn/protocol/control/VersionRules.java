@@ -1,16 +1,19 @@
 package dev.tarn.protocol.control;
 
+import com.google.common.collect.Iterables;
 import dev.tarn.proto.Activate;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The fold's rules for versions.
@@ -18,33 +21,59 @@ import java.util.stream.Stream;
  * <p>No running push has a cut or an as-of time before the newest version's: a push can't begin so, an activation
  * aborts those that it overtakes, and a rollback only lowers the bar.
  */
-final class VersionRules {
+public final class VersionRules {
     /** So that a pusher can still learn what became of its push. */
     private static final int ENDED_PUSHES_KEPT = 8;
 
     private VersionRules() {}
 
+    /** Whether the push, and all that were released together with it, can be served now. */
+    public static boolean mayActivate(ClusterStateOrBuilder state, DatasetOrBuilder dataset, Push push) {
+        return PushState.of(push) == PushState.LOADING
+                && Groups.together(state, dataset, push).entrySet().stream()
+                        .allMatch(each -> isReady(state, state.getDatasetsOrThrow(each.getKey()), each.getValue()));
+    }
+
+    /** Only a full push ends another's trial. The rest wait for its end. */
+    private static boolean isReady(ClusterStateOrBuilder state, Dataset dataset, Push push) {
+        return PushState.of(push) == PushState.LOADING
+                && !PushSchemas.outdated(dataset, push)
+                && States.readyToActivate(state, push)
+                && (PushKind.of(push) == PushKind.FULL
+                        || !dataset.hasCanary()
+                        || push.getVersion() == dataset.getCanary().getNumber());
+    }
+
     static void activate(ClusterState.Builder state, long offset, Activate activate) {
-        Dataset.Builder dataset = States.requireDataset(state, activate.getDataset(), 0).toBuilder();
-        Push push = PushRules.notAborted(dataset, activate.getPushId());
-        if (push.getStage() == Push.Stage.ACTIVATED) {
+        Dataset named = States.requireDataset(state, activate.getDataset(), 0);
+        Push asked = PushRules.notAborted(named.toBuilder(), activate.getPushId());
+        if (asked.getStage() == Push.Stage.ACTIVATED) {
             return;
         }
-        if (PushState.of(push) != PushState.LOADING
-                || PushSchemas.outdated(dataset, push)
-                || !States.readyToActivate(state, push)) {
+        if (!mayActivate(state, named, asked)) {
             throw Rejections.conflict("The push is not ready to be activated");
         }
-        if (push.hasCheckpointOf()
-                && push.getCheckpointOf() != States.currentVersion(dataset).getNumber()
-                && States.inFormat(state, 4)) {
-            rebaseEarlier(dataset, push);
-        } else {
-            serve(state, dataset, offset, push);
-        }
-        dropUnneeded(dataset);
+        Groups.together(state, named, asked)
+                .forEach((name, push) -> change(state, offset, name, dataset -> {
+                    if (push.hasCheckpointOf()
+                            && push.getCheckpointOf()
+                                    != States.currentVersion(dataset).getNumber()
+                            && States.inFormat(state, 4)) {
+                        rebaseEarlier(dataset, push);
+                    } else {
+                        serve(state, dataset, offset, push);
+                    }
+                    dropUnneeded(dataset);
+                }));
+        Groups.align(state, offset, activate.getDataset());
+    }
+
+    /** Has a rule change a dataset's pushes or versions. */
+    static void change(ClusterState.Builder state, long offset, String name, Consumer<Dataset.Builder> rule) {
+        Dataset.Builder dataset = state.getDatasetsOrThrow(name).toBuilder();
+        rule.accept(dataset);
         TopicRules.noteForgotten(state, dataset);
-        state.putDatasets(activate.getDataset(), stamped(state, dataset, offset).build());
+        state.putDatasets(name, stamped(state, dataset, offset).build());
     }
 
     private static void rebaseEarlier(Dataset.Builder dataset, Push checkpoint) {
@@ -68,20 +97,14 @@ final class VersionRules {
                         .build()
                 : sealed;
         if (dataset.hasCanary() && !CanaryRules.onTrial(dataset, push.getId())) {
-            PushRules.abort(
-                    state,
-                    dataset,
-                    offset,
-                    dataset.getCanary().getPushId(),
-                    PushFailure.newBuilder()
-                            .setMessage("A more recent push ended its trial")
-                            .build());
+            CanaryRules.end(state, dataset, offset, "A more recent push ended its trial");
         }
         PushSchemas.show(dataset, push.getSchemasList());
         if (push.getRestored()) {
             dataset.setStreamed(true);
         }
-        Version version = numbered(versionOf(state, dataset, push), offset, States.currentVersion(dataset));
+        Version version = placed(
+                dataset, push, numbered(versionOf(state, dataset, push), offset, States.currentVersion(dataset)));
         if (push.getCanaryRegion().isEmpty()) {
             dataset.clearCanary().addVersions(version);
             PushRules.replace(
@@ -109,21 +132,30 @@ final class VersionRules {
 
     private static Version.Builder versionOf(ClusterState.Builder state, Dataset.Builder dataset, Push push) {
         Version current = States.currentVersion(dataset);
-        Version.Builder version = Version.newBuilder()
-                .setPushId(push.getId())
-                .addAllCut(push.getCutList())
-                .addAllMinPosition(States.minPosition(push))
-                .setAsOfMs(push.getAsOfMs());
+        Version.Builder version = Patches.prospect(dataset, push).toBuilder();
         if (push.getRepeats() != 0 || (push.hasCheckpointOf() && States.inFormat(state, 4))) {
-            RollbackRules.previous(dataset, current).ifPresent(before -> version.setPreviousPush(before.getPushId()));
+            RollbackRules.previous(dataset, current)
+                    .ifPresent(before -> version.setPreviousPush(KeptVersions.identity(before)));
             return version;
         }
         if (push.hasCheckpointOf()) {
             return current.hasPreviousPush() ? version.setPreviousPush(current.getPreviousPush()) : version;
         }
         // Beneath a first push there is something to go back to only if it was streamed.
-        boolean reversible = States.upgraded(state) && (current.getPushId() != 0 || push.getOverStream());
-        return reversible ? version.setPreviousPush(current.getPushId()) : version;
+        boolean reversible = States.upgraded(state)
+                && (KeptVersions.identity(current) != 0 || push.getOverStream() || push.getPatch());
+        return reversible ? version.setPreviousPush(KeptVersions.identity(current)) : version;
+    }
+
+    /** Gives a push's version its place in the history, where its base alone doesn't tell that. */
+    private static Version placed(Dataset.Builder dataset, Push push, Version version) {
+        Version current = States.currentVersion(dataset);
+        boolean grouped = !dataset.getGroup().isEmpty();
+        long first = push.hasCheckpointOf()
+                ? current.getFirstNumber()
+                : grouped || version.getPatchesCount() > 0 ? version.getNumber() : 0;
+        long group = PushKind.of(push) != PushKind.FULL ? current.getGroupNumber() : grouped ? version.getNumber() : 0;
+        return version.toBuilder().setFirstNumber(first).setGroupNumber(group).build();
     }
 
     /** Dates a version that the record at this offset made current. */
@@ -134,18 +166,27 @@ final class VersionRules {
         return dataset;
     }
 
-    static void abortOvertaken(ClusterState.Builder state, Dataset.Builder dataset, Version version) {
-        boolean beganEarlier = true;
+    static void abortOvertaken(ClusterState.Builder state, Dataset.Builder dataset, Version served) {
+        List<Long> ids = dataset.getPushesList().stream().map(Push::getId).toList();
         for (Push push : List.copyOf(dataset.getPushesList())) {
-            beganEarlier &= push.getId() != version.getPushId();
+            if (!States.running(push)) {
+                continue;
+            }
+            Version version = Patches.floor(dataset, served, push.getPatch());
+            long top = push.getPatch() && served.getPatchesCount() > 0
+                    ? Iterables.getLast(served.getPatchesList())
+                    : served.getPushId();
+            boolean beganEarlier = !ids.contains(top) ? !push.getPatch() : ids.indexOf(push.getId()) < ids.indexOf(top);
+            boolean onTrial = served.getPatchesList().contains(push.getId());
+            Optional<String> misfit = push.getPatch() && !onTrial ? Patches.misfit(push, served) : Optional.empty();
             boolean older =
                     push.getAsOfMs() < version.getAsOfMs() || (push.getAsOfMs() == version.getAsOfMs() && beganEarlier);
-            if (States.running(push) && States.inFormat(state, 4) && isNewerByCut(push, version)) {
+            if (misfit.isEmpty() && States.inFormat(state, 4) && isNewerByCut(push, version)) {
                 PushRules.replace(dataset, push.toBuilder().setAsOfMs(Math.max(push.getAsOfMs(), version.getAsOfMs())));
-            } else if (States.running(push)
-                    && (older
-                            || !highest(push.getCutList(), version.getCutList()).equals(push.getCutList()))) {
-                String reason = "Version " + version.getNumber() + " overtook it with more recent data";
+            } else if (misfit.isPresent()
+                    || older
+                    || !highest(push.getCutList(), version.getCutList()).equals(push.getCutList())) {
+                String reason = misfit.orElse("Version " + version.getNumber() + " overtook it with more recent data");
                 PushRules.replace(
                         dataset,
                         push.toBuilder()
@@ -208,13 +249,15 @@ final class VersionRules {
         }
         dataset.clearPushes().addAllPushes(pushes);
 
-        List<List<Long>> cuts = Stream.concat(
-                        dataset.getVersionsList().stream()
-                                .map(version -> States.push(dataset, version.getPushId())
-                                        .map(VersionRules::neededFrom)
-                                        .orElse(version.getCutList())),
-                        needed.stream().filter(States::running).map(VersionRules::neededFrom))
-                .toList();
+        List<List<Long>> cuts = new ArrayList<>();
+        for (Version version : dataset.getVersionsList()) {
+            cuts.add(States.push(dataset, version.getPushId())
+                    .map(VersionRules::neededFrom)
+                    .orElse(version.getCutList()));
+            Patches.of(dataset, version)
+                    .forEach(patch -> cuts.add(neededFrom(Patches.streamStart(dataset, version, patch))));
+        }
+        needed.stream().filter(States::running).forEach(push -> cuts.add(neededFrom(push)));
         for (int partition = 0; partition < dataset.getTrimCount(); partition++) {
             long lowest = Long.MAX_VALUE;
             for (List<Long> cut : cuts) {

@@ -19,6 +19,7 @@ import dev.tarn.proto.Found;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PartitionManifest;
+import dev.tarn.proto.PinCut;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.RegionProgress;
 import dev.tarn.proto.SealPush;
@@ -481,6 +482,48 @@ class ControlFoldTest {
             assertThat(dataset().getUnknownFields().getField(9999).getVarintList())
                     .containsExactly(value);
         }
+    }
+
+    @Test
+    void aCutThatHasBeenPassedIsNotPinned() {
+        startInNewestFormat();
+        run(begin(1, 100, 10));
+        finish(1);
+        PinCut.Builder pin = PinCut.newBuilder().addCut(9).addCut(10).setValidMs(1000);
+        assertThatThrownBy(() -> run(command().setPinCut(pin))).hasMessageContaining("Take a new one");
+        run(command().setPinCut(pin.setCut(0, 10)));
+        assertThat(dataset().getPinsCount()).isOne();
+    }
+
+    @Test
+    void patchesStopAtTheirLimitAndLeaveThePreviousFullPushItsPlace() {
+        startInNewestFormat();
+        run(begin(101, 101, 101));
+        run(seal(101, 999));
+        REGIONS.forEach(region -> heartbeat(region, 101L));
+        activate(101);
+        for (int push = 102; push <= 102 + Limits.PATCHES; push++) {
+            run(push == 102 ? begin(push, push, push) : patch(push));
+            finish(push);
+        }
+        assertThatThrownBy(() -> run(patch(200))).hasMessageContaining("Push all rows");
+        assertThat(dataset().getVersionsList())
+                .extracting(Version::getPatchesCount)
+                .containsExactly(0, 30, 31, 32);
+        assertThat(dataset().getTrim(0)).isEqualTo(101);
+        run(begin(201, 120, 120));
+        finish(201);
+        assertThat(current().getPatchesList()).hasSize(14).startsWith(121L);
+        run(begin(202, 300, 300));
+        finish(202);
+        assertThat(current().getPatchesList()).isEmpty();
+        assertThat(States.neededPushes(dataset())).hasSize(16);
+    }
+
+    private static Command.Builder patch(long push) {
+        Command.Builder command = begin(push, push, push);
+        command.getBeginPushBuilder().setPatch(true);
+        return command;
     }
 
     private void startInNewestFormat() {

@@ -6,7 +6,9 @@ import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.States;
+import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.Layers.Beneath;
 import dev.tarn.server.host.HostedDeltas;
 import dev.tarn.server.host.HostedReplica;
@@ -20,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 
 /** A replica's bases: one for each push that its dataset needs. */
 public final class Bases {
@@ -80,20 +81,64 @@ public final class Bases {
     /** The current version's deltas come first, then those of running pushes, then those of earlier versions. */
     public HostedDeltas.Goal deltasGoal() {
         Dataset dataset = replica.dataset();
-        int partition = replica.id().partition();
-        Map<Long, Long> cuts = new LinkedHashMap<>();
-        Version current = States.currentVersion(dataset);
-        cuts.put(current.getPushId(), current.getCut(partition));
+        Map<Long, Optional<Beneath>> layers = new LinkedHashMap<>(layersOf(States.currentVersion(dataset)));
         dataset.getPushesList().stream()
                 .filter(States::running)
-                .forEach(push -> cuts.put(push.getId(), push.getCut(partition)));
-        dataset.getVersionsList()
-                .reversed()
-                .forEach(version -> cuts.put(version.getPushId(), version.getCut(partition)));
+                .forEach(push -> layers.putAll(layersOf(Patches.prospect(dataset, push))));
+        dataset.getVersionsList().reversed().forEach(version -> layers.putAll(layersOf(version)));
         ImmutableMap.Builder<Long, Beneath> wanted = ImmutableMap.builder();
-        cuts.forEach((pushId, cut) -> beneath(pushId, cut).ifPresent(beneath -> wanted.put(sealId(pushId), beneath)));
-        return new HostedDeltas.Goal(
-                wanted.buildOrThrow(), cuts.keySet().stream().map(this::sealId).collect(Collectors.toSet()));
+        layers.forEach((id, whole) -> whole.ifPresent(beneath -> wanted.put(id, beneath)));
+        return new HostedDeltas.Goal(wanted.buildOrThrow(), Set.copyOf(layers.keySet()));
+    }
+
+    /** By the id of its deltas: what lies beneath the version's base, and then each patch. Versions share the layers that they have in common. */
+    private Map<Long, Optional<Beneath>> layersOf(Version version) {
+        int partition = replica.id().partition();
+        Optional<Beneath> bottom = beneath(version.getPushId(), version.getCut(partition));
+        Map<Long, Optional<Beneath>> layers = new LinkedHashMap<>(Map.of(sealId(version.getPushId()), bottom));
+        for (Push patch : Patches.of(replica.dataset(), version)) {
+            Optional<Beneath> own = beneath(patch.getId(), patch.getCut(partition));
+            long id = deltasId(version, patch);
+            layers.put(
+                    id,
+                    id == patch.getId()
+                            ? own
+                            : bottom.flatMap(covering -> own.map(
+                                    rows -> rows.under(covering.checkpoint(), covering.cut(), rows.eventsFromMs()))));
+        }
+        return layers;
+    }
+
+    /** A patch's deltas start anew at a checkpoint that covers it. */
+    private long deltasId(Version version, Push patch) {
+        Push start = Patches.streamStart(replica.dataset(), version, patch);
+        return start.getPatch() ? patch.getId() : patch.getId() ^ Long.rotateLeft(start.getId(), 32);
+    }
+
+    /** Empty until all its bases are whole here, and all its deltas are ready. */
+    private Optional<Layers> ready(Version version, HostedDeltas deltas) {
+        List<Layers> patches = Patches.of(replica.dataset(), version).reversed().stream()
+                .flatMap(patch -> deltas.ready(deltasId(version, patch)).stream())
+                .toList();
+        return deltas.ready(sealId(version.getPushId()))
+                .filter(_ -> patches.size() == version.getPatchesCount())
+                .map(layers -> layers.under(patches));
+    }
+
+    /** Whether the other layers are ready that the push is served with, or would be. */
+    private boolean hasOtherLayers(Push push, HostedDeltas deltas) {
+        Dataset dataset = replica.dataset();
+        Version current = States.currentVersion(dataset);
+        if (push.getPatch()) {
+            return !States.running(push) || ready(current, deltas).isPresent();
+        }
+        if (States.running(push)) {
+            return (current.getPatchesCount() == 0 && push.getCoversCount() == 0)
+                    || ready(Patches.prospect(dataset, push), deltas).isPresent();
+        }
+        return dataset.getVersionsList().stream()
+                .filter(version -> version.getPushId() == push.getId() && version.getPatchesCount() > 0)
+                .allMatch(version -> ready(version, deltas).isPresent());
     }
 
     /** Deltas rest on the deletes that a push carries, so those of an earlier seal are of no use. */
@@ -125,8 +170,7 @@ public final class Bases {
     public List<HeldVersion> heldVersions(HostedDeltas deltas) {
         int partition = replica.id().partition();
         return States.readableVersions(replica.dataset()).stream()
-                .flatMap(version -> deltas
-                        .ready(sealId(version.getPushId()))
+                .flatMap(version -> ready(version, deltas)
                         .map(layers -> new HeldVersion(version.getNumber(), layers, version.getMinPosition(partition)))
                         .stream())
                 .toList();
@@ -139,6 +183,7 @@ public final class Bases {
                 .map(HostedBase::push)
                 .filter(push -> !(replica.halted() && States.running(push)))
                 .filter(push -> replica.hostedStream()
+                        .filter(stream -> hasOtherLayers(push, stream.deltas))
                         .flatMap(stream -> stream.deltas.ready(States.sealId(push)))
                         .isPresent())
                 .filter(push -> replica.canAnswer(
@@ -152,7 +197,10 @@ public final class Bases {
         List<Version> versions = replica.dataset().getVersionsList();
         long current = versions.getLast().getPushId();
         return push.getId() != current
-                && versions.stream().anyMatch(version -> version.getPushId() == push.getId())
+                && !versions.getLast().getPatchesList().contains(push.getId())
+                && versions.stream()
+                        .anyMatch(version -> version.getPushId() == push.getId()
+                                || version.getPatchesList().contains(push.getId()))
                 && get(current).filter(base -> base.whole().isEmpty()).isPresent();
     }
 

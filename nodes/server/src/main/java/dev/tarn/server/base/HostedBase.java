@@ -69,7 +69,7 @@ public final class HostedBase {
     /** @param first prepares its directory, in the job */
     private void open(Runnable first) {
         long pushId = push.getId();
-        Optional<SpareBase> spare = States.running(push) && !push.hasOver()
+        Optional<SpareBase> spare = States.running(push) && !push.hasOver() && !push.getPatch()
                 ? replica.owner().spares().take(replica.id())
                 : Optional.empty();
         activity.when(
@@ -261,6 +261,7 @@ public final class HostedBase {
         boolean spare = whole().filter(base -> base.dataResidence().state() == Residence.State.MAPPED)
                         .isPresent()
                 && !push.hasOver()
+                && !push.getPatch()
                 && replica.owner().spares().offer(replica.id(), push.getId(), diskBytes());
         long pushId = push.getId();
         return spare ? close(() -> host.disk().keepAsSpare(replica.id(), pushId)) : close();

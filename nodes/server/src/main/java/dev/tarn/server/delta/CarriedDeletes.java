@@ -2,10 +2,9 @@ package dev.tarn.server.delta;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
-import com.google.common.primitives.Bytes;
 import dev.tarn.proto.ComposedValue;
 import dev.tarn.proto.Delta;
-import dev.tarn.records.UpdateCodec;
+import dev.tarn.protocol.batch.PushedDeletes;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
@@ -46,14 +45,7 @@ public final class CarriedDeletes {
             bytes += (long) entry.key().length + entry.value().length + ENTRY_OVERHEAD_BYTES;
             Delta delta = entry.kind() == Kind.DELTA ? reader.delta(entry) : Delta.getDefaultInstance();
             if (delta.hasDeletedOrder()) {
-                ComposedValue delete = ComposedValue.newBuilder()
-                        .setFormat(1)
-                        .setDeletedKey(unsafeWrap(entry.key()))
-                        .setDeletedOrder(delta.getDeletedOrder())
-                        .build();
-                output.accept(
-                        keyFor(pushId, entry.key()),
-                        Bytes.concat(new byte[] {UpdateCodec.UNFINISHED}, delete.toByteArray()));
+                output.accept(keyFor(pushId, entry.key()), PushedDeletes.value(entry.key(), delta.getDeletedOrder()));
             }
         }
         return true;
@@ -67,10 +59,13 @@ public final class CarriedDeletes {
         return beneath.deletesFrom() >= 0 && Checkpoint.isPartKey(beneath.pushId(), key);
     }
 
-    /** As a checkpoint would have the delete. */
-    static StreamEntry entry(byte[] stored) {
+    /** As a checkpoint would have the delete, or null if it keeps no write out. */
+    static @Nullable StreamEntry entry(byte[] stored) {
         ComposedValue delete =
                 StoredWrites.parse(ComposedValue.parser(), unsafeWrap(stored).substring(1));
+        if (delete.getDeletedOrder() == PushedDeletes.NO_ORDER) {
+            return null;
+        }
         Delta delta = Delta.newBuilder()
                 .setOffset(-1)
                 .setHidesBase(true)

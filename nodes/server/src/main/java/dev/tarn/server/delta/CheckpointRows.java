@@ -9,6 +9,7 @@ import dev.tarn.proto.Part;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.OrderColumn;
@@ -57,7 +58,7 @@ public final class CheckpointRows implements AutoCloseable {
         order = dataset.getSpec().getOrderBy().isEmpty() ? null : codec.orderColumn();
         snapshot = live.snapshot();
         reader = new RowReader(snapshot, codec, ColdPagePolicy.MAP);
-        keys = new StreamedKeys(snapshot, sizes.bulkChunk());
+        keys = new StreamedKeys(snapshot, reader, sizes.bulkChunk());
     }
 
     public long position() {
@@ -92,13 +93,14 @@ public final class CheckpointRows implements AutoCloseable {
     private void write(StreamEntry entry, BiConsumer<byte[], byte[]> output) {
         byte[] key = entry.key();
         boolean pushed = reader.seemsPushed(key);
-        if (entry.kind() == Kind.PUT && entry.offset() < cut) {
+        // A patch's deltas are folded without the full push's dictionary, and its rows are read with it.
+        Layers.Beneath owner = reader.owner(key).beneath();
+        if (entry.kind() == Kind.PUT
+                && entry.offset() < cut
+                && !(owner.patch() && Coding.mayBeCompressed(entry.value()))) {
             addedKeys += pushed ? 0 : 1;
             output.accept(
-                    key,
-                    entry.offset() < 0
-                            ? entry.value()
-                            : snapshot.beneath().coding().encodeStreamed(entry.value()));
+                    key, entry.offset() < 0 ? entry.value() : owner.coding().encodeStreamed(entry.value()));
             return;
         }
         Delta found = reader.delta(entry);

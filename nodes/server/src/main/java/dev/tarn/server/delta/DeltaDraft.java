@@ -86,7 +86,14 @@ final class DeltaDraft {
     }
 
     void add(StreamEntry entry) {
+        if (layers.beneath().patch() && !reader.isNamed(entry.key())) {
+            return;
+        }
         StoredWrite write = forThisVersion(StoredWrites.write(entry));
+        if (!write.getLabel().isEmpty()
+                && !write.getLabel().equals(layers.beneath().label())) {
+            return;
+        }
         if (write.hasEventMs() && write.getEventMs() < layers.beneath().eventsFromMs()) {
             return;
         }
@@ -184,8 +191,10 @@ final class DeltaDraft {
             if (rules.order() != null) {
                 orderOf(unpacked(delta.getRow())).ifPresent(delta::setOrder);
             }
-            // An ordered put is among the deltas, where this one will take its place.
-            boolean stays = rules.order() == null || entry.offset() < 0;
+            // An ordered or labelled put is among the deltas, where this one will take its place.
+            boolean stays = entry.offset() < 0
+                    || (rules.order() == null
+                            && entry.offset() == layers.stream().offsetOf(key));
             if (stays && delta.getRow().getSize() > rules.inlineBytes()) {
                 delta.getRowBuilder().setPut(true).setOffset(entry.offset());
             }
@@ -259,8 +268,11 @@ final class DeltaDraft {
 
     /** Such a row is served as it is stored, and its order is read from it again when it is needed. */
     private boolean isPlainPut(Delta delta) {
-        if (!delta.hasOrder() || !delta.getRow().hasInline() || delta.getChangesCount() > 0 || delta.hasExpiresAtMs()) {
+        if (!delta.getRow().hasInline() || delta.getChangesCount() > 0 || delta.hasExpiresAtMs()) {
             return false;
+        }
+        if (!delta.hasOrder()) {
+            return rules.order() == null && !layers.beneath().label().isEmpty();
         }
         ByteBuffer row = unpacked(delta.getRow());
         return isKnown(ValueCodec.schemaId(row)) && orderOf(row).equals(OptionalLong.of(delta.getOrder()));

@@ -38,7 +38,9 @@ public final class KeyOrigins {
             }
             origin.setOversized(true);
         }
-        Layers.Beneath beneath = layers.beneath();
+        Layers.Beneath beneath =
+                new RowReader(layers, codec, ColdPagePolicy.LOAD).owner(key).beneath();
+        origin.setPatchId(beneath.patch() ? beneath.pushId() : 0);
         Layers.Beneath alone = beneath.under(beneath.checkpoint(), Long.MAX_VALUE, beneath.eventsFromMs());
         RowReader below = new RowReader(new Layers(layers.stream(), null, alone), codec, ColdPagePolicy.LOAD);
         byte[] pushed = below.pushedRow(key);

@@ -12,6 +12,9 @@ import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Source;
 import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +22,13 @@ import org.jspecify.annotations.Nullable;
  * else what the checkpoint has, else its pushed row.
  *
  * @param deltas null if the stream has only plain puts and deletes
+ * @param patches newest first. The first that names a key stands in for all the rest of this record, with its own cut and deltas
  */
-public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath beneath) {
+public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath beneath, List<Layers> patches) {
+    public Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath beneath) {
+        this(stream, deltas, beneath, List.of());
+    }
+
     /**
      * What a version has below its cut.
      *
@@ -29,6 +37,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
      * @param copiedBelow the base may have copies of the writes below this offset, as a checkpoint of format 1 has
      * @param pushId the base's, or 0
      * @param deletesFrom where the base's {@link CarriedDeletes} begin in its batch log, or -1 if it has none
+     * @param patch whether the base is a patch, whose deletes are among its rows
+     * @param label writes with another label don't count
      */
     public record Beneath(
             @Nullable Base base,
@@ -37,7 +47,20 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
             long eventsFromMs,
             long copiedBelow,
             long pushId,
-            long deletesFrom) {
+            long deletesFrom,
+            boolean patch,
+            String label) {
+        public Beneath(
+                @Nullable Base base,
+                @Nullable Checkpoint checkpoint,
+                long cut,
+                long eventsFromMs,
+                long copiedBelow,
+                long pushId,
+                long deletesFrom) {
+            this(base, checkpoint, cut, eventsFromMs, copiedBelow, pushId, deletesFrom, false, "");
+        }
+
         public Beneath(@Nullable Base base, @Nullable Checkpoint checkpoint, long cut, long eventsFromMs) {
             this(base, checkpoint, cut, eventsFromMs, 0, 0, -1);
         }
@@ -48,12 +71,21 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
             long copiedBelow = push.hasCheckpointOf() ? States.minPosition(push).get(partition) : 0;
             PartitionManifest manifest = push.getManifest().getPartitions(partition);
             long deletesFrom = manifest.getDeletes() > 0 ? manifest.getDeletesFrom() : -1;
-            return new Beneath(base, null, cut, eventsFromMs, copiedBelow, push.getId(), deletesFrom);
+            return new Beneath(
+                    base,
+                    null,
+                    cut,
+                    eventsFromMs,
+                    copiedBelow,
+                    push.getId(),
+                    deletesFrom,
+                    push.getPatch(),
+                    push.getLabel());
         }
 
         /** The same push, under another checkpoint or cut. */
         public Beneath under(@Nullable Checkpoint over, long laterCut, long laterEventsFromMs) {
-            return new Beneath(base, over, laterCut, laterEventsFromMs, copiedBelow, pushId, deletesFrom);
+            return new Beneath(base, over, laterCut, laterEventsFromMs, copiedBelow, pushId, deletesFrom, patch, label);
         }
 
         public static Beneath of(@Nullable Base base, long cut) {
@@ -75,7 +107,28 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
         return beneath.cut();
     }
 
-    /** Make it after noting the stream's position. */
+    /** The stream is needed from here on. */
+    public long lowestCut() {
+        long lowest = cut();
+        for (Layers patch : patches) {
+            lowest = Math.min(lowest, patch.cut());
+        }
+        return lowest;
+    }
+
+    public Layers under(List<Layers> newestFirst) {
+        return new Layers(stream, deltas, beneath, newestFirst);
+    }
+
+    /** Every base that it reads. */
+    public Stream<Base> bases() {
+        Stream<Base> own = Stream.concat(
+                Stream.ofNullable(beneath.base()),
+                Stream.ofNullable(beneath.checkpoint()).map(Checkpoint::rows));
+        return Stream.concat(own, patches.stream().flatMap(Layers::bases));
+    }
+
+    /** For the keys that no patch names. Make it after noting the stream's position. */
     public Source source() {
         return new Source(stream, deltas, beneath.checkpoint(), beneath.base(), cut());
     }
@@ -86,24 +139,35 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
      */
     Layers snapshot() {
         StreamState state = stream.state();
-        if (!state.complete() || state.trim() > cut()) {
+        if (!state.complete() || state.trim() > lowestCut()) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "The replica no longer holds the version whole");
         }
         StreamStore frozen = stream.snapshot();
+        List<Layers> frozenPatches = new ArrayList<>();
         try {
-            return new Layers(frozen, deltas == null ? null : deltas.snapshot(), beneath);
+            patches.forEach(patch -> frozenPatches.add(patch.snapshotOver(frozen)));
+            return snapshotOver(frozen).under(frozenPatches);
         } catch (RuntimeException e) {
-            frozen.close();
+            new Layers(frozen, null, beneath, frozenPatches).close();
             throw e;
         }
     }
 
+    private Layers snapshotOver(StreamStore frozen) {
+        return new Layers(frozen, deltas == null ? null : deltas.snapshot(), beneath);
+    }
+
     /** For a snapshot. */
     void close() {
+        patches.forEach(Layers::closeDeltas);
+        closeDeltas();
+        stream.close();
+    }
+
+    private void closeDeltas() {
         if (deltas != null) {
             deltas.close();
         }
-        stream.close();
     }
 
     /** The offset of the key's delta, or -1. */

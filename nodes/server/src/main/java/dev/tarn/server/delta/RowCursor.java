@@ -33,6 +33,7 @@ public final class RowCursor implements AutoCloseable {
     private final DatasetCodec codec;
     private final RowReader reader;
     private final StreamedKeys streamed;
+    private final PatchRows patched;
     private final Queue<StreamEntry> next = new ArrayDeque<>();
     private Map<ByteString, StreamEntry> later = Map.of();
     private @Nullable BaseScan pushed;
@@ -70,7 +71,8 @@ public final class RowCursor implements AutoCloseable {
         this.codec = codec;
         snapshot = live.snapshot();
         reader = new RowReader(snapshot, codec, ColdPagePolicy.MAP);
-        streamed = new StreamedKeys(snapshot, STEP_BYTES);
+        streamed = new StreamedKeys(snapshot, reader, STEP_BYTES);
+        patched = new PatchRows(snapshot, reader);
         Base base = live.beneath().base();
         pushed = base == null ? null : new BaseScan(base);
     }
@@ -142,13 +144,26 @@ public final class RowCursor implements AutoCloseable {
     }
 
     private boolean fetch() {
-        return streamed.step(this::add) || (pushed != null && pushed.step(STEP_BYTES, this::addPushed));
+        return streamed.step(this::add)
+                || patched.step(STEP_BYTES, this::addPatched)
+                || (pushed != null && pushed.step(STEP_BYTES, this::addPushed));
+    }
+
+    private void addPatched(byte[] key, byte[] stored) {
+        StreamEntry entry = reader.isDelete(reader.owner(key), stored)
+                ? CarriedDeletes.entry(stored)
+                : new StreamEntry(key, -1, Kind.PUT, stored);
+        if (entry != null && !streamed.isStreamed(key) && !reader.isInCheckpoint(key)) {
+            add(entry);
+        }
     }
 
     private void addPushed(byte[] key, byte[] stored) {
         boolean carried = CarriedDeletes.isKey(snapshot.beneath(), key);
         StreamEntry entry = carried ? CarriedDeletes.entry(stored) : new StreamEntry(key, -1, Kind.PUT, stored);
-        if (!streamed.isStreamed(entry.key())
+        if (entry != null
+                && !reader.owner(entry.key()).beneath().patch()
+                && !streamed.isStreamed(entry.key())
                 && !reader.isInCheckpoint(entry.key())
                 && !(carried && reader.inBase(entry.key()) != null)) {
             add(entry);

@@ -1,11 +1,13 @@
 package dev.tarn.server.delta;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.Part;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
@@ -20,6 +22,7 @@ import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
 import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +32,14 @@ public final class RowReader {
     /** A try fails only if the key is put again meanwhile, or updated in two more chunks. */
     private static final int MAX_TRIES = 20;
 
-    private final Layers layers;
+    private final Layers version;
     private final DatasetCodec codec;
     private final Lookup lookup;
+
+    /** The steps for one key all ask for its owner. */
+    private byte @Nullable [] lastKey;
+
+    private Layers lastOwner;
 
     /**
      * What a key reads as.
@@ -59,13 +67,32 @@ public final class RowReader {
     }
 
     public RowReader(Layers layers, DatasetCodec codec, ColdPagePolicy coldPages) {
-        this.layers = layers;
+        version = layers;
+        lastOwner = layers;
         this.codec = codec;
         lookup = new Lookup(coldPages);
     }
 
+    /** The newest patch that names the key, or else the version itself. */
+    public Layers owner(byte[] key) {
+        if (!version.patches().isEmpty() && !Arrays.equals(key, lastKey)) {
+            long hash = KeyHash.of(key);
+            lastOwner = version.patches().stream()
+                    .filter(patch -> requireNonNull(patch.beneath().base()).mayHave(hash) && stored(patch, key) != null)
+                    .findFirst()
+                    .orElse(version);
+            lastKey = key;
+        }
+        return lastOwner;
+    }
+
+    /** For a reader of one patch alone. */
+    boolean isNamed(byte[] key) {
+        return stored(version, key) != null;
+    }
+
     public Resolved read(byte[] key) {
-        StreamState state = layers.stream().state();
+        StreamState state = version.stream().state();
         StreamEntry entry = find(key);
         return entry == null ? Resolved.of(pushedRow(key), 0) : resolve(entry, state, null, _ -> {});
     }
@@ -84,7 +111,7 @@ public final class RowReader {
         for (int tries = 0; tries < MAX_TRIES && entry != null; tries++) {
             try {
                 // A delta that was folded over a gap may have later additions without the sets before them.
-                Lookup.requireNoGapsSince(layers.stream(), state);
+                Lookup.requireNoGapsSince(version.stream(), state);
                 return resolve(entry.key(), delta(entry), state, fields, beforeReading);
             } catch (Overwritten _) {
                 entry = find(found.key());
@@ -125,6 +152,7 @@ public final class RowReader {
     /** The key's last delta, put or delete from the cut on, else what the checkpoint has of it. */
     @Nullable
     StreamEntry find(byte[] key) {
+        Layers layers = owner(key);
         StreamStore deltas = layers.deltas();
         StreamEntry entry =
                 deltas != null && deltas.offsetOf(key) > layers.stream().offsetOf(key)
@@ -142,6 +170,11 @@ public final class RowReader {
     @Nullable
     StreamEntry findOrCarried(byte[] key) {
         StreamEntry entry = find(key);
+        Layers layers = owner(key);
+        if (entry == null && layers.beneath().patch()) {
+            byte[] stored = stored(layers, key);
+            return stored != null && isDelete(layers, stored) ? CarriedDeletes.entry(stored) : null;
+        }
         if (entry != null || layers.beneath().deletesFrom() < 0) {
             return entry;
         }
@@ -166,7 +199,7 @@ public final class RowReader {
     /** Of a put in a checkpoint, which is coded as the base is. */
     private byte[] streamForm(byte[] coded) {
         return Coding.mayBeCompressed(coded)
-                ? PackedValues.escape(layers.beneath().decode(coded))
+                ? PackedValues.escape(version.beneath().decode(coded))
                 : coded;
     }
 
@@ -175,6 +208,7 @@ public final class RowReader {
         if (part.hasInline()) {
             return part.getInline();
         }
+        Layers layers = owner(key);
         if (part.getOffset() < layers.cut()) {
             return loadFromCheckpoint(key, part);
         }
@@ -189,6 +223,7 @@ public final class RowReader {
     }
 
     private ByteString loadFromCheckpoint(byte[] key, Part part) {
+        Layers layers = owner(key);
         Checkpoint checkpoint = layers.beneath().checkpoint();
         byte[] stored = checkpoint == null
                 ? null
@@ -208,23 +243,40 @@ public final class RowReader {
 
     /** An unfinished row counts. */
     boolean isPushed(byte[] key) {
-        Base base = layers.beneath().base();
-        return base != null && lookup.inBase(layers.stream(), base, key) != null;
+        Layers layers = owner(key);
+        byte[] stored = stored(layers, key);
+        return stored != null && !isDelete(layers, stored);
     }
 
     boolean seemsPushed(byte[] key) {
+        Layers layers = owner(key);
+        if (layers.beneath().patch()) {
+            return isPushed(key);
+        }
         Base base = layers.beneath().base();
         return base != null && lookup.seemsInBase(layers.stream(), base, key);
     }
 
     boolean isInCheckpoint(byte[] key) {
+        Layers layers = owner(key);
         Checkpoint checkpoint = layers.beneath().checkpoint();
         return checkpoint != null && lookup.inBase(layers.stream(), checkpoint.rows(), key) != null;
     }
 
     byte @Nullable [] inBase(byte[] key) {
+        Layers layers = owner(key);
+        byte[] stored = stored(layers, key);
+        return stored == null || isDelete(layers, stored)
+                ? null
+                : layers.beneath().decode(stored);
+    }
+
+    boolean isDelete(Layers layers, byte[] stored) {
+        return layers.beneath().patch() && codec.updates().isUnfinished(stored, 0, stored.length);
+    }
+
+    private byte @Nullable [] stored(Layers layers, byte[] key) {
         Base base = layers.beneath().base();
-        byte[] stored = base == null ? null : lookup.inBase(layers.stream(), base, key);
-        return stored == null ? null : layers.beneath().decode(stored);
+        return base == null ? null : lookup.inBase(layers.stream(), base, key);
     }
 }

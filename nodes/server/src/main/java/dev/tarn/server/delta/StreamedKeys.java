@@ -5,6 +5,7 @@ import dev.tarn.store.Checkpoint;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamStore;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +17,14 @@ final class StreamedKeys {
     private final Layers layers;
     private final int stepBytes;
     private final @Nullable BaseScan checkpointScan;
+    private final RowReader reader;
+    private final PatchRows patchRows;
     private long inDeltas;
     private long inStream;
 
-    StreamedKeys(Layers layers, int stepBytes) {
+    StreamedKeys(Layers layers, RowReader reader, int stepBytes) {
+        this.reader = reader;
+        patchRows = new PatchRows(layers, reader);
         this.layers = layers;
         this.stepBytes = stepBytes;
         Checkpoint checkpoint = layers.beneath().checkpoint();
@@ -29,12 +34,23 @@ final class StreamedKeys {
 
     /** False if there were no more. */
     boolean step(Consumer<StreamEntry> action) {
-        return stepInDeltas(action) || stepInStream(action) || stepInCheckpoint(action);
+        Consumer<StreamEntry> unpatched = entry -> {
+            if (!reader.owner(entry.key()).beneath().patch()) {
+                action.accept(entry);
+            }
+        };
+        return stepInDeltas(unpatched)
+                || stepInStream(unpatched)
+                || stepInCheckpoint(unpatched)
+                || patchRows.step(
+                        stepBytes,
+                        (key, _) -> Optional.ofNullable(reader.find(key)).ifPresent(action));
     }
 
     /** Whether the stream has the key from the cut on. */
     boolean isStreamed(byte[] key) {
-        return layers.stream().offsetOf(key) >= layers.cut() || layers.deltaOffset(key) >= 0;
+        Layers owner = reader.owner(key);
+        return owner.stream().offsetOf(key) >= owner.cut() || owner.deltaOffset(key) >= 0;
     }
 
     private boolean stepInDeltas(Consumer<StreamEntry> action) {

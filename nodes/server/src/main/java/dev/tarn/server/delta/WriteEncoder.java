@@ -52,10 +52,11 @@ public final class WriteEncoder {
                     offset,
                     Kind.UPDATE,
                     restoring(record.getRestored(), offset).toByteString());
-        } else if (ordered || !(record.hasPut() || record.hasDelete())) {
+        } else if (ordered || !record.getLabelBytes().isEmpty() || !(record.hasPut() || record.hasDelete())) {
             StoredWrite.Builder write = StoredWrite.newBuilder()
                     .setMerges(record.hasAdd() || record.hasAppend())
                     .setIfPresent(record.getIfPresent())
+                    .setLabel(record.getLabel())
                     .setTiesSchemaId(record.getTiesSchemaId());
             Delta.Builder delta = delta(record).setOffset(offset);
             if (ordered) {

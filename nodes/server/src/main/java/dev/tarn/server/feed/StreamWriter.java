@@ -286,7 +286,7 @@ public final class StreamWriter {
         /** False for a repeat, which still starts the id's window anew. */
         private boolean addId(StreamRecord record, LogRecord logged) {
             ByteString key = record.getKey();
-            ByteString id = record.getIdBytes();
+            ByteString id = StreamRecords.identity(record);
             LogRecord earlier = withIds.put(Map.entry(key, id), logged);
             chunk.add(key, logged.offset(), Kind.ID, StoredWrites.numbered(clock.latestMs(), id));
             return earlier == null

@@ -16,11 +16,14 @@ import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.records.UpdateCodec;
+import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.read.PartitionReads.Held;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.DatasetView.CanaryAbroad;
+import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.store.EntryCopier;
+import dev.tarn.store.Lookup;
 import dev.tarn.store.LookupBatch;
 import dev.tarn.store.Source;
 import io.netty.buffer.ByteBuf;
@@ -28,6 +31,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,15 +150,40 @@ final class BatchRead {
         if (held.state().position() < needed) {
             return refuseAsBehind(held, needed);
         }
+        Source from = held.version().hasPatches() ? ownersSource(held, key) : held.source();
+        if (from == null) {
+            return refused(Outcome.NOT_SERVING);
+        }
         replicas[key] = held;
         streamFreshAsOfMs = Math.min(streamFreshAsOfMs, held.freshAsOfMs());
-        int lookup = lookups.add(
-                request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key], held.source());
+        int lookup = lookups.add(request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key], from);
         long heldPosition = request.heldPosition(key) > 0 && !source().positionsNameValues()
                 ? LookupBatch.NOT_HELD
                 : request.heldPosition(key);
         lookups.setConditions(lookup, Math.max(needed, held.shownBelow()), heldPosition);
         return lookup;
+    }
+
+    /** Null if a patch can't be read. */
+    private @Nullable Source ownersSource(Held held, int key) {
+        HeldVersion patch = held.version().likelyPatch(hashes[key]);
+        if (patch == null) {
+            return held.source();
+        }
+        int start = request.keyOffset(key);
+        Supplier<byte[]> bytes = () -> Arrays.copyOfRange(request.keyBytes(), start, start + request.keyLength(key));
+        try {
+            return held.version().needsExactOwner(patch, bytes)
+                    ? new RowReader(held.version().layers(), source().codec(), Lookup.ColdPagePolicy.MAP)
+                            .owner(bytes.get())
+                            .source()
+                    : patch.source();
+        } catch (Lookup.Failed failure) {
+            if (failure.code() == ErrorCode.CORRUPT) {
+                held.replica().reportDamage(failure.damagedBase(), "a read found a damaged patch");
+            }
+            return null;
+        }
     }
 
     private int refuseAsBehind(Held held, long needed) {

@@ -15,6 +15,7 @@ import dev.tarn.store.LookupBatch;
 import dev.tarn.store.LookupBatch.Result;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the answers that the server has to check or work out itself: all but the entries that go out as stored. */
@@ -54,8 +55,22 @@ final class CheckedAnswers {
         Result result = lookups.read(lookup);
         switch (result) {
             case FOUND -> writeStored(lookup, held);
-            case ABSENT -> writeAbsent(lookups.streamOffset() + 1);
-            case DELTA -> writeResolved(lookup, held);
+            case ABSENT -> {
+                if (lookups.streamOffset() < 0 && held.version().likelyPatch(lookups.hash(lookup)) != null) {
+                    // The patch has another key with a like hash.
+                    writeResolved(held, reader -> reader.read(lookups.key(lookup)));
+                } else {
+                    writeAbsent(lookups.streamOffset() + 1);
+                }
+            }
+            case DELTA ->
+                writeResolved(
+                        held,
+                        reader -> reader.resolve(
+                                lookups.entry(lookup),
+                                held.state(),
+                                view == null ? null : view.fields(),
+                                this::beforeMerging));
             case CORRUPT -> refuseAsDamaged(held, lookups.damagedBase(lookup));
             case CLOSED -> refuse();
         }
@@ -82,13 +97,12 @@ final class CheckedAnswers {
         }
     }
 
-    private void writeResolved(int lookup, Held held) {
+    private void writeResolved(Held held, Function<RowReader, RowReader.Resolved> resolving) {
         examine(lookups.valueLength());
         RowReader reader = new RowReader(held.version().layers(), codec, lane.coldPages);
         RowReader.Resolved resolved;
         try {
-            resolved = reader.resolve(
-                    lookups.entry(lookup), held.state(), view == null ? null : view.fields(), this::beforeMerging);
+            resolved = resolving.apply(reader);
         } catch (Lookup.Cold _) {
             throw new Postponed(Lane.WAITING);
         } catch (Lookup.Failed failure) {

@@ -48,7 +48,7 @@ final class PartitionReads {
     /** Whether that is true of any replica that has been found. */
     boolean any(Predicate<Source> condition) {
         for (int i = 0; i < held.size(); i++) {
-            if (condition.test(held.get(i).source)) {
+            if (condition.test(held.get(i).source) || held.get(i).version.anyPatch(condition)) {
                 return true;
             }
         }

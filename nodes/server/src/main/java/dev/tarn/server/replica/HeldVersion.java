@@ -1,8 +1,12 @@
 package dev.tarn.server.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.store.Source;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A version whose bases a replica holds whole, and whose deltas keep up with its stream. */
@@ -10,12 +14,19 @@ public final class HeldVersion {
     private final long number;
     private final Layers layers;
     private final long minPosition;
+
+    /** Newest first, each as a version of the keys that it names. */
+    private final HeldVersion[] patches;
+
     private volatile @Nullable Source source;
 
     public HeldVersion(long number, Layers layers, long minPosition) {
         this.number = number;
         this.layers = layers;
         this.minPosition = minPosition;
+        patches = layers.patches().stream()
+                .map(patch -> new HeldVersion(number, patch, minPosition))
+                .toArray(HeldVersion[]::new);
     }
 
     public long number() {
@@ -31,7 +42,7 @@ public final class HeldVersion {
         return minPosition;
     }
 
-    /** Where its keys are looked up. All reads share it. Ask after noting the stream's position. */
+    /** Where the keys that no patch names are looked up. All reads share it. Ask after noting the stream's position. */
     public Source source() {
         Source known = source;
         if (known == null || !known.isCurrent()) {
@@ -41,9 +52,49 @@ public final class HeldVersion {
         return known;
     }
 
-    /** Stream writes from this offset on win over the base. */
+    public boolean hasPatches() {
+        return patches.length > 0;
+    }
+
+    /** Whether that is true of the source of any patch. */
+    public boolean anyPatch(Predicate<Source> condition) {
+        for (HeldVersion patch : patches) {
+            if (condition.test(patch.source())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * The newest patch that names the key, if any. It goes by the indexes alone, and so waits for no disk. By a clash of
+     * hashes it can give a patch that lacks the key. A look-up there may find nothing, but finds nothing wrong unless {@link #needsExactOwner}.
+     */
+    public @Nullable HeldVersion likelyPatch(long hash) {
+        for (HeldVersion patch : patches) {
+            if (requireNonNull(patch.layers.beneath().base()).mayHave(hash)) {
+                return patch;
+            }
+        }
+        return null;
+    }
+
+    /** Whether another layer may have later writes of the key than a look-up in this patch would find. */
+    public boolean needsExactOwner(HeldVersion likely, Supplier<byte[]> keyBytes) {
+        boolean checkpointed = layers.beneath().checkpoint() != null;
+        if (!checkpointed && !source().hasDeltas() && !anyPatch(Source::hasDeltas)) {
+            return false;
+        }
+        byte[] key = keyBytes.get();
+        return likely.layers.deltaOffset(key) < 0
+                && (layers.deltaOffset(key) >= likely.cut()
+                        || layers.patches().stream().anyMatch(patch -> patch.deltaOffset(key) >= likely.cut())
+                        || (checkpointed && layers.stream().offsetOf(key) >= likely.cut()));
+    }
+
+    /** It needs the stream from this offset on. */
     public long cut() {
-        return layers.cut();
+        return layers.lowestCut();
     }
 
     public Coding coding() {

@@ -11,6 +11,7 @@ import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.delta.CheckpointRows;
+import dev.tarn.server.delta.Layers;
 import dev.tarn.server.feed.StreamWriter;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.replica.HeldVersion;
@@ -144,7 +145,7 @@ public final class CheckpointWriter {
     private Step nextBlocks() {
         CheckpointRows from = rows;
         if (from == null) {
-            from = writer.checkpoint(source.layers(), push.getId(), cut(), resources.sizes());
+            from = writer.checkpoint(covered(), push.getId(), cut(), resources.sizes());
             snapshotPosition = from.position();
             rows = from;
         }
@@ -167,6 +168,15 @@ public final class CheckpointWriter {
             blocks.add(builder.finish());
         }
         return new Step(blocks, CheckpointPart.newBuilder().setAddedKeys(from.addedKeys()));
+    }
+
+    /** The version without the patches that go on reading the stream from their own cuts. */
+    private Layers covered() {
+        return source.layers()
+                .under(source.layers().patches().stream()
+                        .filter(patch ->
+                                push.getCoversList().contains(patch.beneath().pushId()))
+                        .toList());
     }
 
     private long cut() {

@@ -92,7 +92,9 @@ public final class MemoryKeeper {
                 .orElse(0L);
         for (HostedBase hosted : replica.bases().all()) {
             long push = hosted.push().getId();
-            boolean served = push == current || push == beneath;
+            boolean served = push == current
+                    || push == beneath
+                    || States.currentVersion(replica.dataset()).getPatchesList().contains(push);
             hosted.store().ifPresent(base -> {
                 if (base.sealed()) {
                     (served ? files.indexes() : files.otherIndexes()).add(base.indexResidence());

@@ -28,11 +28,23 @@ public final class DatasetReport {
     }
 
     static Listing versions(Dataset dataset) {
-        return new Listing("versions", "version", "current", "keys", "bytes", "as_of", "rollback", "canary", "push")
+        return new Listing(
+                        "versions",
+                        "version",
+                        "current",
+                        "keys",
+                        "bytes",
+                        "as_of",
+                        "rollback",
+                        "canary",
+                        "push",
+                        "patches",
+                        "label")
                 .addAll(DatasetRows.versions(dataset));
     }
 
     static Listing pushes(Dataset dataset) {
-        return new Listing("pushes", "push", "stage", "keys", "bytes", "failure").addAll(DatasetRows.pushes(dataset));
+        return new Listing("pushes", "push", "stage", "keys", "bytes", "kind", "label", "failure")
+                .addAll(DatasetRows.pushes(dataset));
     }
 }

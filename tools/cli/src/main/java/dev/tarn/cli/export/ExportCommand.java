@@ -20,6 +20,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
@@ -103,8 +104,8 @@ public final class ExportCommand extends Subcommand {
         long stateNanos = ElapsedClock.nowNanos()
                 - TimeUnit.MILLISECONDS.toNanos(client.admin().stateLagMs());
         Dataset dataset = States.requireDataset(client.admin().state(), name, 0);
-        Version version = States.currentVersion(dataset);
-        Exported.Builder age = age(client.admin().state(), dataset, version.getPushId(), version.getAsOfMs());
+        Version version = Patches.floor(dataset, States.currentVersion(dataset), true);
+        Exported.Builder age = age(client.admin().state(), dataset, version);
         age.getWritesBuilder().setDatasetId(dataset.getId()).setBeforeMs(0);
         age.addAllEnds(Collections.nCopies(dataset.getSpec().getPartitions(), ServerScan.UNKNOWN_END))
                 .setLossesAccepted(dataset.getLossesAccepted())
@@ -223,10 +224,32 @@ public final class ExportCommand extends Subcommand {
         }
     }
 
+    private long onlyPush(Version version) {
+        if (version.getPatchesCount() > 0) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Version " + version.getNumber() + " is the push " + DatasetRows.pushId(version.getPushId())
+                            + " with the patches "
+                            + version.getPatchesList().stream()
+                                    .map(DatasetRows::pushId)
+                                    .toList() + ". Give --batch one of these ids");
+        }
+        return version.getPushId();
+    }
+
+    /** The rows of a version with patches have events up to different times, which one time in a file can't say. */
+    private static Exported.Builder age(ClusterState state, Dataset dataset, Version version) {
+        Exported.Builder age = age(state, dataset, version.getPushId(), version.getAsOfMs());
+        if (Patches.of(dataset, version).stream().anyMatch(patch -> patch.hasEventsFromMs() || age.hasEventsFromMs())) {
+            age.setEventsUnknownBeforeMs(Math.max(age.getEventsUnknownBeforeMs(), version.getAsOfMs()));
+        }
+        return age;
+    }
+
     private Push find(Dataset dataset, String wanted) {
         String id = dataset.getVersionsList().stream()
                 .filter(version -> Long.toString(version.getNumber()).equals(wanted))
-                .map(version -> DatasetRows.pushId(version.getPushId()))
+                .map(version -> DatasetRows.pushId(onlyPush(version)))
                 .findFirst()
                 .orElse(wanted);
         return States.neededPushes(dataset).stream()

@@ -15,6 +15,7 @@ import dev.tarn.proto.Exported;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.DeleteFlag;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.FilledColumns;
@@ -43,6 +44,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
+import org.apache.avro.Schema;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,7 @@ public final class FilePush {
     private final Consumer<String> notes;
     private final int threads = Input.threads();
     private volatile boolean sealing;
+    private @Nullable String deleteIf;
 
     public FilePush(
             Admin admin,
@@ -73,6 +76,11 @@ public final class FilePush {
         this.latestBy = latestBy;
         this.compress = compress;
         this.notes = notes;
+    }
+
+    /** For a patch: see {@link DeleteFlag}. */
+    void deleteIf(@Nullable String column) {
+        deleteIf = column;
     }
 
     /** Opens the files. If they are a backup, it aborts the push, which must begin again with the age that this returns. */
@@ -94,6 +102,9 @@ public final class FilePush {
     public PushResult run(InputFiles files, PushJob.Option... options) throws IOException {
         return abortingOnFailure(() -> {
             Optional<BackupFile> backup = files.open(false).backup();
+            if (backup.isPresent() && job.target().patch()) {
+                throw new TarnException(ErrorCode.INVALID, "A backup can't be restored as a patch. Leave out --patch");
+            }
             if (backup.isPresent()) {
                 return restore(new BackupRows(backup.get(), job), files, options);
             }
@@ -128,8 +139,8 @@ public final class FilePush {
     }
 
     private PushResult push(Input input, InputFiles files, PushJob.Option... options) throws IOException {
-        SchemaPlan schemas = new SchemaPlan(job.dataset(), input.schemas());
-        PushColumns columns = job.checkColumns(schemas, input.declaredColumns(), options);
+        SchemaPlan schemas = new SchemaPlan(job.dataset(), withoutFlag(input.schemas()));
+        PushColumns columns = job.checkColumns(schemas, withoutFlag(input.declaredColumns()), options);
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
         FilledColumns unserved = unservedIn(files, codec);
         boolean confirmed = List.of(options).contains(PushJob.Option.CONFIRM);
@@ -140,10 +151,14 @@ public final class FilePush {
         if (compress && job.target().dictionary() == null) {
             await(job.compress(sample(input, codec)));
         }
-        List<TaskResult> results = write(input, files.bytes(), codec, unserved);
+        DatasetCodec encoding = codec;
+        DeleteFlag flag = deleteIf == null ? null : new DeleteFlag(schemas.dataset(), deleteIf);
+        Function<Row, byte[]> value = flag == null ? row -> unserved.noteRow(row.value(encoding)) : flag::value;
+        List<TaskResult> results = write(input, files.bytes(), codec, value);
         files.requireUnchanged();
         columns.leaveUnserved(unserved.empty());
-        columns.checkJson(input.notInJson(), input.withinJsonNulls(), confirmed);
+        columns.checkJson(
+                input.notInJson(), input.withinJsonNulls(), confirmed || (flag != null && flag.sawOnlyDeletes()));
         job.checkKeyCount(results, options);
         schemas.register(admin, job);
         sealing = true;
@@ -152,6 +167,10 @@ public final class FilePush {
         } catch (DuplicateKeyException e) {
             throw explain(e, input, codec);
         }
+    }
+
+    private Map<Schema, String> withoutFlag(Map<Schema, String> inputs) {
+        return deleteIf == null ? inputs : new DeleteFlag(job.dataset(), deleteIf).hideIn(inputs);
     }
 
     private PushResult restore(BackupRows rows, InputFiles files, PushJob.Option... options) {
@@ -185,7 +204,7 @@ public final class FilePush {
         return sample;
     }
 
-    private List<TaskResult> write(Input input, long bytes, DatasetCodec codec, FilledColumns unserved)
+    private List<TaskResult> write(Input input, long bytes, DatasetCodec codec, Function<Row, byte[]> value)
             throws IOException {
         long heapBytes = Runtime.getRuntime().maxMemory();
         long bufferBytes = heapBytes / 8;
@@ -202,13 +221,11 @@ public final class FilePush {
                     input,
                     bytes,
                     byThread.stream()
-                            .<Receiver<Row>>map(task ->
-                                    (row, place) -> task.put(row.key(codec), unserved.noteRow(row.value(codec))))
+                            .<Receiver<Row>>map(task -> (row, place) -> task.put(row.key(codec), value.apply(row)))
                             .toList());
         } else {
             try (LatestRows latest = new LatestRows(codec, latestBy, bufferBytes / threads)) {
-                Receiver<Row> collect =
-                        (row, place) -> latest.add(row.key(codec), unserved.noteRow(row.value(codec)), place);
+                Receiver<Row> collect = (row, place) -> latest.add(row.key(codec), value.apply(row), place);
                 read(input, bytes, Collections.nCopies(threads, collect));
                 latest.drainTo(byThread.stream()
                         .<BiConsumer<byte[], byte[]>>map(task -> task::put)

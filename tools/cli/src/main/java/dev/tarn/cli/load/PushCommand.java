@@ -12,10 +12,12 @@ import dev.tarn.proto.Exported;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Groups;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.PushJob;
+import dev.tarn.push.PushOptions;
 import dev.tarn.push.PushResult;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
@@ -74,6 +76,22 @@ public final class PushCommand extends Subcommand {
             description = "Store and send the values with zstd, and a dictionary that is trained on the first rows.")
     boolean compress;
 
+    @Option(names = "--patch", description = "Replace only the keys of these rows, and keep all others.")
+    boolean patch;
+
+    @Option(
+            names = "--delete-if",
+            paramLabel = "COL",
+            description = "In a patch, a row with true in this column deletes its key.")
+    @Nullable
+    String deleteIf;
+
+    @Option(
+            names = "--label",
+            paramLabel = "TEXT",
+            description = "Name the version, as after its model. Streamed writes with another label don't count in it.")
+    String label = "";
+
     @Option(names = "--hold", description = "Load it, but don't serve it until `tarn activate`.")
     boolean hold;
 
@@ -100,6 +118,12 @@ public final class PushCommand extends Subcommand {
         if (canary != null && hold) {
             throw wrongUsage("Give --hold or --canary, not both");
         }
+        if (deleteIf != null && (!patch || latestBy != null)) {
+            throw wrongUsage("--delete-if goes with --patch, and not with --latest-by");
+        }
+        if (patch && compress) {
+            throw wrongUsage("A patch can't be compressed. Leave out --compress");
+        }
         String trialRegion = canary == null ? null : knownRegion(canary);
         InputFiles files = new InputFiles(paths, csv.options(this::note));
         if (!confirm) {
@@ -107,14 +131,20 @@ public final class PushCommand extends Subcommand {
         }
         try (files;
                 TarnClient client = connect()) {
+            if (trialRegion != null && !patch) {
+                Groups.requireAlone(
+                        await(client.admin().describe(name)),
+                        "Push it with --hold, and then run `tarn activate GROUP --canary " + trialRegion + "`");
+            }
             PushJob job = begin(client, files, given);
             FilePush push = newPush(client, job);
+            push.deleteIf(deleteIf);
             if (!confirm && !given.equals(AsOf.NOW)) {
                 push.checkAdditions(client, files);
             }
             PushResult result = push.run(files, sealOptions());
             if (trialRegion == null) {
-                report(result);
+                report(result, job.dataset().getGroup());
             } else {
                 long version =
                         await(client.admin().tryPush(name, result.pushId(), trialRegion, RunningPushCommand.TIMEOUT));
@@ -164,7 +194,7 @@ public final class PushCommand extends Subcommand {
     }
 
     private PushJob beginAt(TarnClient client, InputFiles files, AsOf time) {
-        return await(PushJob.begin(client, name, time, files.listedBytes()));
+        return await(PushJob.begin(client, name, time, files.listedBytes(), new PushOptions(patch, label)));
     }
 
     private FilePush newPush(TarnClient client, PushJob job) {
@@ -202,14 +232,19 @@ public final class PushCommand extends Subcommand {
                 .put("held", result.held());
     }
 
-    private void report(PushResult result) {
+    private void report(PushResult result, String group) {
         String id = DatasetRows.pushId(result.pushId());
-        String keys = Output.count(result.keys(), "key");
+        String keys = Output.count(result.keys(), patch ? "patched key" : "key");
         print(
                 document(result),
                 result.held()
-                        ? "Push %s has %s, and is held. Serve it with: tarn activate %s --push %s"
-                                .formatted(id, keys, name, id)
+                        ? "Push %s has %s, and is held. Serve it with: tarn activate %s"
+                                .formatted(
+                                        id,
+                                        keys,
+                                        group.isEmpty() || patch
+                                                ? name + " --push " + id
+                                                : group + (label.isEmpty() ? "" : " --label " + label))
                         : "Version %d of %s is served, with %s.".formatted(result.version(), name, keys));
     }
 }

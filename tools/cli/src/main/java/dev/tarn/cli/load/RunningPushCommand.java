@@ -10,6 +10,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Groups;
 import dev.tarn.protocol.control.States;
 import dev.tarn.status.DatasetRows;
 import java.time.Duration;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Parameters;
 public abstract class RunningPushCommand extends AdminCommand {
     static final Duration TIMEOUT = Duration.ofHours(1);
 
-    @Parameters(paramLabel = "NAME", description = "The dataset.")
+    @Parameters(paramLabel = "NAME", description = "The dataset, or a group.")
     String name;
 
     @Option(names = "--push", paramLabel = "ID", description = "Which one, if `tarn versions` lists several.")
@@ -34,6 +35,14 @@ public abstract class RunningPushCommand extends AdminCommand {
     static String onTrial(String dataset, String region, long version) {
         return "Region %s serves version %d of %s. End the trial with `tarn activate %3$s` or `tarn abort %3$s`."
                 .formatted(region, version, dataset);
+    }
+
+    final boolean namesGroup(Admin admin) {
+        boolean group = !Groups.members(admin.state(), name).isEmpty();
+        if (group && id != null) {
+            throw wrongUsage("--push is for a dataset, and " + name + " is a group");
+        }
+        return group;
     }
 
     final long choosePush(Admin admin, String kind, Predicate<Push> eligible) {
@@ -64,6 +73,13 @@ public abstract class RunningPushCommand extends AdminCommand {
         @Nullable
         String canary;
 
+        @Option(
+                names = "--label",
+                paramLabel = "TEXT",
+                description = "Choose the held push, or a group's pushes, with this label.")
+        @Nullable
+        String label;
+
         @Override
         protected void checkOptions() {
             if (canary == null && regionGiven()) {
@@ -75,7 +91,18 @@ public abstract class RunningPushCommand extends AdminCommand {
 
         @Override
         protected void run(Admin admin) {
-            long pushId = choosePush(admin, "held", Push::getHeld);
+            if (namesGroup(admin)) {
+                long version = await(
+                        admin.group(name).activate(label, canary == null ? null : knownRegion(canary), null, TIMEOUT));
+                print(
+                        Output.object().put("version", version).put("canary", canary),
+                        canary == null ? name + " serves version " + version + "." : onTrial(name, canary, version));
+                return;
+            }
+            long pushId = choosePush(
+                    admin,
+                    label == null ? "held" : "held '" + label + "'",
+                    push -> push.getHeld() && (label == null || label.equals(push.getLabel())));
             if (canary != null) {
                 long version = await(admin.tryPush(name, pushId, knownRegion(canary), TIMEOUT));
                 print(Output.object().put("version", version).put("canary", canary), onTrial(name, canary, version));
@@ -104,6 +131,13 @@ public abstract class RunningPushCommand extends AdminCommand {
     public static final class Abort extends RunningPushCommand {
         @Override
         protected void run(Admin admin) {
+            if (namesGroup(admin)) {
+                long version = await(admin.group(name).abortTrial());
+                print(
+                        Output.object().put("version", version),
+                        "Ended the trial. " + name + " serves version " + version + ".");
+                return;
+            }
             long pushId = choosePush(admin, "held or running", push -> true);
             Dataset dataset = await(admin.abortPush(name, pushId, "Stopped with tarn abort"));
             if (States.push(dataset, pushId)

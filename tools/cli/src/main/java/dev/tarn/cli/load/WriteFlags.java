@@ -55,7 +55,15 @@ final class WriteFlags {
     @Nullable
     String id;
 
+    @Option(
+            names = "--label",
+            paramLabel = "TEXT",
+            description = "The writes count only in versions that are pushed with this label.")
+    @Nullable
+    String label;
+
     WriteRules rules() {
-        return WriteRules.of(merge, replace, delete, add, append, keepLast, at, id, deleteIf);
+        return WriteRules.of(merge, replace, delete, add, append, keepLast, at, id, deleteIf)
+                .withLabel(label);
     }
 }

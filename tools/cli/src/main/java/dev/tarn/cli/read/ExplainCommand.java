@@ -75,8 +75,9 @@ public final class ExplainCommand extends Subcommand {
         if (push.isNull()) {
             return "The version has no push.";
         }
-        String which = "Push %s (version %s, as of %s)"
+        String which = "%s %s (version %s, as of %s)"
                 .formatted(
+                        push.get("patch").asBoolean() ? "Patch" : "Push",
                         push.get("id").asText(),
                         push.get("version"),
                         push.get("as_of").asText("no stated time"));

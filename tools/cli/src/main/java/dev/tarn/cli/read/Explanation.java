@@ -16,6 +16,7 @@ import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.write.StreamScan;
 import dev.tarn.records.DatasetCodec;
@@ -35,14 +36,20 @@ public final class Explanation {
     private final Dataset dataset;
     private final DatasetCodec codec;
     private final Version version;
-    /** The version's own, which may be a checkpoint. */
+    /** The push from whose cut on the key reads the stream. It is the owner, or a checkpoint over that. */
     private final Push base;
 
-    private Explanation(Dataset dataset, DatasetCodec codec) {
+    /** The full push or the patch that has the key's row. */
+    private final Push owner;
+
+    private Explanation(Dataset dataset, DatasetCodec codec, long patchId) {
         this.dataset = dataset;
         this.codec = codec;
         version = States.currentVersion(dataset);
-        base = push(version.getPushId());
+        owner = patchId != 0
+                ? push(patchId)
+                : States.pushBeneath(dataset, version.getPushId()).orElse(Push.getDefaultInstance());
+        base = patchId != 0 ? Patches.streamStart(dataset, version, owner) : push(version.getPushId());
     }
 
     /** Of the version that the client's region serves, with the key's last so many writes. */
@@ -53,7 +60,8 @@ public final class Explanation {
         RowPage page = client.admin().scan(dataset, partition).origin(client.region(), key);
         // The replica may have applied a write under a schema that was added meanwhile.
         DatasetCodec codec = DatasetCodec.of(await(client.admin().describe(name)));
-        Explanation explanation = new Explanation(dataset, codec);
+        Explanation explanation =
+                new Explanation(dataset, codec, page.getOrigin().getPatchId());
         KeyHistory history = explanation.replay(client, partition, ByteString.copyFrom(key), page, listed, progress);
         return explanation.describe(key, partition, page, history);
     }
@@ -68,7 +76,8 @@ public final class Explanation {
                         dataset.getSpec().getOrderBy(),
                         dataset.getSpec().getTtlMs(),
                         cut,
-                        base.hasEventsFromMs() ? base.getEventsFromMs() : Long.MIN_VALUE),
+                        owner.hasEventsFromMs() ? owner.getEventsFromMs() : Long.MIN_VALUE,
+                        version.getLabel()),
                 page.getOrigin(),
                 listed);
         if (page.getPosition() - from >= MANY_RECORDS) {
@@ -80,8 +89,7 @@ public final class Explanation {
                 history.pass(write, logged);
             }
             history.ageIds(write, logged);
-            boolean ofOtherPush = write.hasRestored()
-                    && write.getRestored().getPushId() != pushBeneath().getId();
+            boolean ofOtherPush = write.hasRestored() && write.getRestored().getPushId() != owner.getId();
             if (write.getKey().equals(key) && !write.hasHeartbeat() && !ofOtherPush && isSound(write)) {
                 history.add(write, logged.offset(), logged.appendTimeMs());
             }
@@ -110,13 +118,14 @@ public final class Explanation {
                 .put("lag_ms", page.getLagMs())
                 .put("too_large", origin.getOversized())
                 .set("value", origin.hasValue() ? row(origin.getValue()) : null);
-        Push push = pushBeneath();
+        Push push = owner;
         if (push.getId() == 0) {
             json.putNull("push");
         } else {
             json.putObject("push")
                     .put("id", DatasetRows.pushId(push.getId()))
                     .put("version", push.getVersion())
+                    .put("patch", push.getPatch())
                     .put("as_of", time(push.getAsOfMs()))
                     .put("replaced", origin.hasPushedRow() && history.hidesPush())
                     .set("row", origin.hasPushedRow() ? row(origin.getPushedRow()) : null);
@@ -157,10 +166,6 @@ public final class Explanation {
 
     private JsonNode row(ByteString value) {
         return Json.parse(codec.values().reader().toJson(value.toByteArray()));
-    }
-
-    private Push pushBeneath() {
-        return base.hasOver() ? push(base.getOver()) : base;
     }
 
     private Push push(long id) {

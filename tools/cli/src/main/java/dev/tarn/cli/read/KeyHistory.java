@@ -1,5 +1,6 @@
 package dev.tarn.cli.read;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Delta;
@@ -40,6 +41,8 @@ final class KeyHistory {
         LATE,
         /** Its event was before the push's as-of time. */
         IN_PUSH,
+        /** It is for versions with another label. */
+        OTHER_LABEL,
         /** The log took it outside the window that its writer gave. */
         FENCED
     }
@@ -59,7 +62,7 @@ final class KeyHistory {
     }
 
     /** @param eventsFromMs an add or an append of an earlier event is in the push already */
-    record Rules(DatasetCodec codec, String orderBy, long ttlMs, long cut, long eventsFromMs) {}
+    record Rules(DatasetCodec codec, String orderBy, long ttlMs, long cut, long eventsFromMs, String label) {}
 
     private final Rules rules;
     private final int listed;
@@ -67,7 +70,7 @@ final class KeyHistory {
     private final Deque<Entry> last = new ArrayDeque<>();
     private final Map<Effect, Long> counts = new EnumMap<>(Effect.class);
     /** When each came last, oldest first. */
-    private final SequencedMap<String, Sent> ids = new LinkedHashMap<>();
+    private final SequencedMap<ByteString, Sent> ids = new LinkedHashMap<>();
 
     private LogClock idClock = LogClock.at(0);
 
@@ -147,7 +150,7 @@ final class KeyHistory {
     /** Writes from before the cut, and those that a checkpoint has, only tell repeats. */
     void add(StreamRecord write, long offset, long savedMs) {
         boolean admitted = AppendWindows.admit(write, savedMs);
-        boolean repeat = admitted && isRepeat(write.getId(), new Sent(offset, savedMs));
+        boolean repeat = admitted && isRepeat(write, new Sent(offset, savedMs));
         if (offset < Math.max(rules.cut, summedBelow)) {
             return;
         }
@@ -197,15 +200,18 @@ final class KeyHistory {
         }
     }
 
-    private boolean isRepeat(String id, Sent now) {
+    private boolean isRepeat(StreamRecord write, Sent now) {
         while (!ids.isEmpty() && !ids.firstEntry().getValue().isRemembered(idClock)) {
             ids.pollFirstEntry();
         }
-        Sent earlier = id.isEmpty() ? null : ids.putLast(id, now);
+        Sent earlier = write.getId().isEmpty() ? null : ids.putLast(StreamRecords.identity(write), now);
         return earlier != null && earlier.isRemembered(idClock);
     }
 
     private Effect judge(StreamRecord write) {
+        if (!write.getLabel().isEmpty() && !write.getLabel().equals(rules.label)) {
+            return Effect.OTHER_LABEL;
+        }
         if (write.hasAdd() || write.hasAppend()) {
             return write.hasEventMs() && write.getEventMs() < rules.eventsFromMs ? Effect.IN_PUSH : Effect.APPLIED;
         }

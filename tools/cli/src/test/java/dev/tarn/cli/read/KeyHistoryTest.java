@@ -34,7 +34,7 @@ class KeyHistoryTest {
     @Test
     void aPutThatLosesATieIsLate() {
         KeyHistory history = new KeyHistory(
-                new KeyHistory.Rules(CODEC, "t", 0, 0, Long.MIN_VALUE),
+                new KeyHistory.Rules(CODEC, "t", 0, 0, Long.MIN_VALUE, ""),
                 KeyOrigin.newBuilder().setPushedRow(row(3)).build(),
                 10);
         StreamRecord delete =

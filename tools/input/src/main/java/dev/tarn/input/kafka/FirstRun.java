@@ -108,7 +108,8 @@ final class FirstRun {
         // One that is still loading, or held, will be served beneath whatever is fed now.
         List<Push> pushes = now.getPushesList().stream()
                 .filter(push -> States.running(push)
-                        || push.getId() == States.currentVersion(now).getPushId())
+                        || push.getId() == States.currentVersion(now).getPushId()
+                        || States.currentVersion(now).getPatchesList().contains(push.getId()))
                 .toList();
         if (pushes.isEmpty()) {
             return;

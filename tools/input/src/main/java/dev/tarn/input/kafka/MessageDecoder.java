@@ -106,7 +106,7 @@ final class MessageDecoder {
         }
         if (codec().isBytes()) {
             Limits.checkValue(message.value());
-            return List.of(Change.put(messageKey(message), message.value()));
+            return List.of(writes.put(messageKey(message), message.value()));
         }
         return decode(message, parse(message));
     }

@@ -1,0 +1,158 @@
+package dev.tarn.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads some members of a group at one version. Each first reads as usual, which outside a swap is all that it takes. If their versions
+ * differ, those that are behind read exactly the newest. If one can't, the others go back to the oldest, and so on in turn until the time
+ * is up. One round runs at a time.
+ */
+final class GroupRead {
+    /** Servers hear of a version some milliseconds apart. A member that takes longer probably lacks it. */
+    private static final long FIRST_PATIENCE_MS = 300;
+
+    private final Dataset anyMember;
+    private final LongSupplier nowMs;
+    private final List<Member<?>> members = new ArrayList<>();
+    private long deadlineMs;
+    private long patienceMs = FIRST_PATIENCE_MS;
+
+    GroupRead(Dataset anyMember, LongSupplier nowMs) {
+        this.anyMember = anyMember;
+        this.nowMs = nowMs;
+    }
+
+    <R> CompletableFuture<R> add(ReadOptions options, Function<ReadOptions, CompletableFuture<R>> read) {
+        Member<R> member = new Member<>(options, read);
+        members.add(member);
+        return member.result;
+    }
+
+    void start() {
+        deadlineMs = nowMs.getAsLong()
+                + members.stream()
+                        .mapToLong(member -> member.options.timeout().toMillis())
+                        .min()
+                        .orElseThrow();
+        var unused = agree().thenRun(() -> members.forEach(Member::accept))
+                .whenComplete((done, failure) -> members.forEach(member -> member.end(failure)));
+    }
+
+    private CompletableFuture<Void> agree() {
+        return round(0, leftMs()).thenCompose(read -> {
+            LongSummaryStatistics versions = versions();
+            if (agreed()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return attempt(versions.getMax())
+                    .thenCompose(newest -> attempt(versions.getMin()))
+                    .thenCompose(oldest -> agreed() ? CompletableFuture.completedFuture(null) : again(versions));
+        });
+    }
+
+    private CompletableFuture<Void> again(LongSummaryStatistics versions) {
+        if (nowMs.getAsLong() >= deadlineMs) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "The datasets of group " + anyMember.getGroup() + " had no version in common in time. They served "
+                            + versions.getMin() + " and " + versions.getMax());
+        }
+        patienceMs = Math.min(2 * patienceMs, leftMs());
+        return agree();
+    }
+
+    private CompletableFuture<Void> attempt(long version) {
+        return agreed()
+                ? CompletableFuture.completedFuture(null)
+                : round(Math.max(version, anyMember.getGroupFrom()), Math.min(patienceMs, (leftMs() + 1) / 2))
+                        .exceptionally(failure -> null);
+    }
+
+    private CompletableFuture<Void> round(long version, long timeoutMs) {
+        return CompletableFuture.allOf(members.stream()
+                .filter(member -> version == 0 || member.version() != version)
+                .map(member -> member.read(version, timeoutMs))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Equal numbers from before the group was created mean nothing. */
+    private boolean agreed() {
+        LongSummaryStatistics versions = versions();
+        return versions.getMin() == versions.getMax() && versions.getMin() >= anyMember.getGroupFrom();
+    }
+
+    private LongSummaryStatistics versions() {
+        return members.stream().mapToLong(Member::version).summaryStatistics();
+    }
+
+    private long leftMs() {
+        return Math.max(1, deadlineMs - nowMs.getAsLong());
+    }
+
+    private record Answer<R>(R value, TentativeSession session) {
+        void discard() {
+            if (value instanceof ValueViews views) {
+                views.close();
+            }
+        }
+    }
+
+    private static final class Member<R> {
+        final ReadOptions options;
+        final CompletableFuture<R> result = new CompletableFuture<>();
+        private final Function<ReadOptions, CompletableFuture<R>> read;
+        private volatile @Nullable Answer<R> latest;
+
+        Member(ReadOptions options, Function<ReadOptions, CompletableFuture<R>> read) {
+            this.options = options;
+            this.read = read;
+        }
+
+        CompletableFuture<Void> read(long version, long timeoutMs) {
+            TentativeSession session =
+                    new TentativeSession(Objects.requireNonNullElseGet(options.session(), Session::new), version);
+            return CompletableFuture.completedFuture(
+                            options.withSession(session).withTimeout(Duration.ofMillis(timeoutMs)))
+                    .thenCompose(read)
+                    .thenAccept(value -> {
+                        if (session.versionRead() < 0) {
+                            throw new TarnException(
+                                    ErrorCode.INVALID, "A read of a group must use the options that it is given");
+                        }
+                        Optional.ofNullable(latest).ifPresent(Answer::discard);
+                        latest = new Answer<>(value, session);
+                    });
+        }
+
+        long version() {
+            return requireNonNull(latest).session().versionRead();
+        }
+
+        void accept() {
+            requireNonNull(latest).session().accept();
+        }
+
+        void end(@Nullable Throwable failure) {
+            if (failure == null) {
+                result.complete(requireNonNull(latest).value());
+            } else {
+                Optional.ofNullable(latest).ifPresent(Answer::discard);
+                result.completeExceptionally(TarnException.from(failure));
+            }
+        }
+    }
+}

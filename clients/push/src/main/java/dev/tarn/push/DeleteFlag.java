@@ -1,0 +1,55 @@
+package dev.tarn.push;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.PushedDeletes;
+import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.push.write.RowWrites;
+import dev.tarn.push.write.WriteRules;
+import dev.tarn.records.Row;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.Schema;
+
+/** Has the rows of a patch that are true in some column delete their keys. The column is no field unless the dataset has it. Thread-safe. */
+public final class DeleteFlag {
+    private final RowWrites writes;
+    private volatile boolean sawRow;
+
+    public DeleteFlag(Dataset dataset, String column) {
+        if (dataset.getSpec().getKeyColumnsCount() > 0 && PushSchemas.newestShown(dataset) == 0) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "Dataset " + dataset.getSpec().getName() + " has no schema yet, and so no row to delete");
+        }
+        writes = new RowWrites(
+                dataset, new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, column));
+    }
+
+    /** The inputs' schemas, each with its name, without the column. */
+    public Map<Schema, String> hideIn(Map<Schema, String> inputs) {
+        Map<Schema, String> rest = new LinkedHashMap<>();
+        inputs.forEach((schema, name) -> rest.putIfAbsent(writes.withoutApart(schema), name));
+        return rest;
+    }
+
+    /** Deletes need no other columns than the key and the order. */
+    public boolean sawOnlyDeletes() {
+        return !sawRow;
+    }
+
+    /** What {@link TaskWriter#put} takes for the row, be that a delete. */
+    public byte[] value(Row row) {
+        StreamRecord write = writes.of(row).get(0).write().record();
+        if (write.hasPut() && !sawRow) {
+            sawRow = true;
+        }
+        return write.hasPut()
+                ? write.getPut().toByteArray()
+                : PushedDeletes.value(
+                        write.getKey().toByteArray(), write.hasOrder() ? write.getOrder() : PushedDeletes.NO_ORDER);
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tarn.protocol.batch;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.common.primitives.Bytes;
+import dev.tarn.proto.ComposedValue;
+
+/** A delete as a value in a push of records. It looks like an unfinished row, which reads as absent. */
+public final class PushedDeletes {
+    /** The order of a delete that keeps no write out. */
+    public static final long NO_ORDER = Long.MIN_VALUE;
+
+    /** No schema has this id. */
+    private static final byte[] UNFINISHED = {0};
+
+    private PushedDeletes() {}
+
+    public static byte[] value(byte[] key, long order) {
+        ComposedValue delete = ComposedValue.newBuilder()
+                .setFormat(1)
+                .setDeletedKey(unsafeWrap(key))
+                .setDeletedOrder(order)
+                .build();
+        return Bytes.concat(UNFINISHED, delete.toByteArray());
+    }
+}

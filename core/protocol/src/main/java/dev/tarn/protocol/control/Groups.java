@@ -1,0 +1,287 @@
+package dev.tarn.protocol.control;
+
+import com.google.common.collect.Maps;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.ClusterStateOrBuilder;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.ReleaseGroup;
+import dev.tarn.proto.TryPush;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.Limits;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Questions about groups, and their rules. A group is datasets that change version in the same control record. So all members have the
+ * same current number, and the same canary if any. A member that has no news of its own <em>follows</em>: it serves the same layers under
+ * the new number. See journal/groups-and-labels.md.
+ */
+public final class Groups {
+    private Groups() {}
+
+    /** Sorted by name, and empty if there is no such group. */
+    public static List<Dataset> members(ClusterStateOrBuilder state, String group) {
+        return group.isEmpty()
+                ? List.of()
+                : state.getDatasetsMap().values().stream()
+                        .filter(dataset -> dataset.getGroup().equals(group))
+                        .sorted(Comparator.comparing(Groups::name))
+                        .toList();
+    }
+
+    public static List<String> names(List<Dataset> members) {
+        return members.stream().map(Groups::name).toList();
+    }
+
+    /** Throws CONFLICT for a member of a group. */
+    public static void requireAlone(DatasetOrBuilder dataset, String wayOn) {
+        if (!dataset.getGroup().isEmpty()) {
+            throw Rejections.conflict("Dataset " + name(dataset) + " belongs to group " + dataset.getGroup() + ". "
+                    + wayOn.replace("GROUP", dataset.getGroup()));
+        }
+    }
+
+    static void command(ClusterState.Builder state, long offset, Command command) {
+        States.requireFormat(state, 4, "A group");
+        List<Dataset> members = members(state, command.getDataset());
+        boolean asNamed = !members.isEmpty() && Set.copyOf(names(members)).equals(Set.copyOf(command.getMembersList()));
+        if (command.hasCreateGroup()) {
+            if (!asNamed) {
+                create(state, offset, command.getDataset(), command.getMembersList());
+            }
+            return;
+        }
+        if (!asNamed && !(members.isEmpty() && command.hasDeleteGroup())) {
+            throw Rejections.notFound("There is no group " + command.getDataset() + " of " + command.getMembersList());
+        }
+        switch (command.getActionCase()) {
+            case DELETE_GROUP ->
+                members.forEach(member -> {
+                    requireSettled(member);
+                    VersionRules.change(
+                            state,
+                            offset,
+                            name(member),
+                            dataset -> dataset.clearGroup().clearGroupFrom());
+                });
+            case RELEASE_GROUP -> release(state, offset, members, command.getReleaseGroup());
+            case ROLL_BACK_FROM -> rollBack(state, offset, members, command);
+            default -> throw Rejections.invalid("A group takes no " + command.getActionCase());
+        }
+    }
+
+    private static void create(ClusterState.Builder state, long offset, String group, List<String> names) {
+        DatasetRules.checkName(group, "group");
+        if (state.containsDatasets(group) || !members(state, group).isEmpty()) {
+            throw Rejections.conflict("A dataset or another group is named " + group + " already");
+        }
+        if (names.size() < 2
+                || names.size() > Limits.GROUP_MEMBERS
+                || Set.copyOf(names).size() < names.size()) {
+            throw Rejections.invalid("A group has 2 to " + Limits.GROUP_MEMBERS + " different datasets");
+        }
+        List<Dataset> members = names.stream()
+                .map(name -> States.requireDataset(state, name, 0))
+                .toList();
+        for (Dataset member : members) {
+            requireAlone(member, "A dataset can be in only one. See `tarn group delete GROUP`");
+            requireSettled(member);
+        }
+        requireOneLabel(Maps.toMap(
+                names,
+                name -> States.currentVersion(state.getDatasetsOrThrow(name)).getLabel()));
+        long number = 1
+                + members.stream()
+                        .mapToLong(member -> States.currentVersion(member).getNumber())
+                        .max()
+                        .orElseThrow();
+        Version first = Version.newBuilder()
+                .setNumber(number)
+                .setFirstNumber(number)
+                .setGroupNumber(number)
+                .setActivatedOffset(offset)
+                .build();
+        names.forEach(name -> VersionRules.change(
+                state,
+                offset,
+                name,
+                dataset -> follow(state, dataset.setGroup(group).setGroupFrom(number), first)));
+    }
+
+    private static void requireSettled(Dataset member) {
+        if (member.hasCanary()
+                || member.getPushesList().stream()
+                        .anyMatch(push ->
+                                PushKind.of(push) == PushKind.FULL && PushState.of(push) == PushState.LOADING)) {
+            throw Rejections.conflict(
+                    "A push to " + name(member)
+                            + " is on trial or about to be served. Wait for it, or end it with `tarn activate` or `tarn abort`");
+        }
+    }
+
+    private static void requireOneLabel(Map<String, String> labels) {
+        if (Set.copyOf(labels.values()).size() > 1) {
+            throw Rejections.conflict("A group's members must serve the same label, but they would serve "
+                    + Maps.transformValues(labels, label -> "'" + label + "'") + ". Push each with that --label first");
+        }
+    }
+
+    private static void release(ClusterState.Builder state, long offset, List<Dataset> members, ReleaseGroup release) {
+        List<Long> ids = release.getPushIdsList();
+        Map<String, Push> pushes = find(members, ids);
+        if (ids.isEmpty() || pushes.size() != ids.size()) {
+            throw Rejections.invalid("Name at least one push of the group's members, and at most one of each");
+        }
+        if (pushes.values().stream().allMatch(push -> PushState.of(push) == PushState.ACTIVATED)) {
+            return;
+        }
+        long current = States.currentVersion(members.get(0)).getNumber();
+        if (release.hasIfVersion() && release.getIfVersion() != current) {
+            throw Rejections.conflict("The group is at version " + current + ", not " + release.getIfVersion());
+        }
+        // These pushes may be on trial, or the command may have been sent before.
+        if (!pushes.values().stream()
+                .allMatch(push -> Set.copyOf(push.getTogetherList()).equals(Set.copyOf(ids))
+                        || (ids.size() == 1 && push.getTogetherCount() == 0 && push.getVersion() > 0))) {
+            members.forEach(Groups::requireSettled);
+        }
+        requireOneLabel(Maps.toMap(
+                names(members),
+                name -> pushes.containsKey(name)
+                        ? pushes.get(name).getLabel()
+                        : States.currentVersion(state.getDatasetsOrThrow(name)).getLabel()));
+        pushes.forEach((name, push) -> VersionRules.change(state, offset, name, dataset -> {
+            if (PushKind.of(push) == PushKind.CHECKPOINT) {
+                throw Rejections.invalid("A checkpoint can't be released");
+            }
+            if (release.getCanaryRegion().isEmpty()) {
+                PushRules.release(dataset, push.getId());
+            } else {
+                CanaryRules.request(
+                        state,
+                        dataset,
+                        TryPush.newBuilder()
+                                .setPushId(push.getId())
+                                .setRegion(release.getCanaryRegion())
+                                .build());
+            }
+            PushRules.replace(
+                    dataset,
+                    PushRules.notAborted(dataset, push.getId()).toBuilder()
+                            .clearTogether()
+                            .addAllTogether(ids));
+        }));
+    }
+
+    private static void rollBack(ClusterState.Builder state, long offset, List<Dataset> members, Command command) {
+        members.forEach(member -> VersionRules.change(
+                state, offset, name(member), dataset -> RollbackRules.rollBack(state, dataset, offset, command)));
+        List<Long> targets = members(state, command.getDataset()).stream()
+                .map(member -> States.currentVersion(member).getFirstNumber())
+                .distinct()
+                .toList();
+        if (targets.size() > 1 || targets.get(0) < members.get(0).getGroupFrom()) {
+            throw Rejections.conflict(
+                    "Group " + command.getDataset()
+                            + " can't go back to before it was created. Push again, or delete the group and roll each dataset back");
+        }
+    }
+
+    /** By dataset: the pushes that are served in one record with this one, itself included. */
+    static Map<String, Push> together(ClusterStateOrBuilder state, DatasetOrBuilder dataset, Push push) {
+        return push.getTogetherCount() == 0 || dataset.getGroup().isEmpty()
+                ? Map.of(name(dataset), push)
+                : find(members(state, dataset.getGroup()), push.getTogetherList());
+    }
+
+    private static Map<String, Push> find(List<Dataset> members, List<Long> ids) {
+        Map<String, Push> pushes = new TreeMap<>();
+        members.forEach(member -> member.getPushesList().stream()
+                .filter(push -> ids.contains(push.getId()))
+                .forEach(push -> pushes.put(name(member), push)));
+        return pushes;
+    }
+
+    /** Brings the other members of a dataset's group in line with what has just happened to it. */
+    static void align(ClusterState.Builder state, long offset, String changed) {
+        Dataset leader = state.getDatasetsOrThrow(changed);
+        for (Dataset member : members(state, leader.getGroup())) {
+            VersionRules.change(state, offset, name(member), dataset -> {
+                alignVersions(state, offset, dataset, leader);
+                holdWidowed(state, dataset);
+            });
+        }
+    }
+
+    private static void alignVersions(
+            ClusterState.Builder state, long offset, Dataset.Builder dataset, Dataset leader) {
+        Version lead = States.currentVersion(leader);
+        long canary = dataset.getCanary().getNumber();
+        if (dataset.hasCanary() && canary == lead.getNumber()) {
+            dataset.clearCanary();
+        } else if (dataset.hasCanary() && canary != leader.getCanary().getNumber()) {
+            CanaryRules.end(state, dataset, offset, "The trial of its group ended");
+        }
+        if (States.currentVersion(dataset).getNumber() < lead.getNumber()) {
+            follow(state, dataset, lead);
+        }
+        if (leader.hasCanary() && !dataset.hasCanary()) {
+            PushRules.abortCheckpoint(dataset, "Its group began a trial");
+            dataset.setCanary(following(dataset, leader.getCanary()));
+        }
+    }
+
+    /** A released push waits for a user again once one of its companions is aborted. */
+    private static void holdWidowed(ClusterState.Builder state, Dataset.Builder dataset) {
+        for (Push push : List.copyOf(dataset.getPushesList())) {
+            if (States.running(push)
+                    && together(state, dataset, push).values().stream()
+                                    .filter(States::running)
+                                    .count()
+                            < push.getTogetherCount()) {
+                PushRules.replace(
+                        dataset,
+                        push.toBuilder().setHeld(true).clearCanaryRegion().clearTogether());
+            }
+        }
+    }
+
+    private static void follow(ClusterState.Builder state, Dataset.Builder dataset, Version lead) {
+        long before = States.currentVersion(dataset).getNumber();
+        dataset.addVersions(following(dataset, lead));
+        for (Push push : List.copyOf(dataset.getPushesList())) {
+            if (States.running(push) && push.hasCheckpointOf() && push.getCheckpointOf() == before) {
+                PushRules.replace(dataset, push.toBuilder().setCheckpointOf(lead.getNumber()));
+            }
+        }
+        VersionRules.evict(state, dataset);
+        VersionRules.dropUnneeded(dataset);
+    }
+
+    /** The dataset's current layers, in the lead's place in the group's history. */
+    private static Version following(DatasetOrBuilder dataset, Version lead) {
+        Version current = States.currentVersion(dataset);
+        return lead.toBuilder()
+                .setPushId(current.getPushId())
+                .clearPatches()
+                .addAllPatches(current.getPatchesList())
+                .clearCut()
+                .addAllCut(current.getCutList())
+                .clearMinPosition()
+                .addAllMinPosition(current.getMinPositionList())
+                .setAsOfMs(current.getAsOfMs())
+                .setLabel(current.getLabel())
+                .setBaseHeartbeats(Patches.baseHeartbeats(current))
+                .build();
+    }
+
+    private static String name(DatasetOrBuilder dataset) {
+        return dataset.getSpec().getName();
+    }
+}

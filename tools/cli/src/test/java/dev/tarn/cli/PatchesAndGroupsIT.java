@@ -1,0 +1,201 @@
+package dev.tarn.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tarn.client.TarnClient;
+import dev.tarn.embedded.EmbeddedOptions;
+import dev.tarn.embedded.EmbeddedReader;
+import dev.tarn.local.LocalNode;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.TestCluster;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+class PatchesAndGroupsIT {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    private final TestCluster cluster = TestCluster.sharedOneRegion();
+
+    private final HttpClient http = HttpClient.newHttpClient();
+
+    @TempDir
+    Path dir;
+
+    @AfterEach
+    void closeClient() {
+        http.close();
+    }
+
+    @Test
+    void aPatchIsAVersionThatOutlastsAnOlderFullPush() throws Exception {
+        cluster.tarn("dataset", "create", "patched", "--key=id", "--partitions=2");
+        cluster.tarn("push", "patched", file("{'id':1,'n':1}", "{'id':2,'n':2}", "{'id':3,'n':3}"), "--compress");
+        String night = cluster.tarn("cut", "patched").get("cut").asText();
+        post(
+                "datasets/patched/write",
+                "{'writes':[{'key':1,'add':{'n':100}},{'key':2,'value':{'n':7}},{'key':3,'add':{'n':100}}]}");
+
+        String fixes = file("{'id':1,'n':10,'gone':false}", "{'id':2,'gone':true}", "{'id':4,'n':40}");
+        String held = cluster.tarn("push", "patched", fixes, "--patch", "--delete-if=gone", "--as-of=now", "--hold")
+                .get("push")
+                .asText();
+        post("datasets/patched/write", "{'writes':[{'key':1,'add':{'n':5}}]}");
+        awaitValues("{'keys':[1,2,3,4]}", "[{'n':106},{'n':7},{'n':103},null]");
+        String patched = "[{'n':15},null,{'n':103},{'n':40}]";
+        awaitValues("{'keys':[1,2,3,4],'push':'" + held + "'}", patched);
+        cluster.tarn("activate", "patched");
+        awaitValues("{'keys':[1,2,3,4]}", patched);
+        assertThat(cluster.tarn("explain", "patched", "1").at("/push/id").asText())
+                .isEqualTo(held);
+        cluster.tarn("verify", "patched");
+        cluster.tarn("export", "patched", dir.resolve("out.jsonl").toString());
+        assertThat(Files.readString(dir.resolve("out.jsonl")))
+                .contains("\"n\":15", "\"n\":103", "\"n\":40")
+                .doesNotContain("\"id\":2");
+
+        cluster.tarn(
+                "push", "patched", file("{'id':1,'n':-1}", "{'id':2,'n':-2}", "{'id':3,'n':-3}"), "--as-of", night);
+        awaitValues("{'keys':[1,2,3,4]}", "[{'n':15},null,{'n':97},{'n':40}]");
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east");
+                EmbeddedReader reader =
+                        EmbeddedReader.open(client, EmbeddedOptions.of("patched", dir.resolve("embedded")), PATIENCE)) {
+            assertThat(reader.records().getAll(List.of(1, 2, 3, 4)).values())
+                    .map(row -> row == null ? null : row.get("n"))
+                    .containsExactly(15L, null, 97L, 40L);
+        }
+        cluster.tarn("rollback", "patched");
+        awaitValues("{'keys':[1,2,3,4]}", patched);
+        cluster.tarn("rollback", "patched");
+        awaitValues("{'keys':[1,2,3,4]}", "[{'n':106},{'n':7},{'n':103},null]");
+
+        cluster.tarn("push", "patched", file("{'id':3,'gone':true}"), "--patch", "--delete-if=gone", "--as-of=now");
+        awaitValues("{'keys':[1,3]}", "[{'n':106},null]");
+        assertThat(cluster.run("push", "patched", fixes, "--patch", "--delete-if=gone", "--as-of", night)
+                        .stderr())
+                .contains("taken before");
+        cluster.tarn("push", "patched", file("{'id':3,'n':0}"), "--as-of=now");
+        awaitValues("{'keys':[1,3]}", "[null,{'n':0}]");
+    }
+
+    @Test
+    void noCallMixesTwoModelsWhileNodesAreKilled() throws Exception {
+        for (String name : List.of("left", "right")) {
+            cluster.tarn("dataset", "create", name, "--key=id", "--partitions=2");
+            cluster.tarn("push", name, model("m0"), "--label=m0");
+        }
+        cluster.tarn("group", "create", "towers", "left", "right");
+        assertThat(cluster.run("rollback", "left").stderr()).contains("tarn rollback towers");
+        assertThat(cluster.run("push", "left", model("m0")).stderr()).contains("--hold");
+
+        AtomicBoolean reading = new AtomicBoolean(true);
+        CompletableFuture<Multiset<String>> seen = CompletableFuture.supplyAsync(() -> readModels(reading));
+        try {
+            List<LocalNode> victims =
+                    cluster.local().nodes(node -> node.role() == Role.SERVER || node.role() == Role.CONTROLLER);
+            for (int round = 1; round <= victims.size(); round++) {
+                String label = "m" + round;
+                cluster.tarn("push", "left", model(label), "--label", label, "--hold", "--as-of=now");
+                assertThat(send("groups/towers/activate", "{'if_version':" + version() + "}")
+                                .body())
+                        .contains("same label");
+                cluster.tarn("push", "right", model(label), "--label", label, "--hold", "--as-of=now");
+                cluster.tarn("write", "left", model(label), "--label", label);
+                var swap = CompletableFuture.runAsync(() -> cluster.tarn("activate", "towers", "--label", label));
+                cluster.local().kill(List.of(victims.get(round - 1)));
+                cluster.local().up();
+                swap.join();
+                cluster.tarn("push", "right", file("{'id':1,'model':'" + label + "'}"), "--patch", "--as-of=now");
+                post("groups/towers/rollback", "{'if_version':" + version() + "}");
+                if (round % 2 == 0) {
+                    cluster.tarn("rollback", "towers");
+                }
+            }
+        } finally {
+            reading.set(false);
+        }
+        System.out.println("Answers by model: " + seen.join());
+        assertThat(seen.join()).contains("m0", "m1", "m2", "m3");
+        cluster.tarn("verify", "left");
+        cluster.tarn("group", "delete", "towers");
+    }
+
+    private Multiset<String> readModels(AtomicBoolean reading) {
+        Multiset<String> seen = HashMultiset.create();
+        while (reading.get()) {
+            JsonNode results =
+                    post("get", "{'gets':[{'dataset':'left','keys':[1,2,3]},{'dataset':'right','keys':[1,2,3]}]}");
+            String label = results.findValue("label").asText();
+            assertThat(results.findValuesAsText("model"))
+                    .as("%s", results)
+                    .hasSize(6)
+                    .containsOnly(label);
+            assertThat(Set.copyOf(results.findValuesAsText("version"))).hasSize(1);
+            seen.add(label);
+        }
+        return seen;
+    }
+
+    private long version() {
+        return cluster.tarn("group", "list").findValue("version").asLong();
+    }
+
+    private String model(String label) throws IOException {
+        return file(IntStream.rangeClosed(1, 3)
+                .mapToObj(id -> "{'id':" + id + ",'model':'" + label + "'}")
+                .toArray(String[]::new));
+    }
+
+    private String file(String... rows) throws IOException {
+        return Files.writeString(
+                        Files.createTempFile(dir, "rows", ".jsonl"),
+                        String.join("\n", rows).replace('\'', '"') + "\n")
+                .toString();
+    }
+
+    private void awaitValues(String get, String values) {
+        await().atMost(PATIENCE)
+                .untilAsserted(
+                        () -> assertThat(post("datasets/patched/get", get).get("values"))
+                                .hasToString(values.replace('\'', '"')));
+    }
+
+    private JsonNode post(String path, String body) {
+        try {
+            HttpResponse<String> response = send(path, body);
+            assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+            return JSON.readTree(response.body());
+        } catch (IOException | InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private HttpResponse<String> send(String path, String body) throws IOException, InterruptedException {
+        return http.send(
+                HttpRequest.newBuilder(cluster.gateway("east").resolve("/v1/" + path))
+                        .header("content-type", "application/json")
+                        .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+}
