@@ -184,7 +184,11 @@ class Calls(Generic[V]):
         """One bad write refuses them all. They are not saved atomically."""
         body = {
             "writes": [
-                {"key": self.encode_key(write.key), **_without_none(id=write.id, label=write.label), **self._change(write)}
+                {
+                    "key": self.encode_key(write.key),
+                    **_without_none(id=write.id, label=write.label),
+                    **self._change(write),
+                }
                 for write in writes
             ]
         }
