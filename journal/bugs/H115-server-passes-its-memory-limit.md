@@ -1,14 +1,23 @@
-# H115: a server passes its memory limit
+# H115: a server passed its memory limit
 
-**Open. Found by** a tester, a model, with data of real size.
+**Found by** a tester, a model, with data of real size.
 
-**How it shows.** A server with a limit of 2,048 MiB held 2,224 MiB after 22 million streamed keys, and 2,708 MiB during `tarn verify`. With 100 million keys, an automatic
+**How it showed.** A server with a limit of 2,048 MiB held 2,224 MiB after 22 million streamed keys, and 2,708 MiB during `tarn verify`. With 100 million keys, an automatic
 checkpoint took a server from 3.6 to 6.8 GB. Each figure is one run. A container would have been killed, and `verify` does this on all replicas at once.
 
-**Causes.** Each snapshot copies its stream's whole index, in `StreamTable.copy`. `MemoryKeeper` doesn't count the copy, and has given all spare memory to the cache.
-And the C library keeps outgrown index tables after they are freed: with `MALLOC_MMAP_THRESHOLD_=131072` the first two figures were 1,772 and 2,435 MiB.
+The cache took all memory that was not counted, so each thing that was left out broke the limit.
 
-**Proposed cure, not tried.** Take large blocks from `mmap`, and make snapshots wait for a reserved budget. An index of small tables could copy each only when it changes.
+| Left out | Cure |
+|---|---|
+| Each snapshot's copy of its stream's whole index | A snapshot [saves only the slots that change](../split-index.md), and those are counted |
+| Outgrown index tables, which the C library kept after they were freed | Blocks over 128 KiB come from `mmap` |
+| The tables of bases being sealed, up to half the heap's size at once | They get an eighth, which fits in the reserve. Larger ones are built in their files |
+| A heap sized from the machine's memory, whatever the server's limit | The launcher sizes it from the limit |
+| Anything else, such as network buffers and the compiler's memory | Four times a second the cache gives way to the process's `RssAnon`, which is the kernel's own figure |
 
-**Test.** `StreamBoundsTest.aSnapshotsMemoryIsCounted` is expected to fail. Counting is needed but not enough, since the cache must shrink before the copy is made.
-The second cause has no test, as it depends on the C library's state.
+Making snapshots wait for a reserved budget was proposed, and not built. A partition's index can be gigabytes, and the reserve would have stood idle.
+
+A burst of more than a sixteenth of the limit within one round can still pass it, and so can indexes once the cache is gone.
+
+**Tests.** `StreamBoundsTest.aSnapshotsMemoryIsCounted`, `StreamIndexTest.aSnapshotTakesMemoryOnlyForTheKeysThatChange` and
+`NativeMemoryTest.freedMemoryGoesBackToTheKernel`.

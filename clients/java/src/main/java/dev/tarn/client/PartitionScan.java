@@ -17,9 +17,11 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -138,6 +140,8 @@ public final class PartitionScan {
         surveyed = null;
         // None of those will ever get further.
         boolean allHalted = sources.stream().allMatch(source -> haltedOverLoss(source.standing()));
+        // Of equally good replicas, each takes some of the partitions.
+        Collections.shuffle(sources, new Random(probe.getPartition() * 0x9E3779B97F4A7C15L));
         long target = rank(sources, region, allHalted ? 0 : minPosition);
         for (Source source : sources) {
             pages.startOver();

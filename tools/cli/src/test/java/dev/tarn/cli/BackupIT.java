@@ -35,6 +35,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.avro.file.DataFileReader;
@@ -46,6 +47,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup brings back what the dataset had, or says what it can't keep. */
 @Tag("long")
@@ -117,6 +120,45 @@ class BackupIT {
         assertThat(cluster.run("push", "whole", path("whole.backup"), "--as-of", "now")
                         .stderr())
                 .contains("has taken others");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "avro"})
+    void partsMadeAtDifferentTimesRestoreOnlyTogetherAndCountEachAdditionOnce(String ending) throws IOException {
+        String name = "parts-" + ending;
+        cluster.tarn(
+                "dataset",
+                "create",
+                name,
+                "--key",
+                "id",
+                "--schema",
+                file("parts.avsc", schema(ID, A)),
+                "--partitions",
+                "3");
+        List<String> keys = IntStream.range(0, 20).mapToObj(i -> "k" + i).toList();
+        cluster.tarn(
+                "push",
+                name,
+                file(
+                        "night.jsonl",
+                        keys.stream().map(key -> "{'id':'" + key + "','a':0}").collect(Collectors.joining("\n"))));
+        List<String> parts = List.of(path("one." + ending), path("two." + ending));
+        String cut = cluster.tarn("cut", name).get("cut").asText();
+        for (String part : parts) {
+            keys.parallelStream().forEach(key -> write(name, RecordWrite.add(key, Map.of("a", 1))));
+            cluster.tarn("export", name, part, "--part", parts.indexOf(part) + 1 + "/2", "--of-version", "1");
+        }
+        assertThat(cluster.run("push", name, parts.getFirst(), "--as-of", "now", "--confirm")
+                        .stderr())
+                .contains("lack part 2/2");
+        assertThat(cluster.tarn("push", name, parts.getFirst(), parts.getLast(), "--as-of", cut)
+                        .get("keys")
+                        .asInt())
+                .isEqualTo(keys.size());
+        assertThat(rows(name))
+                .containsOnlyKeys(keys)
+                .allSatisfy((key, row) -> assertThat(row.get("a").asInt()).isEqualTo(2));
     }
 
     @Test
@@ -213,7 +255,7 @@ class BackupIT {
             in.getMetaKeys().stream()
                     .filter(key -> key.startsWith("tarn."))
                     .forEach(key -> out.setMeta(key, in.getMeta(key)));
-            BackupFile.mark(definition.build(), out);
+            BackupFile.mark(definition.build(), false, out);
             out.create(in.getSchema(), copy.toFile()).appendAllFrom(in, true);
         }
     }

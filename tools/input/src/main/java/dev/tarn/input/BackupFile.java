@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.avro.AvroRuntimeException;
@@ -18,19 +21,21 @@ import org.apache.avro.file.DataFileWriter;
 
 /**
  * All that a dataset had, as {@code tarn export} writes it to a {@code .backup} file. That is an Avro file of bytes, with
- * the definition in its metadata. Each item is a KeptKey, and an empty one ends it.
+ * the definition in its metadata. Each item is a KeptKey, and an empty one ends it. A backup in parts has several such files.
  */
-public record BackupFile(String name, Path path, Definition definition) {
+public record BackupFile(String name, List<Path> paths, Definition definition) {
     public static final String ENDING = ".backup";
     public static final Schema SCHEMA = Schema.create(Schema.Type.BYTES);
     static final String KEY = "tarn.backup";
-    private static final int FORMAT = 1;
+    private static final int WHOLE_FORMAT = 1;
+    /** The same for a part, which earlier releases would take for the whole. */
+    private static final int FORMAT = 2;
 
-    public static void mark(Definition definition, DataFileWriter<?> file) {
+    public static void mark(Definition definition, boolean isPart, DataFileWriter<?> file) {
         file.setMeta(
                 KEY,
                 Definitions.newBuilder()
-                        .setFormat(FORMAT)
+                        .setFormat(isPart ? FORMAT : WHOLE_FORMAT)
                         .addDatasets(definition)
                         .build()
                         .toByteArray());
@@ -48,25 +53,40 @@ public record BackupFile(String name, Path path, Definition definition) {
         } catch (IOException | RuntimeException e) {
             throw Source.unreadable(file.name(), e);
         }
-        if (saved.getFormat() != FORMAT || saved.getDatasetsCount() != 1) {
+        if (saved.getFormat() < WHOLE_FORMAT || saved.getFormat() > FORMAT || saved.getDatasetsCount() != 1) {
             throw new TarnException(
                     saved.getFormat() > FORMAT ? ErrorCode.NEWER_FORMAT : ErrorCode.INVALID,
                     file.name() + " is a backup in format " + saved.getFormat() + "; this release reads format "
                             + FORMAT);
         }
-        return Optional.of(new BackupFile(file.name(), file.path(), saved.getDatasets(0)));
+        return Optional.of(new BackupFile(file.name(), List.of(file.path()), saved.getDatasets(0)));
     }
 
-    /** In the file's order, until the action returns false. */
+    /** A schema may have been added between two parts. The longest history reads them all. */
+    static BackupFile join(List<BackupFile> parts) {
+        BackupFile latest = Collections.max(parts, Comparator.comparingInt(part -> part.definition.getSchemasCount()));
+        return new BackupFile(
+                latest.name, parts.stream().flatMap(part -> part.paths.stream()).toList(), latest.definition);
+    }
+
+    /** In the files' order, until the action returns false. */
     public void readWhile(Predicate<KeptKey> action) {
+        for (Path path : paths) {
+            if (!readWhile(path, paths.size() == 1 ? name : path.toString(), action)) {
+                return;
+            }
+        }
+    }
+
+    private static boolean readWhile(Path path, String name, Predicate<KeptKey> action) {
         try (DataFileReader<ByteBuffer> reader = new AvroFile<>(path)) {
             for (ByteBuffer item : reader) {
                 if (!item.hasRemaining()) {
-                    requireEnd(reader);
-                    return;
+                    requireEnd(reader, path, name);
+                    return true;
                 }
                 if (!action.test(KeptKey.parseFrom(item))) {
-                    return;
+                    return false;
                 }
             }
         } catch (IOException | AvroRuntimeException e) {
@@ -75,7 +95,7 @@ public record BackupFile(String name, Path path, Definition definition) {
         throw new TarnException(ErrorCode.INVALID, name + " is cut short");
     }
 
-    private void requireEnd(DataFileReader<?> reader) throws IOException {
+    private static void requireEnd(DataFileReader<?> reader, Path path, String name) throws IOException {
         if (reader.hasNext() || reader.previousSync() != Files.size(path)) {
             throw new TarnException(ErrorCode.INVALID, name + " goes on after the backup's end");
         }

@@ -124,8 +124,16 @@ public final class InputFiles implements AutoCloseable {
 
     /** If files of {@code tarn export} are among those that are open, how recent the latest one's rows are. */
     public Optional<Exported> exported() {
-        return files.stream()
-                .flatMap(file -> ExportMark.read(file).stream())
+        List<Exported> marks =
+                files.stream().flatMap(file -> ExportMark.read(file).stream()).toList();
+        if (marks.stream().anyMatch(Exported::hasPart)) {
+            Exported whole = ExportParts.join(marks);
+            return Optional.of(
+                    marks.size() == files.size()
+                            ? whole
+                            : whole.toBuilder().clearEnds().build());
+        }
+        return marks.stream()
                 .max(Comparator.comparingLong(Exported::getAsOfMs))
                 // Other files' rows may lack the writes below its ends.
                 .map(latest -> files.size() == 1
@@ -133,11 +141,16 @@ public final class InputFiles implements AutoCloseable {
                         : latest.toBuilder().clearEnds().build());
     }
 
-    /** The one file that is open, if that is a backup. */
+    /** The open files, if they are a backup or its parts. */
     public Optional<BackupFile> backup() {
-        return files.size() == 1 && files.getFirst().format() == Format.AVRO
-                ? BackupFile.of(files.getFirst())
-                : Optional.empty();
+        List<BackupFile> parts = files.stream()
+                .map(file -> file.format() == Format.AVRO ? BackupFile.of(file) : Optional.<BackupFile>empty())
+                .takeWhile(Optional::isPresent)
+                .flatMap(Optional::stream)
+                .toList();
+        boolean isOne = parts.size() == files.size()
+                && (parts.size() == 1 || exported().filter(Exported::hasPart).isPresent());
+        return isOne ? Optional.of(BackupFile.join(parts)) : Optional.empty();
     }
 
     /** Refuses files of which one is missing or cut short, by their numbers or their job's summary. */

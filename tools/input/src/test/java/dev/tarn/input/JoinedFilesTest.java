@@ -67,7 +67,7 @@ class JoinedFilesTest {
     void refusesBackups() throws IOException {
         ByteArrayOutputStream backup = new ByteArrayOutputStream();
         try (var out = new DataFileWriter<>(new GenericDatumWriter<>())) {
-            BackupFile.mark(Definition.getDefaultInstance(), out);
+            BackupFile.mark(Definition.getDefaultInstance(), false, out);
             out.create(BackupFile.SCHEMA, backup).append(ByteBuffer.allocate(0));
         }
         try (InputFiles files =

@@ -24,7 +24,7 @@ final class AioRing {
     // A struct iocb, whose other fields stay 0 for a read.
     private static final int BLOCK_BYTES = 64;
     private static final int FLAGS_AT = 12;
-private static final int DESCRIPTOR_AT = 20;
+    private static final int DESCRIPTOR_AT = 20;
     private static final int BUFFER_AT = 24;
     private static final int LENGTH_AT = 32;
     private static final int POSITION_AT = 40;
@@ -34,9 +34,9 @@ private static final int DESCRIPTOR_AT = 20;
     private static final int RESULT_AT = 16;
 
     /** Else the network thread would wait in the kernel whenever a slower thread is appending to the same file. */
-private static final int RWF_NOWAIT = 8;
+    private static final int RWF_NOWAIT = 8;
 
-private static final ThreadLocal<MemorySegment> POINTERS =
+    private static final ThreadLocal<MemorySegment> POINTERS =
             ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, DEPTH));
 
     private final long context;
@@ -93,7 +93,7 @@ private static final ThreadLocal<MemorySegment> POINTERS =
             inFlight[slot] = read;
             long block = (long) slot * BLOCK_BYTES;
             blocks.set(JAVA_LONG, block, slot);
-blocks.set(JAVA_INT, block + FLAGS_AT, RWF_NOWAIT);
+            blocks.set(JAVA_INT, block + FLAGS_AT, RWF_NOWAIT);
             blocks.set(JAVA_INT, block + DESCRIPTOR_AT, descriptor);
             blocks.set(JAVA_LONG, block + BUFFER_AT, read.target().address());
             blocks.set(JAVA_LONG, block + LENGTH_AT, read.target().byteSize());

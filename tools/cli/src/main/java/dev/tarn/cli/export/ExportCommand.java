@@ -3,6 +3,7 @@ package dev.tarn.cli.export;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.StateAge;
 import dev.tarn.cli.Subcommand;
@@ -33,8 +34,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -62,18 +66,33 @@ public final class ExportCommand extends Subcommand {
     @Nullable
     String batch;
 
+    @Option(
+            names = "--of-version",
+            paramLabel = "VERSION",
+            description = "A kept version in place of the current one, with its streamed writes.")
+    @Nullable
+    Long ofVersion;
+
+    @Option(
+            names = "--part",
+            paramLabel = "I/N",
+            description = "Only part I of N, so that N machines can share the work. It needs --of-version.")
+    @Nullable
+    String part;
+
     @Option(names = "--confirm", description = "End well though an Avro file lacks what a restore would need.")
     boolean confirm;
 
     @Override
     protected void run() throws IOException {
         checkUsage(() -> ExportFile.checkName(file));
+        checkUsage(this::wantedPart);
         try (TarnClient client = connect()) {
             if (batch != null) {
                 exportBatch(client, batch);
                 return;
             }
-            for (int round = 1; !exportCurrent(client, round == ROUNDS); round++) {
+            for (int round = 1; !exportCurrent(client, round == ROUNDS || ofVersion != null); round++) {
                 note("The version was retired during the export. Starting over with the current one.");
             }
         }
@@ -103,13 +122,14 @@ public final class ExportCommand extends Subcommand {
         StateAge state = StateAge.ask(client.admin(), cluster());
         long stateNanos = ElapsedClock.nowNanos()
                 - TimeUnit.MILLISECONDS.toNanos(client.admin().stateLagMs());
-        Dataset dataset = States.requireDataset(client.admin().state(), name, 0);
+        Dataset dataset = atWantedVersion(States.requireDataset(client.admin().state(), name, 0));
         Version version = Patches.floor(dataset, States.currentVersion(dataset), true);
         Exported.Builder age = age(client.admin().state(), dataset, version);
         age.getWritesBuilder().setDatasetId(dataset.getId()).setBeforeMs(0);
         age.addAllEnds(Collections.nCopies(dataset.getSpec().getPartitions(), ServerScan.UNKNOWN_END))
                 .setLossesAccepted(dataset.getLossesAccepted())
                 .setTakesEventTimes(States.mayTakeEventTimes(client.admin().state(), dataset));
+        wantedPart().ifPresent(wanted -> age.setPart(fitting(wanted, dataset)));
         try (ExportFile out = new ExportFile(file, dataset, age.build())) {
             ServerScan scan = new ServerScan(client, dataset, streamEnds(dataset), out);
             try {
@@ -139,6 +159,57 @@ public final class ExportCommand extends Subcommand {
             report(scan, dataset, rows, state, Math.min(GetReply.UNKNOWN_LAG_MS, Math.max(scan.lagMs(), stateLagMs)));
             return true;
         }
+    }
+
+    private Optional<Exported.Part> wantedPart() {
+        if (batch != null && (part != null || ofVersion != null)) {
+            throw new TarnException(ErrorCode.INVALID, "--batch goes with neither --part nor --of-version");
+        }
+        if (part == null) {
+            return Optional.empty();
+        }
+        Matcher numbers = Pattern.compile("([1-9][0-9]{0,8})/([1-9][0-9]{0,8})").matcher(part);
+        if (!numbers.matches() || Integer.parseInt(numbers.group(1)) > Integer.parseInt(numbers.group(2))) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "--part takes I/N with I from 1 to N, such as 3/16, not " + part);
+        }
+        if (ofVersion == null) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "--part needs --of-version, so that all parts are of one version. See: tarn versions " + name);
+        }
+        return Optional.of(Exported.Part.newBuilder()
+                .setNumber(Integer.parseInt(numbers.group(1)))
+                .setCount(Integer.parseInt(numbers.group(2)))
+                .setVersion(ofVersion)
+                .build());
+    }
+
+    private Exported.Part fitting(Exported.Part wanted, Dataset dataset) {
+        int partitions = dataset.getSpec().getPartitions();
+        if (wanted.getCount() > partitions) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    name + " has " + partitions + " partitions, so an export has at most that many parts");
+        }
+        return wanted;
+    }
+
+    /** The dataset as it would be if the wanted version were still its current one. */
+    private Dataset atWantedVersion(Dataset dataset) {
+        if (ofVersion == null) {
+            return dataset;
+        }
+        int index =
+                Lists.transform(dataset.getVersionsList(), Version::getNumber).indexOf(ofVersion);
+        if (index < 0) {
+            throw new TarnException(
+                    ErrorCode.NOT_FOUND, name + " keeps no version " + ofVersion + ". See: tarn versions " + name);
+        }
+        return dataset.toBuilder()
+                .clearVersions()
+                .addAllVersions(dataset.getVersionsList().subList(0, index + 1))
+                .build();
     }
 
     /** The time by the log's clock on each node that tells it, or by this machine's if none does. */

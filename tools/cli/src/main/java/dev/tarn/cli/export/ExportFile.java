@@ -70,7 +70,7 @@ public final class ExportFile implements Closeable {
         out = new BufferedOutputStream(
                 name(file).endsWith(".gz") ? new GZIPOutputStream(stored, BUFFER_BYTES) : stored, BUFFER_BYTES);
         if (backup) {
-            BackupFile.mark(States.definition(dataset), avro);
+            BackupFile.mark(States.definition(dataset), age.hasPart(), avro);
         }
         if (!isJson()) {
             ExportMark.write(age, avro);
@@ -117,6 +117,16 @@ public final class ExportFile implements Closeable {
             throw new UncheckedIOException(e);
         }
         rows += key.getContinues() ? 0 : 1;
+    }
+
+    /** Whether the partition's rows belong in this file. */
+    boolean has(int partition) {
+        return !age.hasPart()
+                || partition % age.getPart().getCount() == age.getPart().getNumber() - 1;
+    }
+
+    boolean isPart() {
+        return age.hasPart();
     }
 
     boolean isBackup() {

@@ -27,6 +27,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +37,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +82,13 @@ public final class ServerScan {
     }
 
     public void run() {
-        IntStream.range(0, dataset.getSpec().getPartitions())
+        List<Integer> partitions = IntStream.range(0, dataset.getSpec().getPartitions())
+                .filter(out::has)
                 .boxed()
+                .collect(Collectors.toCollection(ArrayList::new));
+        // Neighbouring partitions share their servers.
+        Collections.shuffle(partitions);
+        partitions.stream()
                 .gather(Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, this::export))
                 .forEach(freshAsOfNanos::accumulate);
     }
@@ -163,7 +171,7 @@ public final class ServerScan {
     }
 
     private long fetch(int partition, Spool spool) {
-        for (int round = 1; ; round++) {
+        for (int round = 1; ; ) {
             try {
                 PartitionScan scan = client.admin().scan(dataset, partition);
                 if (out.isBackup()) {
@@ -178,6 +186,8 @@ public final class ServerScan {
                         || (e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.OVERLOADED)) {
                     throw e;
                 }
+                // Servers that are busy with the other parts will have room in the end.
+                round += e.code() == ErrorCode.OVERLOADED && out.isPart() ? 0 : 1;
                 Uninterruptibles.sleepUninterruptibly(PAUSE);
             }
         }

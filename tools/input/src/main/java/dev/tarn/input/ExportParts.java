@@ -1,0 +1,56 @@
+package dev.tarn.input;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tarn.proto.Exported;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.util.List;
+
+/** Takes the files that several runs of {@code tarn export --part} have written as one export. */
+final class ExportParts {
+    private ExportParts() {}
+
+    /** Throws unless the marks are those of each part of one version, once. */
+    static Exported join(List<Exported> marks) {
+        Exported first = marks.stream().filter(Exported::hasPart).findFirst().orElseThrow();
+        if (!marks.stream().allMatch(mark -> whole(mark).equals(whole(first)))) {
+            throw refusal("are of different datasets or versions, or were cut into different numbers of parts");
+        }
+        Multiset<Integer> numbers = HashMultiset.create();
+        marks.forEach(mark -> numbers.add(mark.getPart().getNumber()));
+        for (int number = 1; number <= first.getPart().getCount(); number++) {
+            if (numbers.count(number) != 1) {
+                throw refusal((numbers.contains(number) ? "repeat" : "lack") + " part " + number + "/"
+                        + first.getPart().getCount());
+            }
+        }
+        return marks.stream().reduce(first, ExportParts::join);
+    }
+
+    /** What all parts of one export share. */
+    private static List<Object> whole(Exported mark) {
+        return List.of(
+                mark.getPart().toBuilder().clearNumber().build(),
+                mark.getWrites().getDatasetId(),
+                mark.getLossesAccepted(),
+                mark.getEndsCount());
+    }
+
+    private static Exported join(Exported one, Exported other) {
+        Exported.Builder both = (one.getAsOfMs() >= other.getAsOfMs() ? one : other).toBuilder();
+        both.getWritesBuilder()
+                .setBeforeMs(Math.min(
+                        one.getWrites().getBeforeMs(), other.getWrites().getBeforeMs()));
+        // A part has -1 for the partitions of the others.
+        for (int partition = 0; partition < both.getEndsCount(); partition++) {
+            both.setEnds(partition, Math.max(one.getEnds(partition), other.getEnds(partition)));
+        }
+        return both.build();
+    }
+
+    private static TarnException refusal(String fault) {
+        return new TarnException(
+                ErrorCode.INVALID, "The exported files " + fault + ". Give each part of one export once");
+    }
+}
