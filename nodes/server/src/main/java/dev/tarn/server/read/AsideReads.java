@@ -1,5 +1,8 @@
 package dev.tarn.server.read;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.tarn.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -34,6 +37,8 @@ final class AsideReads {
     private final Map<Owner, Backlog> backlogs = new HashMap<>();
     private final Map<Long, Long> bytesByDataset = new HashMap<>();
     private final Queue<Runnable> awaitingTurn = new ArrayDeque<>();
+    private final LoadingCache<Long, DiskAdmission> disks =
+            CacheBuilder.newBuilder().maximumSize(Quotas.MAX_DATASETS).build(CacheLoader.from(DiskAdmission::new));
     private int largeTurns;
     private long bytes;
 
@@ -56,6 +61,10 @@ final class AsideReads {
     synchronized void release(long datasetId, long size) {
         bytes -= size;
         bytesByDataset.computeIfPresent(datasetId, (_, held) -> held == size ? null : held - size);
+    }
+
+    DiskAdmission diskOf(long datasetId) {
+        return disks.getUnchecked(datasetId);
     }
 
     /** A read of the disk lane starts on this thread, if it needn't queue. */

@@ -349,6 +349,10 @@ final class BatchRead {
         return request.waitMs();
     }
 
+    int priority() {
+        return request.priority();
+    }
+
     int timeoutMs() {
         return request.timeoutMs();
     }

@@ -5,9 +5,9 @@ import java.util.function.LongSupplier;
 
 /** Gathers one reply's {@link ServerLoad}. Each method counts the time since the last call. */
 final class LoadReport {
-    private final int cutoff;
-    private final boolean ofPrefix;
     private final LongSupplier clock;
+    private int cutoff;
+    private boolean ofPrefix;
     private long lapNanos;
     private long queueNanos;
     private long diskNanos;
@@ -18,6 +18,13 @@ final class LoadReport {
         this.queueNanos = queueNanos;
         this.clock = clock;
         lapNanos = clock.getAsLong();
+    }
+
+    /** Takes on a cutoff for the whole dataset, if that is higher. */
+    LoadReport withCutoff(int other) {
+        ofPrefix &= cutoff > other;
+        cutoff = Math.max(cutoff, other);
+        return this;
     }
 
     void waitedInQueue() {

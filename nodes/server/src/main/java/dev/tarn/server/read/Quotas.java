@@ -14,7 +14,7 @@ import java.util.Map;
 final class Quotas {
     private static final double BURST_MS = 1000;
     private static final double DEBT_MS_PER_HALVING = 60;
-    private static final int MAX_DATASETS = 10_000;
+    static final int MAX_DATASETS = 10_000;
 
     private final Map<Long, Debt> debts = CacheBuilder.newBuilder()
             .maximumSize(MAX_DATASETS)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElseGet;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.get.ShedException;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.server.replica.Catalog;
@@ -216,14 +217,19 @@ public final class ReadService implements GetService {
         private final long datasetId;
         private final long deadlineMs;
         private final long charge;
-        private final @Nullable LoadReport load;
+        private final int priority;
+        private final int timeoutMs;
+        private final long queuedNanos = loop.nowNanos();
+        private @Nullable LoadReport load;
 
         Aside(BatchRead read) {
             request = read.withdraw();
             exchange = read.exchange();
             load = read.load;
             datasetId = read.dataset().getId();
-            deadlineMs = loop.nowMs() + read.timeoutMs();
+            priority = read.priority();
+            timeoutMs = read.timeoutMs();
+            deadlineMs = loop.nowMs() + timeoutMs;
             charge = (long) request.readableBytes() + ASIDE_OVERHEAD_BYTES;
             if (!asideReads.reserve(datasetId, charge)) {
                 throw shed("Too many reads of the dataset are waiting");
@@ -236,7 +242,8 @@ public final class ReadService implements GetService {
                 group.startNanos = startNanos;
                 group.lane = lane;
                 try {
-                    fetch(group, () -> end(group, done));
+                    Runnable end = () -> end(group, done);
+                    fetch(group, lane == Lane.DISK ? admitToDisk(end) : end);
                 } catch (Postponed e) {
                     clear(group, done);
                     answer(e.lane, startNanos);
@@ -246,6 +253,22 @@ public final class ReadService implements GetService {
                     asideReads.release(datasetId, charge);
                 }
             });
+        }
+
+        /** Throws if the read is shed. Otherwise returns the task, which now also counts the disk's time. */
+        private Runnable admitToDisk(Runnable fetched) {
+            DiskAdmission disk = asideReads.diskOf(datasetId);
+            long nowNanos = loop.nowNanos();
+            try {
+                load = disk.admit(priority, timeoutMs, load, nowNanos - queuedNanos, nowNanos);
+            } catch (ShedException e) {
+                meters.shed.increment();
+                throw e;
+            }
+            return () -> {
+                fetched.run();
+                disk.onFetched(loop.nowNanos() - nowNanos);
+            };
         }
 
         private void fetch(ReadGroup group, Runnable then) {
