@@ -38,6 +38,11 @@ class ReaderJarIT {
     }
 
     @Test
+    void theyUseNothingThatTheOldestSharedLibrariesLack() throws IOException {
+        assertThat(new MissingMembers(besideOldest("java-jar", "push-jar", "embedded-jar")).find()).isEmpty();
+    }
+
+    @Test
     void aServiceReadsWithSevenJarsAloneOrBesideItsOwnNettyKafkaAndProtobuf(@TempDir Path dir) throws IOException {
         Path rows = Files.write(
                 dir.resolve("people.jsonl"),

@@ -265,7 +265,7 @@ final class Appender implements AutoCloseable {
 
     private static TarnException notSent(ErrorCode code, Exception cause) {
         String why = cause instanceof RetriableException
-                ? "no broker answered in time, or the topic doesn't exist"
+                ? "no log node answered in time. They are down, out of reach or overloaded, or the dataset or push is gone"
                 : cause.getMessage();
         String hint = code == ErrorCode.FORBIDDEN ? "the user lacks the write right on the dataset. " : "";
         return new TarnException(code, "The log did not take the write: " + hint + why, cause);

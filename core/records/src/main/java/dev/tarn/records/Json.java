@@ -1,5 +1,8 @@
 package dev.tarn.records;
 
+import com.google.common.base.Enums;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -36,16 +39,14 @@ public final class Json {
     private static final long MAX_WRITTEN_BYTES =
             Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 6);
 
-    private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+    private static final ObjectMapper MAPPER = JsonMapper.builder(writingWholeCharacters()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(Limits.NESTING_DEPTH + ENVELOPE_DEPTH)
                             .maxStringLength(Limits.REQUEST_BYTES)
-                            .maxTokenCount(MAX_TOKENS)
                             .build())
                     .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
                     .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
                     .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-                    .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
                     .build())
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
@@ -57,6 +58,13 @@ public final class Json {
     }
 
     private Json() {}
+
+    /** An application may have Jackson 2.17, which lacks the feature, and escapes such characters instead. */
+    private static JsonFactoryBuilder writingWholeCharacters() {
+        JsonFactoryBuilder factory = new JsonFactoryBuilder();
+        Enums.getIfPresent(JsonWriteFeature.class, "COMBINE_UNICODE_SURROGATES_IN_UTF8").toJavaUtil().ifPresent(factory::enable);
+        return factory;
+    }
 
     public static JsonNode parse(String text) {
         return parse(text.getBytes(StandardCharsets.UTF_8));
@@ -116,12 +124,20 @@ public final class Json {
         return message.replaceAll("(?s)( for `| \\(bound as| \\(start marker| \\(for \\w+ starting).*", "");
     }
 
-    /** Short numbers stay doubles, which hold them exactly, are fast, and keep the sign of -0.0. */
+    /** Short numbers stay doubles, which hold them exactly, are fast, and keep the sign of -0.0. It also counts tokens. */
     private static final class ExactNumbers extends JsonParserDelegate {
         private static final int DOUBLE_DIGITS = 15;
 
+        private long tokens;
+
         ExactNumbers(JsonParser parser) {
             super(parser);
+        }
+
+        @Override
+        public JsonToken nextToken() throws IOException {
+            Limits.check("The JSON's count of tokens", ++tokens, MAX_TOKENS);
+            return super.nextToken();
         }
 
         @Override

@@ -1,5 +1,7 @@
 package dev.tarn.cli;
 
+import com.google.common.base.Ascii;
+import dev.tarn.protocol.get.GetReply;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -41,6 +43,11 @@ public final class Listing {
         return Output.object().set(name, rows);
     }
 
+    /** For one table among several. */
+    public String titled() {
+        return isEmpty() ? toString() : Ascii.toUpperCase(name.charAt(0)) + name.substring(1) + ":\n" + this;
+    }
+
     @Override
     public String toString() {
         if (isEmpty()) {
@@ -49,7 +56,7 @@ public final class Listing {
         List<List<String>> lines = new ArrayList<>();
         lines.add(columns.stream().map(Listing::heading).toList());
         rows.forEach(row ->
-                lines.add(columns.stream().map(column -> cell(row.path(column))).toList()));
+                lines.add(columns.stream().map(column -> cell(column, row.path(column))).toList()));
         return align(lines);
     }
 
@@ -72,10 +79,19 @@ public final class Listing {
     }
 
     private static String heading(String field) {
-        return field.replace('_', ' ').toUpperCase(Locale.ROOT);
+        return field.replaceFirst("_(micros|ms)$", "").replace('_', ' ').toUpperCase(Locale.ROOT);
     }
 
-    private static String cell(JsonNode value) {
+    private static String cell(String column, JsonNode value) {
+        if (value.isNumber() && column.endsWith("bytes")) {
+            return Output.size(value.asLong());
+        }
+        if (value.isNumber() && column.endsWith("_micros")) {
+            return Output.time(value.asDouble() / 1000);
+        }
+        if (value.isNumber() && column.endsWith("_ms")) {
+            return value.asLong() == GetReply.UNKNOWN_LAG_MS ? "unknown" : Output.time(value.asDouble());
+        }
         if (value.isBoolean()) {
             return value.asBoolean() ? "yes" : "no";
         }

@@ -1,5 +1,8 @@
 package dev.tarn.cli;
 
+import java.util.List;
+import java.math.MathContext;
+import java.math.BigDecimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +15,9 @@ import java.io.PrintWriter;
 
 /** What commands print with. */
 public final class Output {
+    private static final MathContext THREE_DIGITS = new MathContext(3);
+    private static final List<String> SIZES = List.of("B", "KB", "MB", "GB", "TB", "PB");
+
     private Output() {}
 
     public static ObjectNode object() {
@@ -28,6 +34,25 @@ public final class Output {
     /** Such as "1 row" or "1,200 rows". */
     public static String count(long number, String noun) {
         return "%,d %s%s".formatted(number, noun, number == 1 ? "" : "s");
+    }
+
+    /** In powers of 1,000, such as "950 B" or "1.23 GB". */
+    static String size(long bytes) {
+        BigDecimal rounded = new BigDecimal(bytes, THREE_DIGITS);
+        int unit = Math.min((rounded.precision() - rounded.scale() - 1) / 3, SIZES.size() - 1);
+        return plain(rounded.movePointLeft(3 * unit)) + " " + SIZES.get(unit);
+    }
+
+    /** Such as "0.25 ms" or "12.5 s". */
+    static String time(double ms) {
+        if (ms < 1000) {
+            return plain(BigDecimal.valueOf(ms)) + " ms";
+        }
+        return ms < 600_000 ? plain(BigDecimal.valueOf(ms / 1000)) + " s" : Math.round(ms / 60_000) + " min";
+    }
+
+    private static String plain(BigDecimal number) {
+        return number.round(THREE_DIGITS).stripTrailingZeros().toPlainString();
     }
 
     /** JSON is UTF-8 whatever the locale. */

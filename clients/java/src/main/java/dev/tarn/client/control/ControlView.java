@@ -88,7 +88,8 @@ public final class ControlView {
         TarnException cause = follower.lastFailure().orElse(null);
         return new TarnException(
                 cause == null ? ErrorCode.UNAVAILABLE : cause.code(),
-                "No server or controller of the cluster gave its state. Is the cluster up?"
+                "No server or controller of the cluster gave its state in time. The cluster is down or out of"
+ + " reach, or it or this machine is overloaded."
                         + (cause == null ? "" : " The last failure was: " + cause.getMessage()),
                 cause);
     }

@@ -73,7 +73,7 @@ public final class StatusCommand extends Subcommand {
                 document,
                 dataset + " is at version " + status.version() + "."
                         + refusal.map(cause -> "\n" + cause).orElse("") + "\n\n"
-                        + (troubles.isEmpty() ? "" : troubles + "\n\n") + replicas);
+                        + (troubles.isEmpty() ? "" : troubles.titled() + "\n\n") + replicas.titled());
     }
 
     private void showOverview(JsonNode overview) {
@@ -116,7 +116,7 @@ public final class StatusCommand extends Subcommand {
         print(
                 overview,
                 Stream.concat(always, ifAny.filter(listing -> !listing.isEmpty()))
-                        .map(Listing::toString)
+                        .map(Listing::titled)
                         .collect(Collectors.joining("\n\n")));
     }
 
