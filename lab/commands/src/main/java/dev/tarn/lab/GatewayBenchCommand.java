@@ -1,5 +1,7 @@
 package dev.tarn.lab;
 
+import dev.tarn.bench.gateway.GatewayRates;
+import dev.tarn.cli.Listing;
 import static java.util.stream.Collectors.joining;
 
 import dev.tarn.bench.gateway.GatewayBench;
@@ -25,10 +27,19 @@ final class GatewayBenchCommand extends Subcommand {
             description = "For each of 42 timings, and again to warm up. Default: 2.")
     private int seconds = 2;
 
+    @Option(names = "--rates", description = "Measure requests a second and their CPU beside Valkey's, on 32 connections.")
+    private boolean rates;
+
     @Override
     protected void run() throws IOException {
         if (seconds < 1) {
             throw wrongUsage("--seconds must be at least 1");
+        }
+        if (rates) {
+            GatewayRates bench = new GatewayRates(BenchCommand.throwawayCluster(Layout.onFreePorts(1, 1), false), Duration.ofSeconds(seconds));
+            Listing table = new Listing("rates", "shape", "port", "requests_per_second", "cpu_micros", "server_cpu_micros").addAll(Output.of(bench.run()));
+            print(table.document(), table);
+            return;
         }
         List<Row> rows = new GatewayBench(BenchCommand.throwawayCluster(Layout.onFreePorts(1), false))
                 .run(Duration.ofSeconds(seconds), this::note);

@@ -1,5 +1,7 @@
 package dev.tarn.bench.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.Arrays;
 import static dev.tarn.bench.gateway.GatewayBench.FIELD;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
@@ -34,6 +36,38 @@ final class Caller implements Closeable {
     }
 
     long http(Call call, String dataset, List<String> keys) throws IOException {
+        return discard(sendOverHttp(httpRequest(call, dataset, keys)));
+    }
+
+    /** The answer must fit the scratch buffer, and end with these values. */
+    void expectOverHttp(byte[] request, List<byte[]> values) throws IOException {
+        int end = (int) discard(sendOverHttp(request)) - "]}".length();
+        for (byte[] value : values.reversed()) {
+            requireInScratch(value, end - value.length, end);
+            end -= value.length + ",".length();
+        }
+    }
+
+    void expectOverRedis(byte[] request, List<byte[]> values) throws IOException {
+        send(request);
+        expect("*" + values.size());
+        for (byte[] value : values) {
+            requireInScratch(value, 0, (int) discardString());
+        }
+    }
+
+    void set(String key, byte[] value) throws IOException {
+        send(command("SET", key, new String(value, ISO_8859_1)).getBytes(ISO_8859_1));
+        expect("+OK");
+    }
+
+    private void requireInScratch(byte[] value, int start, int end) throws IOException {
+        if (start < 0 || !Arrays.equals(value, 0, value.length, scratch, start, end)) {
+            throw new IOException("An answer has a wrong value");
+        }
+    }
+
+    static byte[] httpRequest(Call call, String dataset, List<String> keys) {
         String keyArray = keys.stream().collect(joining("\",\"", "[\"", "\"]"));
         String body = switch (call) {
             case GET -> "{\"keys\":" + keyArray + "}";
@@ -43,8 +77,13 @@ final class Caller implements Closeable {
                         .map(key -> "{\"key\":\"" + key + "\",\"set\":{\"" + FIELD + "\":2}}")
                         .collect(joining(",", "{\"writes\":[", "]}"));
         };
-        send("POST /v1/datasets/" + dataset + (call == Call.SET ? "/write" : "/get")
-                + " HTTP/1.1\r\nhost: localhost\r\n" + CONTENT_LENGTH + body.length() + "\r\n\r\n" + body);
+        return ("POST /v1/datasets/" + dataset + (call == Call.SET ? "/write" : "/get")
+                + " HTTP/1.1\r\nhost: localhost\r\n" + CONTENT_LENGTH + body.length() + "\r\n\r\n" + body).getBytes(US_ASCII);
+    }
+
+    /** Returns the length of the answer's body. */
+    private int sendOverHttp(byte[] request) throws IOException {
+        send(request);
         expect("HTTP/1.1 200");
         int length = 0;
         for (String header = readLine(); !header.isEmpty(); header = readLine()) {
@@ -53,14 +92,13 @@ final class Caller implements Closeable {
                         header.substring(CONTENT_LENGTH.length()).trim());
             }
         }
-        return discard(length);
+        return length;
     }
 
     /** A field's commands are pipelined, one for each key. */
-    long redis(Call call, String dataset, List<String> keys) throws IOException {
+    static byte[] redisRequest(Call call, String dataset, List<String> keys) {
         List<String> names = keys.stream().map(key -> dataset + ":" + key).toList();
-        send(
-                switch (call) {
+        String commands = switch (call) {
                     case GET ->
                         command(Stream.concat(Stream.of("MGET"), names.stream()).toArray(String[]::new));
                     case SELECT ->
@@ -69,7 +107,12 @@ final class Caller implements Closeable {
                         names.stream()
                                 .map(name -> command("HSET", name, FIELD, "2"))
                                 .collect(joining());
-                });
+                };
+        return commands.getBytes(US_ASCII);
+    }
+
+    long redis(Call call, String dataset, List<String> keys) throws IOException {
+        send(redisRequest(call, dataset, keys));
         long bytes = 0;
         for (int left = call == Call.GET ? Integer.parseInt(expect("*")) : keys.size(); left > 0; left--) {
             bytes += call == Call.SET ? expect(":").length() : discardString();
@@ -99,8 +142,8 @@ final class Caller implements Closeable {
         socket.close();
     }
 
-    private void send(String request) throws IOException {
-        socket.getOutputStream().write(request.getBytes(US_ASCII));
+    private void send(byte[] request) throws IOException {
+        socket.getOutputStream().write(request);
     }
 
     /** The rest of a line. */
