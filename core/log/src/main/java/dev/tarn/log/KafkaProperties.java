@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import java.util.regex.Pattern;
 import com.google.common.collect.Maps;
 import java.util.Map;
 import org.apache.kafka.common.KafkaException;
@@ -9,8 +10,7 @@ import org.apache.kafka.common.config.ConfigDef;
 /** A user's properties name Kafka's classes, such as its login modules, and the jars for applications rename those. */
 final class KafkaProperties {
     private static final String ACTUAL = KafkaException.class.getPackageName() + ".";
-    /** In pieces, or the build would rename it too. */
-    private static final String WRITTEN = String.join(".", "org", "apache", "kafka", "common", "");
+    private static final Pattern WRITTEN = Pattern.compile("(?<![\\w.])org[.]apache[.]kafka[.]common[.]");
 
     private KafkaProperties() {}
 
@@ -21,6 +21,6 @@ final class KafkaProperties {
     }
 
     private static Map<String, Object> renamed(Map<String, ?> properties) {
-        return Maps.transformValues(properties, value -> value.toString().replace(WRITTEN, ACTUAL));
+        return Maps.transformValues(properties, value -> WRITTEN.matcher(value.toString()).replaceAll(ACTUAL));
     }
 }

@@ -45,6 +45,9 @@ public final class Output {
 
     /** Such as "0.25 ms" or "12.5 s". */
     static String time(double ms) {
+        if (ms > 0 && ms < 0.1) {
+            return plain(BigDecimal.valueOf(ms * 1000)) + " µs";
+        }
         if (ms < 1000) {
             return plain(BigDecimal.valueOf(ms)) + " ms";
         }

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 
 /** Reads as fast as many connections can, through a gateway's two ports and from Valkey. Every value is compared. */
 public final class GatewayRates {
-    private static final int KEYS = 10_000;
+    private static final int DATASET_KB = 150_000;
     private static final int CONNECTIONS = 32;
     private static final int REQUESTS = 20_000;
 
@@ -79,16 +79,17 @@ public final class GatewayRates {
 
     private Data fill(boolean records, int kb, int valkeyPort) throws IOException {
         String name = (records ? "records-" : "bytes-") + kb + "KB";
+        int keys = DATASET_KB / kb;
         RecordCorpus corpus = new RecordCorpus(kb * 1024, 128, 1);
         try (TarnTarget target = new TarnTarget(cluster.config(), gateway.region(), name, 0, List.of())) {
             if (records) {
-                corpus.load(target, KEYS, false);
+                corpus.load(target, keys, false);
             } else {
                 target.create(0);
-                target.push(KEYS, number -> corpus.value(number, 1), false);
+                target.push(keys, number -> corpus.value(number, 1), false);
             }
         }
-        List<byte[]> stored = IntStream.range(0, KEYS).mapToObj(key -> corpus.value(key, 1)).toList();
+        List<byte[]> stored = IntStream.range(0, keys).mapToObj(key -> corpus.value(key, 1)).toList();
         List<byte[]> json = stored.stream()
                 .map(value -> records
                         ? corpus.codec().values().reader().toJson(value)
@@ -96,7 +97,7 @@ public final class GatewayRates {
                 .toList();
         Data data = new Data(name, records ? json : stored, json);
         try (Caller valkey = new Caller(gateway, valkeyPort)) {
-            for (int key = 0; key < KEYS; key++) {
+            for (int key = 0; key < keys; key++) {
                 valkey.set(name + ":" + text(key), data.redis.get(key));
             }
         }
@@ -109,7 +110,7 @@ public final class GatewayRates {
         List<Request> http = new ArrayList<>();
         for (int i = 0; i < REQUESTS / Math.sqrt(keys); i++) {
             // By Zipf's law, without a key twice.
-            List<Integer> chosen = random.doubles().mapToInt(share -> (int) Math.pow(KEYS, share)).distinct().limit(keys).boxed().toList();
+            List<Integer> chosen = random.doubles().mapToInt(share -> (int) Math.pow(data.redis.size(), share)).distinct().limit(keys).boxed().toList();
             List<String> names = chosen.stream().map(GatewayRates::text).toList();
             redis.add(new Request(Caller.redisRequest(GatewayBench.Call.GET, data.name, names), chosen.stream().map(data.redis::get).toList()));
             http.add(new Request(Caller.httpRequest(GatewayBench.Call.GET, data.name, names), chosen.stream().map(data.json::get).toList()));
