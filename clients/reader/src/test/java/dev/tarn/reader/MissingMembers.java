@@ -28,7 +28,9 @@ final class MissingMembers {
             try (ZipFile jar = new ZipFile(path)) {
                 for (ZipEntry entry : Collections.list(jar.entries())) {
                     if (entry.getName().endsWith(".class")) {
-                        classes.put(entry.getName().replace(".class", ""), ClassFile.of().parse(jar.getInputStream(entry).readAllBytes()));
+                        classes.put(
+                                entry.getName().replace(".class", ""),
+                                ClassFile.of().parse(jar.getInputStream(entry).readAllBytes()));
                     }
                 }
             }
@@ -42,7 +44,9 @@ final class MissingMembers {
                 continue;
             }
             for (PoolEntry entry : classes.get(user).constantPool()) {
-                if (entry instanceof MemberRefEntry member && member.owner().asInternalName().matches(SHARED) && !has(member.owner(), member)) {
+                if (entry instanceof MemberRefEntry member
+                        && member.owner().asInternalName().matches(SHARED)
+                        && !has(member.owner(), member)) {
                     missing.add(user + " needs " + member.owner().asInternalName() + "." + member.name());
                 }
             }
@@ -53,7 +57,8 @@ final class MissingMembers {
     private boolean has(ClassEntry owner, MemberRefEntry member) throws IOException {
         ClassModel type = classes.get(owner.asInternalName());
         if (type == null) {
-            try (InputStream ofJdk = ClassLoader.getPlatformClassLoader().getResourceAsStream(owner.asInternalName() + ".class")) {
+            try (InputStream ofJdk =
+                    ClassLoader.getPlatformClassLoader().getResourceAsStream(owner.asInternalName() + ".class")) {
                 if (ofJdk == null) {
                     return false;
                 }
@@ -61,7 +66,8 @@ final class MissingMembers {
             }
         }
         String wanted = member.name() + " " + member.type();
-        boolean found = type.methods().stream().anyMatch(own -> wanted.equals(own.methodName() + " " + own.methodType()))
+        boolean found = type.methods().stream()
+                        .anyMatch(own -> wanted.equals(own.methodName() + " " + own.methodType()))
                 || type.fields().stream().anyMatch(own -> wanted.equals(own.fieldName() + " " + own.fieldType()));
         List<ClassEntry> parents = new ArrayList<>(type.interfaces());
         type.superclass().ifPresent(parents::add);

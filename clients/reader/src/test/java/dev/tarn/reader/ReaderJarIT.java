@@ -39,7 +39,8 @@ class ReaderJarIT {
 
     @Test
     void theyUseNothingThatTheOldestSharedLibrariesLack() throws IOException {
-        assertThat(new MissingMembers(besideOldest("java-jar", "push-jar", "embedded-jar")).find()).isEmpty();
+        assertThat(new MissingMembers(besideOldest("java-jar", "push-jar", "embedded-jar")).find())
+                .isEmpty();
     }
 
     @Test

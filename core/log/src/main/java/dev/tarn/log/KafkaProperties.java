@@ -1,8 +1,8 @@
 package dev.tarn.log;
 
-import java.util.regex.Pattern;
 import com.google.common.collect.Maps;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
@@ -21,6 +21,7 @@ final class KafkaProperties {
     }
 
     private static Map<String, Object> renamed(Map<String, ?> properties) {
-        return Maps.transformValues(properties, value -> WRITTEN.matcher(value.toString()).replaceAll(ACTUAL));
+        return Maps.transformValues(
+                properties, value -> WRITTEN.matcher(value.toString()).replaceAll(ACTUAL));
     }
 }

@@ -1,12 +1,10 @@
 package dev.tarn.records;
 
-import com.google.common.base.Enums;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
@@ -19,6 +17,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.base.Enums;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -38,6 +37,8 @@ public final class Json {
     /** JSON repeats the names of fields, so it can be a thousand times the size of its value. */
     private static final long MAX_WRITTEN_BYTES =
             Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 6);
+
+    private static final int MIN_BYPASSING_BYTES = 128;
 
     private static final ObjectMapper MAPPER = JsonMapper.builder(writingWholeCharacters()
                     .streamReadConstraints(StreamReadConstraints.builder()
@@ -62,7 +63,9 @@ public final class Json {
     /** An application may have Jackson 2.17, which lacks the feature, and escapes such characters instead. */
     private static JsonFactoryBuilder writingWholeCharacters() {
         JsonFactoryBuilder factory = new JsonFactoryBuilder();
-        Enums.getIfPresent(JsonWriteFeature.class, "COMBINE_UNICODE_SURROGATES_IN_UTF8").toJavaUtil().ifPresent(factory::enable);
+        Enums.getIfPresent(JsonWriteFeature.class, "COMBINE_UNICODE_SURROGATES_IN_UTF8")
+                .toJavaUtil()
+                .ifPresent(factory::enable);
         return factory;
     }
 
@@ -117,6 +120,18 @@ public final class Json {
             content.writeTo(json);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Writes what is JSON already. Jackson would copy a long text by the character. */
+    public static void writeRaw(byte[] utf8, JsonGenerator json) throws IOException {
+        if (json.getOutputTarget() instanceof OutputStream out && utf8.length >= MIN_BYPASSING_BYTES) {
+            // The empty value brings the comma that may be due.
+            json.writeRawValue("");
+            json.flush();
+            out.write(utf8);
+        } else {
+            json.writeRawValue(new String(utf8, StandardCharsets.UTF_8));
         }
     }
 

@@ -3,7 +3,6 @@ package dev.tarn.records;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.UTF8JsonGenerator;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -14,7 +13,6 @@ final class JsonWriter {
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
     private static final int FLOATS_AT_ONCE = 256;
-    private static final int MIN_BYPASSING_CHARS = 128;
 
     private JsonWriter() {}
 
@@ -117,19 +115,7 @@ final class JsonWriter {
                     text.append('"').append(value).append("\",");
                 }
             }
-            writeRawValue(text.substring(0, text.length() - 1), json);
-        }
-    }
-
-    /** Jackson would copy a long text by the character. */
-    private static void writeRawValue(String ascii, JsonGenerator json) throws IOException {
-        if (json.getOutputTarget() instanceof OutputStream out && ascii.length() >= MIN_BYPASSING_CHARS) {
-            // The empty value brings the comma that may be due.
-            json.writeRawValue("");
-            json.flush();
-            out.write(ascii.getBytes(StandardCharsets.ISO_8859_1));
-        } else {
-            json.writeRawValue(ascii);
+            Json.writeRaw(text.substring(0, text.length() - 1).getBytes(StandardCharsets.ISO_8859_1), json);
         }
     }
 

@@ -20,6 +20,8 @@ public final class ValueReader {
     private final Schemas schemas;
     private final Supplier<Schema> reader;
     private final PerSchema<Plan> plans;
+    private final Supplier<Boolean> hasLists =
+            Suppliers.memoize(() -> Types.all(schema()).stream().anyMatch(type -> type.getType() == Schema.Type.ARRAY));
 
     /**
      * @param reader comes late, because a dataset may have no schema
@@ -34,6 +36,10 @@ public final class ValueReader {
     /** Of the records that it gives. */
     public Schema schema() {
         return reader.get();
+    }
+
+    public boolean hasLists() {
+        return !schemas.isBytes() && hasLists.get();
     }
 
     public GenericRecord toRecord(byte[] value) {

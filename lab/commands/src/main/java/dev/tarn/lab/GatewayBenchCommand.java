@@ -1,11 +1,11 @@
 package dev.tarn.lab;
 
-import dev.tarn.bench.gateway.GatewayRates;
-import dev.tarn.cli.Listing;
 import static java.util.stream.Collectors.joining;
 
 import dev.tarn.bench.gateway.GatewayBench;
 import dev.tarn.bench.gateway.GatewayBench.Row;
+import dev.tarn.bench.gateway.GatewayRates;
+import dev.tarn.cli.Listing;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.local.Layout;
@@ -27,7 +27,9 @@ final class GatewayBenchCommand extends Subcommand {
             description = "For each of 42 timings, and again to warm up. Default: 2.")
     private int seconds = 2;
 
-    @Option(names = "--rates", description = "Measure requests a second and their CPU beside Valkey's, on 32 connections.")
+    @Option(
+            names = "--rates",
+            description = "Measure requests a second and their CPU beside Valkey's, on 32 connections.")
     private boolean rates;
 
     @Override
@@ -36,8 +38,11 @@ final class GatewayBenchCommand extends Subcommand {
             throw wrongUsage("--seconds must be at least 1");
         }
         if (rates) {
-            GatewayRates bench = new GatewayRates(BenchCommand.throwawayCluster(Layout.onFreePorts(1, 1), false), Duration.ofSeconds(seconds));
-            Listing table = new Listing("rates", "shape", "port", "requests_per_second", "cpu_micros", "server_cpu_micros").addAll(Output.of(bench.run()));
+            GatewayRates bench = new GatewayRates(
+                    BenchCommand.throwawayCluster(Layout.onFreePorts(1, 1), false), Duration.ofSeconds(seconds));
+            Listing table = new Listing(
+                            "rates", "shape", "port", "requests_per_second", "cpu_micros", "server_cpu_micros")
+                    .addAll(Output.of(bench.run()));
             print(table.document(), table);
             return;
         }

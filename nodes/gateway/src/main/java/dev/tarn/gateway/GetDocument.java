@@ -98,8 +98,11 @@ public final class GetDocument implements Json.Content {
         start(result, options, json);
         json.writeArrayFieldStart("values");
         for (byte[] value : result.values()) {
+            byte[] kept = value == null ? null : RenderedValues.SHARED.jsonOf(reader, value);
             if (value == null) {
                 json.writeNull();
+            } else if (kept != null) {
+                Json.writeRaw(kept, json);
             } else {
                 reader.writeJson(value, json);
             }

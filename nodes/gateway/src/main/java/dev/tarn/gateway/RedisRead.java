@@ -240,9 +240,11 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
     /** JSON can be far larger than a stored row, so it is rendered only into the reply, whose limit stops it. */
     private static @Nullable Object whole(Found found) {
         byte[] value = found.value();
-        return value == null || found.isBytes()
-                ? value
-                : (Json.Content) json -> found.reader().writeJson(value, json);
+        if (value == null || found.isBytes()) {
+            return value;
+        }
+        byte[] kept = RenderedValues.SHARED.jsonOf(found.reader(), value);
+        return kept != null ? kept : (Json.Content) json -> found.reader().writeJson(value, json);
     }
 
     /** Null fields are left out, as a hash has none. Strings lose their JSON quotes, and bytes their base64. */

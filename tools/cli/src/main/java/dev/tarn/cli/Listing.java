@@ -1,12 +1,12 @@
 package dev.tarn.cli;
 
-import com.google.common.base.Ascii;
-import dev.tarn.protocol.get.GetReply;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import dev.tarn.protocol.get.GetReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -55,8 +55,8 @@ public final class Listing {
         }
         List<List<String>> lines = new ArrayList<>();
         lines.add(columns.stream().map(Listing::heading).toList());
-        rows.forEach(row ->
-                lines.add(columns.stream().map(column -> cell(column, row.path(column))).toList()));
+        rows.forEach(row -> lines.add(
+                columns.stream().map(column -> cell(column, row.path(column))).toList()));
         return align(lines);
     }
 

@@ -89,7 +89,7 @@ public final class ControlView {
         return new TarnException(
                 cause == null ? ErrorCode.UNAVAILABLE : cause.code(),
                 "No server or controller of the cluster gave its state in time. The cluster is down or out of"
- + " reach, or it or this machine is overloaded."
+                        + " reach, or it or this machine is overloaded."
                         + (cause == null ? "" : " The last failure was: " + cause.getMessage()),
                 cause);
     }

@@ -1,8 +1,7 @@
 package dev.tarn.bench.gateway;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.Arrays;
 import static dev.tarn.bench.gateway.GatewayBench.FIELD;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 
@@ -14,6 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -78,7 +78,8 @@ final class Caller implements Closeable {
                         .collect(joining(",", "{\"writes\":[", "]}"));
         };
         return ("POST /v1/datasets/" + dataset + (call == Call.SET ? "/write" : "/get")
-                + " HTTP/1.1\r\nhost: localhost\r\n" + CONTENT_LENGTH + body.length() + "\r\n\r\n" + body).getBytes(US_ASCII);
+                        + " HTTP/1.1\r\nhost: localhost\r\n" + CONTENT_LENGTH + body.length() + "\r\n\r\n" + body)
+                .getBytes(US_ASCII);
     }
 
     /** Returns the length of the answer's body. */
@@ -99,15 +100,12 @@ final class Caller implements Closeable {
     static byte[] redisRequest(Call call, String dataset, List<String> keys) {
         List<String> names = keys.stream().map(key -> dataset + ":" + key).toList();
         String commands = switch (call) {
-                    case GET ->
-                        command(Stream.concat(Stream.of("MGET"), names.stream()).toArray(String[]::new));
-                    case SELECT ->
-                        names.stream().map(name -> command("HGET", name, FIELD)).collect(joining());
-                    case SET ->
-                        names.stream()
-                                .map(name -> command("HSET", name, FIELD, "2"))
-                                .collect(joining());
-                };
+            case GET -> command(Stream.concat(Stream.of("MGET"), names.stream()).toArray(String[]::new));
+            case SELECT ->
+                names.stream().map(name -> command("HGET", name, FIELD)).collect(joining());
+            case SET ->
+                names.stream().map(name -> command("HSET", name, FIELD, "2")).collect(joining());
+        };
         return commands.getBytes(US_ASCII);
     }
 

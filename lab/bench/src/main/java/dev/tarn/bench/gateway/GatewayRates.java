@@ -58,7 +58,8 @@ public final class GatewayRates {
         try (ServerSocket free = new ServerSocket(0)) {
             port = free.getLocalPort();
         }
-        Process valkey = new ProcessBuilder("" + ValkeyProgram.find(), "--bind", gateway.host(), "--port", "" + port, "--save", "")
+        Process valkey = new ProcessBuilder(
+                        "" + ValkeyProgram.find(), "--bind", gateway.host(), "--port", "" + port, "--save", "")
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
         Runtime.getRuntime().addShutdownHook(new Thread(valkey::destroy));
@@ -89,7 +90,8 @@ public final class GatewayRates {
                 target.push(keys, number -> corpus.value(number, 1), false);
             }
         }
-        List<byte[]> stored = IntStream.range(0, keys).mapToObj(key -> corpus.value(key, 1)).toList();
+        List<byte[]> stored =
+                IntStream.range(0, keys).mapToObj(key -> corpus.value(key, 1)).toList();
         List<byte[]> json = stored.stream()
                 .map(value -> records
                         ? corpus.codec().values().reader().toJson(value)
@@ -110,10 +112,19 @@ public final class GatewayRates {
         List<Request> http = new ArrayList<>();
         for (int i = 0; i < REQUESTS / Math.sqrt(keys); i++) {
             // By Zipf's law, without a key twice.
-            List<Integer> chosen = random.doubles().mapToInt(share -> (int) Math.pow(data.redis.size(), share)).distinct().limit(keys).boxed().toList();
+            List<Integer> chosen = random.doubles()
+                    .mapToInt(share -> (int) Math.pow(data.redis.size(), share))
+                    .distinct()
+                    .limit(keys)
+                    .boxed()
+                    .toList();
             List<String> names = chosen.stream().map(GatewayRates::text).toList();
-            redis.add(new Request(Caller.redisRequest(GatewayBench.Call.GET, data.name, names), chosen.stream().map(data.redis::get).toList()));
-            http.add(new Request(Caller.httpRequest(GatewayBench.Call.GET, data.name, names), chosen.stream().map(data.json::get).toList()));
+            redis.add(new Request(
+                    Caller.redisRequest(GatewayBench.Call.GET, data.name, names),
+                    chosen.stream().map(data.redis::get).toList()));
+            http.add(new Request(
+                    Caller.httpRequest(GatewayBench.Call.GET, data.name, names),
+                    chosen.stream().map(data.json::get).toList()));
         }
         String shape = keys + " of " + data.name;
         return List.of(
@@ -126,13 +137,18 @@ public final class GatewayRates {
         long ownBefore = cpuNanos.getAsLong();
         long serverBefore = cpuNanos(Role.SERVER);
         long end = System.nanoTime() + each.toNanos();
-        List<CompletableFuture<Long>> callers = Stream.generate(
-                        () -> CompletableFuture.supplyAsync(() -> call(port, requests, end), task -> new Thread(task).start()))
+        List<CompletableFuture<Long>> callers = Stream.generate(() -> CompletableFuture.supplyAsync(
+                        () -> call(port, requests, end), task -> new Thread(task).start()))
                 .limit(CONNECTIONS)
                 .toList();
         long done = callers.stream().mapToLong(TarnClient::await).sum();
         long serverNanos = name.equals("Valkey") ? 0 : cpuNanos(Role.SERVER) - serverBefore;
-        return new Rate(shape, name, done * 1000 / each.toMillis(), micros(cpuNanos.getAsLong() - ownBefore, done), micros(serverNanos, done));
+        return new Rate(
+                shape,
+                name,
+                done * 1000 / each.toMillis(),
+                micros(cpuNanos.getAsLong() - ownBefore, done),
+                micros(serverNanos, done));
     }
 
     private long call(int port, List<Request> requests, long endNanos) {
@@ -154,7 +170,9 @@ public final class GatewayRates {
     }
 
     private long cpuNanos(Role role) {
-        List<LocalNode> nodes = cluster.config().nodes(role).stream().map(node -> cluster.node(node.name())).toList();
+        List<LocalNode> nodes = cluster.config().nodes(role).stream()
+                .map(node -> cluster.node(node.name()))
+                .toList();
         return Cpu.nanosOf(nodes);
     }
 
