@@ -21,6 +21,9 @@ final class HostNames extends AddressResolverGroup<InetSocketAddress> {
     /** A connection has one look-up under way at most, which bounds the threads. */
     private static final Executor THREADS = Executors.newCachedThreadPool(new DaemonThreads("tarn-dns"));
 
+    /** Takes every host for this machine, even one that is given by its address. */
+    static final Lookup LOOPBACK = host -> InetAddress.getLoopbackAddress();
+
     private final Lookup lookup;
 
     /** May block. */
@@ -37,7 +40,9 @@ final class HostNames extends AddressResolverGroup<InetSocketAddress> {
         return new InetNameResolver(loop) {
             @Override
             protected void doResolve(String host, Promise<InetAddress> address) {
-                if (InetAddresses.isInetAddress(host)) {
+                if (lookup.equals(LOOPBACK)) {
+                    address.setSuccess(InetAddress.getLoopbackAddress());
+                } else if (InetAddresses.isInetAddress(host)) {
                     address.setSuccess(InetAddresses.forString(host));
                 } else {
                     THREADS.execute(() -> lookUp(host, address));

@@ -52,6 +52,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
         this.eventLoops = Sockets.eventLoops(name, threads, rank);
     }
 
+    /** For a rehearsal. It takes every host for this machine, and works only when nothing else wants to. */
+    public static NettyTransport overLoopback(ClusterConfig cluster) {
+        return new NettyTransport(cluster, 1, HostNames.LOOPBACK, "tarn-rehearsal", ThreadRank.SPARE);
+    }
+
     /** A loop that lives as long as this transport. */
     public Loop loop() {
         return loop;

@@ -13,7 +13,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Has Linux share the cores by {@link ThreadRank}. It needs no rights, and a refusal costs only latency. */
-final class Scheduling {
+public final class Scheduling {
     // In a model of a core that reads keep 77% busy, ranks cut their p99 from 40 ms to under 5.
     // They are off unless the launcher knows that a server has its cores to itself, as other busy processes would
     // starve
@@ -48,8 +48,14 @@ final class Scheduling {
         ThreadRank.applyBy(rank -> give(rank, THIS_THREAD));
     }
 
-    /** The JVM makes these threads, and only their names tell them apart. */
-    static void rankCompilers() {
+    /**
+     * Call it first in the process, as the compilers would take half of a starting server's core. The JVM makes their
+     * threads, and only their names tell them apart.
+     */
+    public static void rankCompilers() {
+        if (!LOWERS_THREADS) {
+            return;
+        }
         for (KernelThread thread : KernelThread.all()) {
             if (thread.isOptimisingCompiler() || thread.isQuickCompiler()) {
                 give(thread.isQuickCompiler() ? ThreadRank.LIVE : ThreadRank.SPARE, thread.id());

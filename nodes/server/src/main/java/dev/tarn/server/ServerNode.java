@@ -18,8 +18,8 @@ import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.send.ReplySlabs;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -38,8 +38,7 @@ public final class ServerNode implements RunningNode {
     private static final int THREADS_PER_POOL = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     private static final long CLOSE_SECONDS = 5;
     // The launcher turns both on, but not for nodes that share their cores, which would only hold each other up. A cold
-    // server
-    // failed 5,689 reads as it took 22,000 a second, and warming takes up to 20 s. See journal/warm-up.md.
+    // server failed 5,689 reads as it took 22,000 a second, and warming takes up to 20 s. See journal/warm-up.md.
     private static final boolean REHEARSES = Boolean.getBoolean("tarn.rehearse");
     private static final boolean WARMS_FIRST = REHEARSES && Boolean.getBoolean("tarn.warm.first");
 
@@ -67,20 +66,22 @@ public final class ServerNode implements RunningNode {
         parts.register(this::closeCore);
         core.keepWithin(Threads.memory(bytesFrom(MEMORY_VARIABLE)));
         Lender lender = ReplySlabs.forCores(Runtime.getRuntime().availableProcessors());
+        UnaryOperator<GetService> wrapping = Scheduling.LOWERS_THREADS ? Rests::between : UnaryOperator.identity();
         if (REHEARSES) {
+            Rehearsal rehearsal = new Rehearsal(new Rehearsal.Stage(
+                    cluster, node.host(), Path.of(node.dir(), "rehearsal"), loop, lender, wrapping));
             Thread.ofPlatform().daemon().name("tarn-rehearsal").start(() -> {
                 try {
-                    Rehearsal.run(loop, UUID.randomUUID().toString(), reads, lender, WARMS_FIRST);
+                    rehearsal.run(catalog, reads, WARMS_FIRST);
                 } finally {
                     warm.complete(null);
                 }
             });
         }
-        GetService gets = Scheduling.LOWERS_THREADS ? Rests.between(reads) : reads;
+        GetService gets = wrapping.apply(reads);
         RpcServer listener = RpcServer.start(
                 cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf, lender));
         parts.register(listener::close);
-        Scheduling.rankCompilers();
     }
 
     public static ServerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {

@@ -24,6 +24,7 @@ import dev.tarn.cli.load.WriteCommand;
 import dev.tarn.cli.node.NodeCommand;
 import dev.tarn.cli.read.ExplainCommand;
 import dev.tarn.cli.read.GetCommand;
+import dev.tarn.server.Scheduling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -121,6 +122,7 @@ public final class Tarn {
     }
 
     public static void main(String[] args) {
+        Scheduling.rankCompilers();
         System.exit(commandLine().execute(args));
     }
 

@@ -1,198 +1,190 @@
 package dev.tarn.server.read;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import static dev.tarn.server.read.RehearsalData.CLOSED_VERSION;
+import static dev.tarn.server.read.RehearsalData.DATASET;
+import static dev.tarn.server.read.RehearsalData.KEYS;
+import static dev.tarn.server.read.RehearsalData.VERSION;
+import static dev.tarn.server.read.RehearsalData.key;
+
 import com.google.common.net.HostAndPort;
-import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import dev.tarn.net.Lender;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
-import dev.tarn.proto.BaseFeed;
-import dev.tarn.proto.Dataset;
-import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Manifest;
-import dev.tarn.proto.OffsetBlock;
-import dev.tarn.proto.Version;
-import dev.tarn.protocol.batch.Block;
-import dev.tarn.protocol.batch.BlockBuilder;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.runtime.Loop;
-import dev.tarn.protocol.runtime.NativeLibraries;
-import dev.tarn.server.delta.Layers;
 import dev.tarn.server.replica.Catalog;
-import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
-import dev.tarn.server.replica.ReplicaId;
-import dev.tarn.store.Base;
-import dev.tarn.store.FeedChunkBuilder;
-import dev.tarn.store.LogClock;
-import dev.tarn.store.StreamEntry;
-import dev.tarn.store.StreamStore;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads a small, private dataset over loopback for the first seconds of a server's life, so that the read path is
  * compiled before traffic comes. It takes the rare branches too, those of a backlog above all. Each would otherwise
- * throw compiled code away when first met, and so turn a short backlog into a long one.
+ * throw compiled code away when first met, and so turn a short backlog into a long one. It uses TLS and direct reads if real
+ * reads will.
  */
 public final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-    private static final long DATASET = 1;
-    private static final long VERSION = 1;
-    private static final int KEYS = 600;
-    private static final long CUT = 20;
     private static final int[] BATCH_KEYS = {1, 1, 1, 1, 2, 3, 10, 100};
     private static final int REQUESTS_PER_ROUND = 100;
+    private static final int WRITES_PER_ROUND = 4;
     private static final int BURST = 2;
     private static final int ROUNDS_PER_BACKLOG = 10;
     /** Their replies are more than a socket and its channel hold. */
     private static final int REQUESTS_PER_BACKLOG = 2000;
 
+    private static final long PATIENCE_MS = 10_000;
+    private static final long PATIENCE_WITHOUT_REPLICAS_MS = 2_000;
     private static final long TIMEOUT_MS = 60_000;
     private static final Duration PAUSE = Duration.ofMillis(20);
 
     private final SplittableRandom random = new SplittableRandom(1);
 
-    private Rehearsal() {}
+    private final Stage stage;
+
+    /**
+     * What a rehearsal shares with the real server.
+     *
+     * @param dir a folder of its own on the server's disk
+     * @param host the name in the server's certificate
+     * @param wrapping what stands between the server's sockets and its reads
+     */
+    public record Stage(
+            ClusterConfig cluster,
+            String host,
+            Path dir,
+            Loop loop,
+            Lender lender,
+            UnaryOperator<GetService> wrapping) {}
+
+    public Rehearsal(Stage stage) {
+        this.stage = stage;
+    }
 
     /**
      * Blocks.
      *
-     * @param secret only a caller that knows it gets past the hello
      * @param avoided whether clients avoid the server meanwhile. If not, it is brief, and ends at the first real read
      */
-    public static void run(Loop loop, String secret, ReadService real, Lender lender, boolean avoided) {
+    public void run(Catalog held, ReadService real, boolean avoided) {
         try {
+            if (avoided) {
+                awaitReplicas(held);
+            }
             CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
             IntPredicate goesOn = avoided && compiler != null
-                    ? new WarmUp(loop::nowMs, compiler::getTotalCompilationTime, real::keysRead)
+                    ? new WarmUp(stage.loop::nowMs, compiler::getTotalCompilationTime, real::keysRead)
                     : round -> round < WarmUp.FEWEST_ROUNDS && real.keysRead() == 0;
-            runWhile(loop, secret, lender, goesOn);
+            // It can take the server a few seconds to find that its files don't fit in memory.
+            BooleanSupplier direct = () -> held.replicas().stream().anyMatch(Replica::isCold);
+            if (!direct.getAsBoolean()) {
+                runWhile(false, goesOn.and(_ -> !direct.getAsBoolean()));
+            }
+            if (direct.getAsBoolean()) {
+                runWhile(true, goesOn);
+            }
         } catch (IOException | RuntimeException e) {
             LOG.warn("The first reads will be slow, as they could not be rehearsed", e);
         }
     }
 
-    static void runWhile(Loop loop, String secret, Lender lender, IntPredicate goesOn) throws IOException {
-        Path dir = Files.createTempDirectory(NativeLibraries.load(), "tarn-rehearsal");
-        try (Base base = Base.open(dir.resolve("base"));
-                StreamStore stream = StreamStore.open(dir.resolve("stream"), StreamStore.DEFAULT_SEGMENT_BYTES)) {
-            Rehearsal rehearsal = new Rehearsal();
-            try {
-                rehearsal.fill(base);
-                rehearsal.fill(stream);
-            } finally {
-                // The mappings outlive the files, and a server that is killed leaves nothing behind.
-                MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+    /** Serving comes first, in case no other server does. */
+    private void awaitReplicas(Catalog held) {
+        long startMs = stage.loop.nowMs();
+        while (true) {
+            List<Replica> replicas = held.replicas();
+            long patienceMs = replicas.isEmpty() ? PATIENCE_WITHOUT_REPLICAS_MS : PATIENCE_MS;
+            if (stage.loop.nowMs() - startMs > patienceMs
+                    || (!replicas.isEmpty() && replicas.stream().allMatch(Replica::serving))) {
+                return;
             }
-            rehearsal.read(
-                    loop,
-                    new ReadService(catalogOf(base, stream), loop, Runnable::run, new SimpleMeterRegistry()),
-                    secret,
-                    lender,
-                    goesOn);
+            Uninterruptibles.sleepUninterruptibly(PAUSE);
         }
     }
 
-    private void fill(Base base) {
-        BlockBuilder builder = new BlockBuilder(1);
-        for (int number = 0; number < KEYS * 9 / 10; number++) {
-            builder.add(key(number), value());
-        }
-        byte[] block = builder.finish();
-        base.append(
-                0,
-                BaseFeed.newBuilder()
-                        .setTo(1)
-                        .addBlocks(OffsetBlock.newBuilder().setBlock(ByteString.copyFrom(block)))
-                        .build());
-        base.seal(
-                Manifest.newBuilder()
-                        .addAttempts(1)
-                        .addPartitions(Block.parse(block).totals().toManifest(1))
-                        .build(),
-                0);
-    }
-
-    private void fill(StreamStore stream) {
-        FeedChunkBuilder chunk = new FeedChunkBuilder(0);
-        int writes = KEYS / 2;
-        for (int offset = 0; offset < writes; offset++) {
-            byte[] key = key(random.nextInt(KEYS));
-            chunk.add(
-                    offset % 50 == 0
-                            ? new StreamEntry(key, offset, StreamEntry.Kind.DELETE, new byte[0])
-                            : new StreamEntry(key, offset, StreamEntry.Kind.PUT, value()));
-        }
-        stream.apply(chunk.finish(writes, 1, LogClock.at(0)));
-    }
-
-    private static Catalog catalogOf(Base base, StreamStore stream) {
-        Replica replica = new Replica(new ReplicaId(DATASET, 0), stream, _ -> {});
-        replica.hold(List.of(new HeldVersion(VERSION, new Layers(stream, null, Layers.Beneath.of(base, CUT)), CUT)));
-        replica.markCaughtUp();
-        Catalog catalog = new Catalog();
-        catalog.publish(
-                List.of(Dataset.newBuilder()
-                        .setId(DATASET)
-                        .setSpec(DatasetSpec.newBuilder().setPartitions(1))
-                        .addVersions(Version.newBuilder().setNumber(VERSION))
-                        .build()),
-                List.of(replica));
-        return catalog;
-    }
-
-    private void read(Loop loop, ReadService reads, String secret, Lender lender, IntPredicate goesOn) {
-        ClusterConfig own = new ClusterConfig(secret, List.of());
-        String host = InetAddress.getLoopbackAddress().getHostAddress();
-        RpcServer.Services services = new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null, lender);
-        try (RpcServer server = RpcServer.start(own, host, 0, services);
-                NettyTransport caller = new NettyTransport(own, 1)) {
-            String address = HostAndPort.fromParts(host, server.port()).toString();
-            for (int round = 0; goesOn.test(round); round++) {
-                long startMs = loop.nowMs();
-                if (round % ROUNDS_PER_BACKLOG == 1) {
-                    List<CompletableFuture<GetReply>> replies = send(caller, address, REQUESTS_PER_BACKLOG);
-                    // Holds up the caller's network thread, so that the replies pile up.
-                    replies.getFirst()
-                            .thenRun(() -> Uninterruptibles.sleepUninterruptibly(PAUSE))
-                            .join();
-                    replies.forEach(CompletableFuture::join);
+    /** Returns the meters of its reads. */
+    MeterRegistry runWhile(boolean direct, IntPredicate goesOn) throws IOException {
+        MeterRegistry meters = new SimpleMeterRegistry();
+        try (RehearsalData data = new RehearsalData(direct);
+                ExecutorService aside =
+                        Executors.newSingleThreadExecutor(new DefaultThreadFactory("tarn-rehearsal", true))) {
+            data.createIn(stage.dir);
+            GetService reads = stage.wrapping.apply(new ReadService(data.catalog, stage.loop, aside, meters));
+            RpcServer.Services services =
+                    new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null, stage.lender);
+            try (RpcServer server = RpcServer.start(
+                            stage.cluster, InetAddress.getLoopbackAddress().getHostAddress(), 0, services);
+                    NettyTransport caller = NettyTransport.overLoopback(stage.cluster)) {
+                String address =
+                        HostAndPort.fromParts(stage.host, server.port()).toString();
+                for (int round = 0; goesOn.test(round); round++) {
+                    data.write(WRITES_PER_ROUND);
+                    read(caller, address, round % ROUNDS_PER_BACKLOG == 1);
                 }
-                for (int sent = 0; sent < REQUESTS_PER_ROUND; sent += BURST) {
-                    send(caller, address, 1 + random.nextInt(2 * BURST)).forEach(CompletableFuture::join);
-                }
-                // On one core the optimising compiler runs only now.
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(loop.nowMs() - startMs));
             }
         }
+        return meters;
     }
 
-    private List<CompletableFuture<GetReply>> send(NettyTransport caller, String address, int requests) {
+    private void read(NettyTransport caller, String address, boolean withBacklog) {
+        long startMs = stage.loop.nowMs();
+        if (withBacklog) {
+            List<CompletableFuture<?>> replies = send(caller, address, REQUESTS_PER_BACKLOG);
+            // Holds up the caller's network thread, so that the replies pile up.
+            replies.getFirst()
+                    .thenRun(() -> Uninterruptibles.sleepUninterruptibly(PAUSE))
+                    .join();
+            replies.forEach(CompletableFuture::join);
+        }
+        for (int sent = 0; sent < REQUESTS_PER_ROUND; sent += BURST) {
+            send(caller, address, 1 + random.nextInt(2 * BURST)).forEach(CompletableFuture::join);
+        }
+        // The compiler gets half of the time.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(stage.loop.nowMs() - startMs));
+    }
+
+    private List<CompletableFuture<?>> send(NettyTransport caller, String address, int requests) {
         List<GetRequest> all =
                 Stream.generate(this::nextRequest).limit(requests).toList();
         return all.stream()
-                .map(request -> caller.get(address, request, TIMEOUT_MS))
+                .<CompletableFuture<?>>map(
+                        request -> caller.get(address, request, TIMEOUT_MS).handle(Rehearsal::wasAnswered))
                 .toList();
+    }
+
+    /** Some of a backlog may be shed, which is rehearsed too. */
+    private static boolean wasAnswered(@Nullable GetReply reply, @Nullable Throwable failure) {
+        if (failure != null && TarnException.from(failure).code() != ErrorCode.OVERLOADED) {
+            throw TarnException.from(failure);
+        }
+        return reply != null;
     }
 
     /** A few are ahead of the replica, or of another version. */
@@ -207,7 +199,7 @@ public final class Rehearsal {
                 held, _ -> random.nextBoolean() ? random.nextInt(2) * random.nextLong(KEYS / 2) : GetRequest.NOT_HELD);
         return new GetRequest(
                 DATASET,
-                VERSION + (kind == 1 ? 1 : kind == 2 ? -1 : 0),
+                kind == 1 ? CLOSED_VERSION - 1 + random.nextInt(4) : VERSION,
                 keys,
                 minPositions,
                 0,
@@ -216,15 +208,8 @@ public final class Rehearsal {
                 GetRequest.NO_TIMEOUT,
                 0,
                 false,
-                held);
-    }
-
-    /** From 2 to 41 bytes, as each range of lengths is hashed by code of its own. */
-    private static byte[] key(int number) {
-        return Arrays.copyOf(Longs.toByteArray(Long.reverseBytes(number)), 2 + number % 40);
-    }
-
-    private byte[] value() {
-        return new byte[random.nextInt(random.nextInt(10) == 0 ? 3000 : 400)];
+                held,
+                Priority.draw(random.nextInt()),
+                kind == 2);
     }
 }

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile Map<Long, DatasetView> datasets = Map.of();
+    private volatile List<Replica> replicas = List.of();
+
+    public List<Replica> replicas() {
+        return replicas;
+    }
 
     public @Nullable DatasetView dataset(long id) {
         return datasets.get(id);
@@ -38,6 +43,7 @@ public final class Catalog {
             next.put(dataset.getId(), new DatasetView(dataset, held.get(dataset.getId()), dataset(dataset.getId())));
         }
         datasets = next;
+        this.replicas = List.copyOf(replicas);
         changed();
     }
 

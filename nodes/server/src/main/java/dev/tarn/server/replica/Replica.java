@@ -4,6 +4,7 @@ import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.store.Base;
 import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,11 @@ public final class Replica {
     public boolean serves(long number) {
         HeldVersion version = version(number);
         return version != null && canAnswer(version.cut(), version.minPosition());
+    }
+
+    /** Whether any of its files are read directly. */
+    public boolean isCold() {
+        return Arrays.stream(versions).anyMatch(version -> version.source().isCold());
     }
 
     /** Null unless the version is kept and its base is whole here. */
