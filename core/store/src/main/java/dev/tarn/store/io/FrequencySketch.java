@@ -33,7 +33,7 @@ record FrequencySketch(MemorySegment words) {
     }
 
     int wordOf(int hash) {
-        return (int) (Integer.toUnsignedLong(hash) * (words.byteSize() / Long.BYTES) >>> Integer.SIZE);
+        return (int) ((Integer.toUnsignedLong(hash) * (words.byteSize() / Long.BYTES)) >>> Integer.SIZE);
     }
 
     private static int least(long word, int hash) {

@@ -38,8 +38,8 @@ final class MemcachedTarget extends DensePeer {
                         "--listen=127.0.0.1",
                         "--port=" + port,
                         "--threads=" + shape.cores(),
-                        "--memory-limit=" + ((shape.cacheBytes() + (long) HEADER_BYTES * shape.keys() >> 20) + 64),
-                        "--extended=ext_path=" + dir.resolve("values") + ":" + ((2 * shape.dataBytes() >> 20) + 1024)
+                        "--memory-limit=" + (((shape.cacheBytes() + (long) HEADER_BYTES * shape.keys()) >> 20) + 64),
+                        "--extended=ext_path=" + dir.resolve("values") + ":" + ((2 * (shape.dataBytes() >> 20)) + 1024)
                                 + "m,ext_threads=16,ext_max_sleep=10000,ext_recache_rate=10,slab_automove_freeratio=0.05"),
                 cores,
                 dir);

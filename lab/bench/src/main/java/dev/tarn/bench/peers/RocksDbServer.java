@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -90,7 +91,7 @@ final class RocksDbServer implements GetService {
                 "127.0.0.1",
                 0,
                 new RpcServer.Services(
-                        _ -> null,
+                        _ -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
                         server,
                         _ -> null,
                         ReplySlabs.forCores(Runtime.getRuntime().availableProcessors())));

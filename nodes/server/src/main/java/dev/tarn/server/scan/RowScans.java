@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * can't catch up answers too, with its lag: with the log gone it may hold the last copy. Call it on the loop alone.
  */
 public final class RowScans {
-    /** Each pins files, and a copy of its replica's index. */
+    /** Each pins files. */
     private static final int MOST_OPEN = 8;
 
     private static final int PAGE_BYTES = 512 << 10;
