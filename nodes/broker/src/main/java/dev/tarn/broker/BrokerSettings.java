@@ -130,9 +130,9 @@ final class BrokerSettings {
         // With Kafka's 11, a copy that catches up would come in bursts of ten seconds' worth.
         set("replication.quota.window.num", 2);
         set("replica.fetch.max.bytes", 4 << 20);
-        set("replica.fetch.response.max.bytes", 8 << 20);
+        set("replica.fetch.response.max.bytes", FetchLanes.LARGEST_ANSWER_BYTES);
         // Each append waits for the disk, so more threads than cores pay.
-        set("num.replica.fetchers", Math.clamp(cores / 4, 1, 8));
+        
         set("num.io.threads", Math.clamp(cores, 4, 16));
         set("num.network.threads", Math.clamp(cores / 8, 2, 8));
         set("num.recovery.threads.per.data.dir", Math.clamp(cores, 2, 8));

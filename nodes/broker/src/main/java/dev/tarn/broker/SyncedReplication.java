@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import org.apache.kafka.common.KafkaException;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.cache.Cache;
@@ -221,12 +222,7 @@ final class SyncedReplication extends ReplicaManager {
     @Override
     public ReplicaFetcherManager createReplicaFetcherManager(
             Metrics metrics, Time time, ReplicationQuotaManager quota) {
-        return new ReplicaFetcherManager(
-                config(), this, metrics, time, quota, metadataCache()::metadataVersion, brokerEpochSupplier()) {
-            @Override
-            public String loggerName() {
-                return ReplicaFetcherManager.class.getName();
-            }
+        return new LanedFetchers(this, metrics, time, quota) {
 
             @Override
             public ReplicaFetcherThread createFetcherThread(int number, BrokerEndPoint source) {
@@ -235,7 +231,7 @@ final class SyncedReplication extends ReplicaManager {
                 LeaderConnection sender = new LeaderConnection(source, config(), metrics, time, name, context);
                 return new ReplicaFetcherThread(
                         name,
-                        new Leader(context, sender, quota),
+                        new Leader(context, sender, quota, this, number),
                         config(),
                         failedPartitions(),
                         SyncedReplication.this,
@@ -247,7 +243,10 @@ final class SyncedReplication extends ReplicaManager {
 
     /** One fetcher thread's way to its leader. */
     private final class Leader extends RemoteLeaderEndPoint {
-        private Map<TopicPartition, FetchRequest.PartitionData> next = Map.of();
+        /** Well within the silence after which a connection is given up. */
+private static final int RESTING_WAIT_MS = 1000;
+
+private final LanedFetchers fetchers; private final int number; private int reassignments; private Map<TopicPartition, FetchRequest.PartitionData> next = Map.of();
         /** These ask only now and then, for word of a trim and in case there is room again. */
         private final Cache<TopicPartition, String> outOfRoom = CacheBuilder.newBuilder()
                 .expireAfterWrite(Duration.ofSeconds(2))
@@ -257,7 +256,7 @@ final class SyncedReplication extends ReplicaManager {
                 .expireAfterWrite(Duration.ofMillis(config().replicaFetchBackoffMs()))
                 .build();
 
-        Leader(LogContext context, LeaderConnection sender, ReplicaQuota quota) {
+        Leader(LogContext context, LeaderConnection sender, ReplicaQuota quota, LanedFetchers fetchers, int number) {
             super(
                     context.logPrefix(),
                     sender,
@@ -266,7 +265,7 @@ final class SyncedReplication extends ReplicaManager {
                     SyncedReplication.this,
                     quota,
                     metadataCache()::metadataVersion,
-                    brokerEpochSupplier());
+                    brokerEpochSupplier()); this.fetchers = fetchers; this.number = number;
         }
 
         @Override
@@ -277,7 +276,12 @@ final class SyncedReplication extends ReplicaManager {
         @Override
         public ResultWithPartitions<Optional<ReplicaFetch>> buildFetch(
                 Map<TopicPartition, PartitionFetchState> states) {
-            ResultWithPartitions<Optional<ReplicaFetch>> built = super.buildFetch(Maps.filterKeys(
+            fetchers.willAsk(number, states.keySet());
+if (reassignments != fetchers.reassignments()) {
+reassignments = fetchers.reassignments();
+// Within one session a leader says only once how far a partition is saved.
+fetchSessionHandler().handleError(new KafkaException("Partitions have changed their fetchers"));
+} ResultWithPartitions<Optional<ReplicaFetch>> built = super.buildFetch(Maps.filterKeys(
                     states,
                     partition ->
                             outOfRoom.getIfPresent(partition) == null && unconfirmed.getIfPresent(partition) == null));
@@ -300,7 +304,7 @@ final class SyncedReplication extends ReplicaManager {
                 fetchSessionHandler().handleError(failure);
                 throw failure;
             }
-            Map<TopicPartition, FetchResponseData.PartitionData> answers = super.fetch(request);
+            Map<TopicPartition, FetchResponseData.PartitionData> answers = super.fetch(number == FetchLanes.RESTING ? resting(request) : request); fetchers.answered(number, answers);
             Map<TopicPartition, Integer> dropping = new HashMap<>();
             answers.forEach((partition, answer) -> {
                 FetchRequest.PartitionData asked = next.get(partition);
@@ -324,5 +328,14 @@ final class SyncedReplication extends ReplicaManager {
             rules.confirmations().confirm(dropping);
             return answers;
         }
+
+private static FetchRequest.Builder resting(FetchRequest.Builder request) {
+short version = request.latestAllowedVersion();
+return new FetchRequest.Builder(version, version, 0, 0, 0, 0, request.fetchData()) {
+@Override
+public FetchRequest build(short chosen) {
+FetchRequest built = request.build(chosen);
+built.data().setMaxWaitMs(RESTING_WAIT_MS);
+return built; } }; }
     }
 }

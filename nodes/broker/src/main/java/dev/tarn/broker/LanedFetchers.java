@@ -1,0 +1,119 @@
+package dev.tarn.broker;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import kafka.server.ReplicaFetcherThread;
+import com.google.common.collect.Maps;
+import java.util.concurrent.atomic.AtomicBoolean;
+import kafka.server.InitialFetchState;
+import kafka.server.ReplicaFetcherManager;
+import kafka.server.ReplicaManager;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.server.PartitionFetchState;
+import org.apache.kafka.server.quota.ReplicationQuotaManager;
+import scala.collection.Map;
+import scala.collection.Set;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** Kafka's fetchers, with the partitions where {@link FetchLanes} wants them. */
+abstract class LanedFetchers extends ReplicaFetcherManager {
+    private final ReplicationQuotaManager quota;
+    private final FetchLanes lanes;
+    private final AtomicBoolean due = new AtomicBoolean();
+    private boolean stopped;
+    private final AtomicInteger reassignments = new AtomicInteger();
+
+    LanedFetchers(ReplicaManager manager, Metrics metrics, Time time, ReplicationQuotaManager quota) {
+        super(
+                manager.config(),
+                manager,
+                metrics,
+                time,
+                quota,
+                manager.metadataCache()::metadataVersion,
+                manager.brokerEpochSupplier());
+        this.quota = quota;
+        lanes = new FetchLanes(Runtime.getRuntime().maxMemory(), time::hiResClockMs, this::reassignSoon);
+    }
+
+    @Override
+    public String loggerName() {
+        return ReplicaFetcherManager.class.getName();
+    }
+
+    @Override
+    public int getFetcherId(TopicPartition partition) {
+        return lanes.fetcherOf(partition);
+    }
+
+    @Override
+    public synchronized void addFetcherForPartitions(Map<TopicPartition, InitialFetchState> added) {
+        lanes.add(Maps.transformValues(CollectionConverters.asJava(added), from -> from.leader().id()));
+        super.addFetcherForPartitions(added);
+    }
+
+    @Override
+    public synchronized Map<TopicPartition, PartitionFetchState> removeFetcherForPartitions(Set<TopicPartition> removed) {
+        CollectionConverters.asJava(removed).forEach(lanes::remove);
+        return super.removeFetcherForPartitions(removed);
+    }
+
+    void answered(int fetcher, java.util.Map<TopicPartition, FetchResponseData.PartitionData> answers) {
+        int total = 0;
+        for (var answer : answers.entrySet()) {
+            int bytes = FetchResponse.recordsSize(answer.getValue());
+            total += bytes;
+            if (quota.isThrottled(answer.getKey())) {
+                lanes.caughtUpBy(answer.getKey(), bytes);
+            }
+        }
+        lanes.answered(fetcher, total);
+    }
+
+    /** Copies are throttled for just as long as they may be refilled: see {@link CatchUp}. */
+    void willAsk(int fetcher, Iterable<TopicPartition> partitions) {
+        if (FetchLanes.isRefilling(fetcher)) {
+            for (TopicPartition partition : partitions) {
+                if (!quota.isThrottled(partition)) {
+                    lanes.refilled(partition);
+                }
+            }
+        }
+    }
+
+    /** On another thread, since it waits for the fetchers that it ends. */
+    private void reassignSoon() {
+        if (!due.getAndSet(true)) {
+            Thread.ofPlatform().name("tarn-log-lanes").daemon().start(this::reassign);
+        }
+    }
+
+    /** At any change of its pool's size Kafka asks again where each partition belongs, and ends the fetchers that have none. */
+    private synchronized void reassign() {
+        due.set(false);
+        if (!stopped) {
+            super.resizeThreadPool(FetchLanes.RESTING + 1 + reassignments.get() % 2);
+reassignments.incrementAndGet(); } }
+
+/** Kafka drops an answer that comes during one, and with it word of what is saved. */
+int reassignments() { return reassignments.get(); }
+
+/** The lanes decide, whatever another program sets. */
+@Override
+public void resizeThreadPool(int size) {}
+
+/** Kafka would wait for each in turn, while no leader can change. */
+@Override
+public synchronized void shutdownIdleFetcherThreads() {
+CollectionConverters.asJava(fetcherThreadMap()).values().stream().filter(fetcher -> fetcher.partitionCount() <= 0).forEach(ReplicaFetcherThread::initiateShutdown);
+super.shutdownIdleFetcherThreads(); }
+
+    @Override
+    public synchronized void closeAllFetchers() {
+        stopped = true;
+        super.closeAllFetchers();
+    }
+}
