@@ -176,7 +176,10 @@ record Brokers(
         return KafkaLayout.replicas(candidates, topic, partition, regions.indexOf(leadingRegion));
     }
 
-    List<String> regionsWithout(List<Integer> replicas) {
+    List<Integer> ledFrom(String region, List<Integer> replicas) {
+return replicas.stream().sorted(Comparator.comparing(id -> !region.equals(racks.get(id)))).toList(); }
+
+List<String> regionsWithout(List<Integer> replicas) {
         return regions.stream()
                 .filter(region -> !regionsOf(replicas).contains(region))
                 .toList();

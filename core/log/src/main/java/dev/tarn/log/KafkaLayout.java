@@ -29,7 +29,10 @@ public final class KafkaLayout {
      */
     public static final int SOCKET_BUFFER_BYTES = -1;
 
-    /** Begins a log node's refusal of new partitions. */
+    /** Of a stream. A log node with a large disk makes larger ones. */
+public static final int SEGMENT_BYTES = 128 << 20;
+
+/** Begins a log node's refusal of new partitions. */
     public static final String TOO_MANY_PARTITIONS = "The log has no room for so many partitions: ";
 
     /** Those that each of Tarn's topics has. A log node runs by them, whatever the topic says. */
@@ -142,10 +145,11 @@ public final class KafkaLayout {
             List<Integer> brokers = idsByRegion.get(region);
             // Without the shift, a region with as many brokers as there are regions would lead from only one.
             long shift = turn / leastCommonMultiple(regions, brokers.size());
-            // Two brokers replicate all that they share through the same few connections. So a push takes other
-            // pairs of brokers than the streams do, and never queues ahead of them.
-            int apart = topic.kind() == Topic.Kind.BATCH ? region : 0;
-            replicas.add(region == leading ? 0 : i, brokers.get((int) ((turn + shift + apart) % brokers.size())));
+            
+            // Two brokers of an existing Kafka replicate all that they share through the same few connections. So a push
+// takes other pairs of brokers than the streams do.
+int apart = topic.kind() == Topic.Kind.BATCH ? region : 0;
+replicas.add(region == leading ? 0 : i, brokers.get((int) ((turn + shift + apart) % brokers.size())));
         }
         return replicas;
     }
@@ -158,7 +162,7 @@ public final class KafkaLayout {
         Map<String, String> settings = new HashMap<>(FIXED_SETTINGS);
         settings.put("min.insync.replicas", String.valueOf(inSync));
         // Space comes back a segment at a time, and a batch topic is only ever deleted whole.
-        settings.put("segment.bytes", String.valueOf(topic.kind() == Topic.Kind.BATCH ? 1 << 30 : 128 << 20));
+        settings.put("segment.bytes", String.valueOf(topic.kind() == Topic.Kind.BATCH ? 1 << 30 : SEGMENT_BYTES));
         return settings;
     }
 }

@@ -96,6 +96,9 @@ public final class KafkaLogAdmin implements LogAdmin {
     }
 
     @Override
+public CompletableFuture<Void> leadFrom(Topic topic, String region) { return withTopics(topics -> topics.leadFrom(topic, region)); }
+
+@Override
     public CompletableFuture<Void> repair(Topic topic) {
         return withTopics(topics -> topics.repair(topic));
     }

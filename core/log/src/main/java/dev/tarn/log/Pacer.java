@@ -3,7 +3,7 @@ package dev.tarn.log;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Makes a push yield. Its appends share links, replica fetchers and disks with the stream's, so any queue that it builds
+ * Makes a push yield. Its appends share links and disks with the stream's, so any queue that it builds
  * there shows in its own delay. As in LEDBAT, the bytes in flight grow while that delay is near the lowest seen, and
  * shrink once it is not. Many pushers need no coordination, since all see the same queues. Thread-safe.
  */

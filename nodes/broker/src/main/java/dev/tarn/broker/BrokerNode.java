@@ -121,7 +121,7 @@ public final class BrokerNode implements RunningNode {
         servers = () -> Testimony.servers(cluster, state.get());
         AcceptedLosses acceptedLosses = new AcceptedLosses(layout, disk);
         parts = new NodeParts(
-                layout,
+                layout, state,
                 node,
                 disk,
                 dir,

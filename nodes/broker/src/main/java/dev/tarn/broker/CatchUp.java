@@ -16,24 +16,23 @@ import org.apache.kafka.common.TopicPartition;
 import org.slf4j.LoggerFactory;
 
 /**
- * Limits the rate at which a node fetches the copies that are out of sync, since that takes the same disks, links and
- * fetchers as live writes. A copy for which writes are waiting isn't limited, nor is the control log.
+ * Limits the rate at which a node fetches the copies that are out of sync, since that takes the same disks and links
+ * as live writes. A copy for which writes are waiting isn't limited, nor is the control log.
  */
 final class CatchUp implements AutoCloseable {
     private static final long PERIOD_MS = 200;
     private static final int PERIODS_PER_REVIEW = 10;
-    private static final long BYTES_PER_SECOND_AND_CORE = 8 << 20;
+    
     private static final long HIGHEST_BYTES_PER_SECOND = 8L << 30;
 
     private final KafkaLayout layout;
     private final EmbeddedKafka kafka;
-    private final long floor =
-            BYTES_PER_SECOND_AND_CORE * Math.max(2, Runtime.getRuntime().availableProcessors());
+    private final long floor;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-catch-up").daemon().factory());
     private Set<TopicPartition> limited = Set.of();
     private Map<TopicPartition, Progress> progress = Map.of();
-    private long bytesPerSecond = floor;
+    private long bytesPerSecond;
     private int periods;
 
     /** Where a copy ends, and where its leader's saved records did at its last fetch. */
@@ -47,7 +46,7 @@ final class CatchUp implements AutoCloseable {
         return 4 * recordsWritten <= recordsFetched ? Math.max(floor, bytesPerSecond / 2) : bytesPerSecond;
     }
 
-    CatchUp(KafkaLayout layout, EmbeddedKafka kafka) {
+    CatchUp(KafkaLayout layout, EmbeddedKafka kafka, DiskScale disk) { floor = disk.refillBytesPerSecond(Runtime.getRuntime().availableProcessors()); bytesPerSecond = floor;
         this.layout = layout;
         this.kafka = kafka;
     }

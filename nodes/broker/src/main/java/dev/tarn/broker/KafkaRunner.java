@@ -49,7 +49,7 @@ final class KafkaRunner implements AutoCloseable {
         this.kafka = kafka;
         refusals = new Refusals(node, kafka);
         scrubber = new Scrubber(node, kafka);
-        catchUp = new CatchUp(node.layout(), kafka);
+        catchUp = new CatchUp(node.layout(), kafka, DiskScale.of(node.self().dir()));
         losses = new LossWatch(node, kafka, this::catchUp);
     }
 

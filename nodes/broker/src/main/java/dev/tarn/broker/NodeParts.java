@@ -1,5 +1,7 @@
 package dev.tarn.broker;
 
+import java.util.function.Supplier;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.config.NodeConfig;
@@ -9,7 +11,7 @@ import java.util.function.Predicate;
 
 /** What the jobs of one log node share. */
 record NodeParts(
-        KafkaLayout layout,
+        KafkaLayout layout, Supplier<ClusterState> state,
         NodeConfig self,
         Disk disk,
         NodeDir dir,

@@ -49,7 +49,9 @@ final class Room {
         return spareSegments > copies || !needsOne.getAsBoolean() || spareSegments-- > 0;
     }
 
-    private void measure() {
+    synchronized boolean hasSegmentsToSpare() { measure(); return spareSegments > copies + ConnectionLimit.SEGMENTS_FOR_GROWTH; }
+
+private void measure() {
         if (System.nanoTime() - measuredNanos >= MEASURE_NANOS) {
             measuredNanos = System.nanoTime();
             freeBytes = dir.getUsableSpace();

@@ -31,14 +31,14 @@ import org.slf4j.LoggerFactory;
 final class Scrubber implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final Duration REST = Duration.ofSeconds(10);
-    private static final int SCRUB_BYTES_PER_SECOND = 16 << 20;
+    
     private static final int ERASE_BYTES_PER_SECOND = 32 << 20;
 
     private final NodeParts node;
     private final EmbeddedKafka kafka;
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("tarn-log-scrub").daemon().factory());
-    private final Pace scrubPace = new Pace(SCRUB_BYTES_PER_SECOND);
+    private final Pace scrubPace;
     private final Pace erasePace = new Pace(ERASE_BYTES_PER_SECOND);
     private final Map<TopicPartition, Long> erasedTo = new HashMap<>();
     // Only the scrubbing thread touches these.
@@ -49,13 +49,13 @@ final class Scrubber implements AutoCloseable {
 
     Scrubber(NodeParts node, EmbeddedKafka kafka) {
         this.node = node;
-        this.kafka = kafka;
+        this.kafka = kafka; scrubPace = new Pace(DiskScale.of(node.self().dir()).scrubBytesPerSecond());
     }
 
     void start() {
         threads.scheduleWithFixedDelay(this::scrubAll, 0, REST.toMillis(), TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(this::eraseAll, 0, REST.toMillis(), TimeUnit.MILLISECONDS);
-        threads.scheduleWithFixedDelay(this::keepSpare, 0, REST.toMillis(), TimeUnit.MILLISECONDS);
+        threads.scheduleWithFixedDelay(this::keepSpare, 0, REST.toMillis(), TimeUnit.MILLISECONDS); threads.scheduleWithFixedDelay(() -> FinishedPushes.closeSegments(node, kafka.logs().orElse(List.of())), 0, REST.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private void keepSpare() {

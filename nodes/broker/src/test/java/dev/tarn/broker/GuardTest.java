@@ -143,7 +143,7 @@ class GuardTest {
                 List.of(server),
                 Map.of(server, ServerReport.newBuilder().setControlOffset(20).build()));
         return new NodeParts(
-                layout,
+                layout, ClusterState::getDefaultInstance,
                 self,
                 disk,
                 new NodeDir(Path.of(self.dir())),

@@ -170,7 +170,7 @@ final class Auditor {
                                                         + (found.isEmpty() ? "" : ", and another has its name"))));
                             }
                             TopicStatus status = found.get();
-                            repair(topic, status);
+                            repair(topic, status); if (stream && !status.needsRepair()) { leadFromHome(topic.withIdentity(0), status); }
                             Optional<String> danger = status.danger().or(space::full);
                             return stream && danger.isPresent()
                                     ? completedFuture(
@@ -216,7 +216,13 @@ final class Auditor {
         return LogFault.newBuilder().setKind(kind).setMessage(message).build();
     }
 
-    private void repair(Topic topic, TopicStatus status) {
+    private void leadFromHome(Topic stream, TopicStatus status) {
+States.dataset(log.state(), stream.datasetId()).map(dataset -> dataset.getSpec().getHomeRegion())
+.filter(log.state().getMembers().getLogRegionsList()::contains)
+.filter(home -> !Set.of(home).containsAll(status.leadingRegions()))
+.ifPresent(home -> term.once(stream, () -> admin.leadFrom(stream, home))); }
+
+private void repair(Topic topic, TopicStatus status) {
         Topic named = topic.withIdentity(0);
         if (status.misplaced()) {
             moving.add(named);

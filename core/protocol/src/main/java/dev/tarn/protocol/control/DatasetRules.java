@@ -50,7 +50,7 @@ final class DatasetRules {
                 throw Rejections.invalid("Writes can be ordered only by a record's column that is not part of its key");
             }
         }
-        checkKept(state, spec);
+        checkKept(state, spec); checkHome(state, spec.getHomeRegion());
         checkNewId(state, id);
         if (spec.getPlacingColumns() != 0) {
             States.requireUpgraded(state, "Placement by a part of the key");
@@ -109,7 +109,14 @@ final class DatasetRules {
         }
     }
 
-    static void delete(ClusterState.Builder state, long offset, Command command) {
+    private static void checkHome(ClusterState.Builder state, String region) {
+if (!region.isEmpty()) {
+States.requireFormat(state, 4, "A home region");
+List<String> regions = state.getMembers().getLogRegionsList();
+if (!regions.contains(region)) {
+throw Rejections.invalid("A home region must hold a copy of the log, as " + regions + " do, and " + region + " doesn't"); } } }
+
+static void delete(ClusterState.Builder state, long offset, Command command) {
         if (!state.getRetiredIdsList().contains(command.getDatasetId())) {
             retire(
                     state,

@@ -21,7 +21,10 @@ public final class BulkBench {
         STREAM
     }
 
-    /** @param partitions there is a push for each number */
+    /**
+ * @param partitions there is a push for each number
+ * @param home of the dataset that is written beside the push, or empty
+ */
     public record Settings(
             Set<Part> parts,
             int linkMbit,
@@ -30,7 +33,7 @@ public final class BulkBench {
             int rebuildMb,
             int updatesPerSecond,
             int updateBytes,
-            int streamSeconds) {}
+            int streamSeconds, String home) {}
 
     private BulkBench() {}
 

@@ -58,7 +58,8 @@ public final class Links {
                 ip link set $0 txqueuelen 10000 up
                 ip route add 127.77.0.0/16 dev $0 src 127.0.0.1
                 """, DEVICE);
-        Process links = new ProcessBuilder(program, DEVICE, "" + mbitPerSecond)
+        // In a session of its own, so that the scheduler gives it the share of a node.
+Process links = new ProcessBuilder("setsid", program, DEVICE, "" + mbitPerSecond)
                 .redirectError(Redirect.INHERIT)
                 .start();
         if (links.inputReader().readLine() == null) {

@@ -86,7 +86,7 @@ public final class MemoryLog {
 
     Optional<TopicStatus> describe(Topic topic) {
         return Optional.ofNullable(topics.get(topic.withIdentity(0)))
-                .map(stored -> new TopicStatus(stored.identity, stored.partitions.size(), Optional.empty(), false));
+                .map(stored -> new TopicStatus(stored.identity, stored.partitions.size(), Optional.empty(), false, Set.of()));
     }
 
     private Stored stored(Topic topic) {

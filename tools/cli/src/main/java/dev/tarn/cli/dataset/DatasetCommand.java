@@ -147,6 +147,14 @@ public final class DatasetCommand {
                         "Give a version up this long after another replaced it. Default: once it is one too many.")
         Duration retireAfter = Duration.ZERO;
 
+/**
+ * It about halves a save's time from that region, and sends each write between regions 2 times in place of 2.67. It is off
+ * since writers elsewhere then always have a far leader. Turn it on where one region does most of the writing. See
+ * journal/log-windows.md.
+ */
+@Option(names = "--home", paramLabel = "REGION", description = "The region that does most of the writing. Its writes are saved sooner. Default: none.")
+String home = "";
+
         @Override
         protected void run() throws IOException {
             DatasetSpec spec = spec();
@@ -174,7 +182,7 @@ public final class DatasetCommand {
                     .setExpectedBytes(size)
                     .setExpectedKeysPerSecond(reads)
                     .setExpectedStreamBytesPerSecond(stream)
-                    .setOrderBy(orderBy)
+                    .setOrderBy(orderBy).setHomeRegion(home)
                     .setTtlMs(ttl.toMillis())
                     .setCheckpointMs(checkpoint.toMillis());
             if (reads < 0) {
