@@ -1,5 +1,8 @@
 package dev.tarn.broker;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Collection;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -69,6 +72,11 @@ public final class BrokerNode implements RunningNode {
     private final Disk disk;
     private final RpcServer server;
     private final NettyTransport transport;
+
+/** With a thread of its own, so that no large state or crowd of handshakes delays the supervisor's probes. */
+private final NettyTransport toServers;
+
+
     private final Roster roster;
     private final Peers peers;
     private final Votes votes;
@@ -81,14 +89,14 @@ public final class BrokerNode implements RunningNode {
     private final Health health;
     private final Trims trims;
     private final EndProofs proofs;
-    private final Supplier<List<Server>> servers;
+    private final KnownWitnesses servers;
     /** For calls that read or write files. */
     private final ExecutorService fileWork = Executors.newFixedThreadPool(
             2, Thread.ofPlatform().name("tarn-log-files").daemon().factory());
 
     private volatile @Nullable KafkaRunner runner;
-    /** Their addresses. Those of the cluster file may all be retired in time. */
-    private volatile List<String> recordedServers = List.of();
+    /** Those of the cluster file may all be retired in time. */
+    private volatile Collection<Server> recordedServers = List.of();
 
     private volatile boolean closed;
 
@@ -105,7 +113,7 @@ public final class BrokerNode implements RunningNode {
         timekeeper = new Timekeeper(roster, node);
         standIn = new StandIn(cluster, node, roster, timekeeper::awaitTime);
         transport = new NettyTransport(cluster, 1);
-        Supplier<ClusterState> state = followState();
+        toServers = new NettyTransport(cluster, 1); Supplier<ClusterState> state = followState();
         if (cluster.security() != null) {
             LogAuthorizer.install(new LogRights(Keyring.of(cluster.security()), layout, state));
         }
@@ -118,7 +126,7 @@ public final class BrokerNode implements RunningNode {
         supervisor = new Supervisor(roster::lineup, node, transport, this::kafka);
         health = new Health(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
-        servers = () -> Testimony.servers(cluster, state.get());
+        servers = new KnownWitnesses(cluster, state, toServers);
         AcceptedLosses acceptedLosses = new AcceptedLosses(layout, disk);
         parts = new NodeParts(
                 layout, state,
@@ -131,15 +139,14 @@ public final class BrokerNode implements RunningNode {
                 health,
                 new Syncer(syncs),
                 new Room(space, () -> kafka().flatMap(EmbeddedKafka::logs).orElse(List.of())),
-                new Notes(disk, health, transport, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
+                new Notes(disk, health, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 new Confirmations(disk),
                 acceptedLosses,
                 new LostOffsets(layout, state, acceptedLosses, transport.loop()::nowMs, this::isProvenToLead),
                 new TimedAppends(layout, state, timekeeper::time, timekeeper::steps),
                 new LossFence(layout, state, disk.stamp().getPossibleLossMs()),
                 cluster.nodes(Role.CONTROLLER),
-                asked -> Testimony.gather(
-                        layout, servers.get().stream().filter(asked).toList(), transport));
+                choice -> servers.hear(ownCopies(), choice));
         trims = new Trims(parts, cluster.nodes(Role.CONTROLLER).isEmpty() ? Optional.empty() : Optional.of(state));
         ticker = new Ticker(
                 disk,
@@ -150,7 +157,13 @@ public final class BrokerNode implements RunningNode {
         server = RpcServer.start(cluster, node.listen(), node.guardPort(), this::answer);
     }
 
-    /** Servers come last, for when the controllers are down. It ends when the transport closes. */
+    /** Those that it has, or should have. */
+private Set<TopicPartition> ownCopies() {
+Set<TopicPartition> own = new HashSet<>(disk.inventory().copies().keySet());
+kafka().flatMap(EmbeddedKafka::placement).ifPresent(known -> known.copies().forEach(copy -> own.add(copy.partition())));
+return own; }
+
+/** Servers come last, for when the controllers are down. It ends when the transport closes. */
     private Supplier<ClusterState> followState() {
         List<String> sources = Stream.of(
                         cluster.nodes(Role.CONTROLLER, node.region()),
@@ -160,17 +173,14 @@ public final class BrokerNode implements RunningNode {
                 .map(NodeConfig::address)
                 .distinct()
                 .toList();
-        StateFollower follower = new StateFollower(
-                transport.loop(),
-                transport,
-                () -> Stream.concat(sources.stream(), recordedServers.stream())
+        StateFollower follower = new StateFollower(toServers.loop(), toServers,
+                () -> Stream.concat(sources.stream(), recordedServers.stream().map(Server::getAddress))
                         .distinct()
                         .toList(),
                 ControlFold.EMPTY);
         follower.addListener(state -> {
             roster.follow(state.getMembers());
-            recordedServers =
-                    Servers.of(state).values().stream().map(Server::getAddress).toList();
+            recordedServers = Servers.of(state).values();
         });
         follower.start();
         return follower::state;
@@ -436,6 +446,6 @@ public final class BrokerNode implements RunningNode {
         timekeeper.close();
         server.close();
         fileWork.shutdown();
-        transport.close();
+        transport.close(); toServers.close();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.proto.Server;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import dev.tarn.broker.copy.Tail;
@@ -168,7 +169,7 @@ final class LossFence {
 
     private Map<TopicPartition, String> causes(Loss reviewed, List<End> held, Testimony servers) {
         ClusterState known = state.get();
-        boolean current = servers.servers().isEmpty()
+        boolean current = servers.witnesses().regions().isEmpty()
                 || (known.getNextOffset() >= reviewed.controlOffset
                         && !known.getRewound()
                         && !servers.reports().isEmpty());
@@ -209,11 +210,7 @@ final class LossFence {
 
     private Optional<String> unheard(ClusterState known, TopicPartition partition, Map<String, ReplicaReport> heard) {
         List<String> unheard = dataset(known, partition).filter(Dataset::getStreamed).stream()
-                .flatMap(dataset -> dataset.getPlacementsMap().keySet().stream()
-                        .map(region -> States.placement(dataset, region, partition.partition())))
-                .flatMap(line -> Stream.concat(line.getReplicasList().stream(), line.getJoiningList().stream()))
-                .filter(Servers.of(known)::containsKey)
-                .filter(server -> Optional.ofNullable(heard.get(server))
+                .flatMap(dataset -> KnownWitnesses.replicas(known, dataset, partition.partition())).map(Server::getName).filter(server -> Optional.ofNullable(heard.get(server))
                         .filter(Testimony::hasOpened)
                         .isEmpty())
                 .sorted()

@@ -1,5 +1,9 @@
 package dev.tarn.broker;
 
+import dev.tarn.proto.Server;
+import java.util.Comparator;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.broker.LossFence.End;
@@ -24,13 +28,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Raises and lowers the {@link LossFence}, on every log node. An override is one sign of a loss. But disks that were all rolled
- * back together agree with each other, so after a start each server and controller is asked how far it has read, until it has answered.
+ * back together agree with each other, so after a start each witness, controller and reader of this node's
+ * copies is asked how far it has read, until it has answered.
  */
 final class LossWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LossWatch.class);
     private static final Duration POLL = Duration.ofMillis(500);
 
-    interface Metadata {
+    private static final int ASKED_AGAIN_AT_ONCE = 32;
+
+interface Metadata {
         /** Blocks until the node has all that the quorum had committed, and returns whether it does. */
         boolean catchUp() throws InterruptedException;
     }
@@ -39,7 +46,7 @@ final class LossWatch implements AutoCloseable {
     private final EmbeddedKafka kafka;
     private final Metadata metadata;
     private final LossFence fence;
-    private final Set<String> heard = new HashSet<>();
+    private final Set<String> heard = new HashSet<>(); private final Multiset<String> asked = HashMultiset.create();
     private final Thread thread =
             Thread.ofPlatform().name("tarn-log-losses").daemon().unstarted(this::watch);
 
@@ -124,7 +131,7 @@ final class LossWatch implements AutoCloseable {
                         .filter(controller -> !heard.contains(controller.name()))
                         .toList(),
                 node.peers()::askController);
-        Testimony testimony = node.someServers().apply(server -> !heard.contains(server.getName()));
+        Testimony testimony = node.someServers().apply(this::nextToAsk);
         Map<TopicPartition, Long> read = testimony.furthest(fence::counts);
         TopicPartition control = new TopicPartition(node.layout().name(Topic.CONTROL), 0);
         controllers.values().forEach(answer -> answer.join().ifPresent(at -> read.merge(control, at, Math::max)));
@@ -144,7 +151,15 @@ final class LossWatch implements AutoCloseable {
         });
     }
 
-    private Optional<TopicPartition> findLost(Map<TopicPartition, Long> read) {
+    /** All at first, and then those that were silent in turns, since hundreds may be down. */
+private List<Server> nextToAsk(List<Server> servers) {
+List<Server> next = servers.stream().filter(server -> !heard.contains(server.getName())).sorted(Comparator.comparingInt(server -> asked.count(server.getName()))).toList();
+long neverAsked = next.stream().filter(server -> !asked.contains(server.getName())).count();
+next = next.subList(0, (int) Math.min(next.size(), neverAsked + ASKED_AGAIN_AT_ONCE));
+next.forEach(server -> asked.add(server.getName()));
+return next; }
+
+private Optional<TopicPartition> findLost(Map<TopicPartition, Long> read) {
         Map<String, Long> own = node.copies().ends();
         Map<Integer, DiskReport> peers = new HashMap<>();
         node.peers().askForEnds().forEach((peer, report) -> peers.put(KafkaLayout.brokerId(peer), report));

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import java.util.function.UnaryOperator;
 import java.util.function.Supplier;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.log.KafkaLayout;
@@ -28,9 +29,9 @@ record NodeParts(
         TimedAppends timedAppends,
         LossFence fence,
         List<NodeConfig> controllers,
-        Function<Predicate<Server>, Testimony> someServers) {
+        Function<UnaryOperator<List<Server>>, Testimony> someServers) {
     /** Asks them all. */
     Testimony servers() {
-        return someServers.apply(_ -> true);
+        return someServers.apply(UnaryOperator.identity());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.protocol.control.WitnessRules.Panel;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.proto.Call;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * that the disks at hand are behind: see {@link Testimony}. Any thread may call.
  */
 final class Notes implements AutoCloseable {
-    private static final long TIMEOUT_MS = 2000;
+    
     private static final long RETRY_MS = 20;
     private static final long RETRY_FAILED_MS = 250;
     /** For servers that were down, emptied or added since. */
@@ -53,8 +54,7 @@ final class Notes implements AutoCloseable {
 
     private final Disk disk;
     private final Health health;
-    private final Transport transport;
-    private final Supplier<List<Server>> servers;
+    private final KnownWitnesses witnesses;
     private final Supplier<Optional<Placement>> placement;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-notes").daemon().factory());
@@ -69,13 +69,11 @@ final class Notes implements AutoCloseable {
     Notes(
             Disk disk,
             Health health,
-            Transport transport,
-            Supplier<List<Server>> servers,
+            KnownWitnesses witnesses,
             Supplier<Optional<Placement>> placement) {
         this.disk = disk;
         this.health = health;
-        this.transport = transport;
-        this.servers = servers;
+        this.witnesses = witnesses;
         this.placement = placement;
         thread.scheduleWithFixedDelay(this::repeat, REPEAT_MS, REPEAT_MS, TimeUnit.MILLISECONDS);
     }
@@ -125,7 +123,7 @@ final class Notes implements AutoCloseable {
             failed = !lacking.isEmpty();
             health.stalled(
                     failed
-                            ? "to save while a region is out of sync, it needs half the servers of " + lacking
+                            ? "to save while a region is out of sync, it needs half the witnesses among the servers of " + lacking
                                     + " to write that down"
                             : "");
             waiters.removeAll(served);
@@ -145,13 +143,13 @@ final class Notes implements AutoCloseable {
     /** Returns those of the regions that lack the note, unless enough have it. */
     private Set<String> write(Set<String> regions) throws IOException {
         MetadataImage current = placement.get().orElseThrow().image();
-        List<Server> all = servers.get();
+        KnownWitnesses.View all = witnesses.view();
         // First, so that a crash can't make this very disk look older than the note.
-        if (!all.isEmpty() && disk.stamp().getMetadataEnd() <= current.offset()) {
+        if (!all.regions().isEmpty() && disk.stamp().getMetadataEnd() <= current.offset()) {
             disk.update(stamp -> Disk.holding(stamp, placement.get().orElseThrow()));
         }
         Noted noted = new Noted(current, of(current.highestOffsetAndEpoch().epoch(), current.offset() + 1));
-        serverRegions = all.stream().map(Server::getRegion).collect(Collectors.toSet());
+        serverRegions = all.regions();
         Set<String> having = ConcurrentHashMap.newKeySet();
         CompletableFuture<Void> enough = new CompletableFuture<>();
         CompletableFuture<?>[] answers = Sets.union(regions, serverRegions).stream()
@@ -187,29 +185,25 @@ final class Notes implements AutoCloseable {
                 .build();
     }
 
-    /** Half are enough, since a node in doubt hears more than half. */
-    private CompletableFuture<Boolean> send(List<Server> all, String region, LogNote note) {
-        List<Server> local =
-                all.stream().filter(server -> server.getRegion().equals(region)).toList();
-        CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-        AtomicInteger needed = new AtomicInteger((local.size() + 1) / 2);
-        AtomicInteger spare = new AtomicInteger(local.size() / 2);
-        Call call = Call.newBuilder().setKeepNote(note).build();
-        for (Server server : local) {
-            transport.call(server.getAddress(), call, TIMEOUT_MS).whenComplete((_, failure) -> {
-                boolean kept = failure == null;
-                if (kept ? needed.decrementAndGet() == 0 : spare.decrementAndGet() < 0) {
-                    outcome.complete(kept);
-                }
-            });
-        }
-        return local.isEmpty() ? CompletableFuture.completedFuture(true) : outcome;
-    }
+    private CompletableFuture<Boolean> send(KnownWitnesses.View all, String region, LogNote note) {
+return all.panels(region).stream().map(panel -> send(all, panel, note)).reduce(CompletableFuture.completedFuture(true), (one, other) -> one.thenCombine(other, Boolean::logicalAnd)); }
+
+/** A server that knows of later witnesses doesn't count, and the next try goes to those. */
+private CompletableFuture<Boolean> send(KnownWitnesses.View all, Panel panel, LogNote note) {
+CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+AtomicInteger needed = new AtomicInteger(panel.toKeep());
+AtomicInteger spare = new AtomicInteger(panel.servers().size() - panel.toKeep());
+Call call = Call.newBuilder().setKeepNote(note).build();
+for (Server server : panel.servers()) {
+witnesses.call(server, call).whenComplete((reply, failure) -> {
+boolean kept = failure == null && !all.isOlderThan(reply.getWitnesses());
+if (kept ? needed.decrementAndGet() == 0 : spare.decrementAndGet() < 0) { outcome.complete(kept); } }); }
+return outcome; }
 
     private void repeat() {
         if (reliedOn) {
             reliedOn = false;
-            byRegion.forEach((region, noted) -> send(servers.get(), region, noted.note()));
+            byRegion.forEach((region, noted) -> send(witnesses.view(), region, noted.note()));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
@@ -33,40 +34,7 @@ import org.apache.kafka.common.TopicPartition;
  * How far the servers have read the log. They read only saved records, so they are witnesses against disks that were
  * rolled back. The control log grows every second, so it dates even a disk that lacks the newest topics.
  */
-record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerReport> reports) {
-    private static final long TIMEOUT_MS = 2000;
-
-    /** Those of the cluster file count only until the control state is known. */
-    static List<Server> servers(ClusterConfig cluster, ClusterState state) {
-        if (state.getNextOffset() > 0) {
-            return List.copyOf(Servers.of(state).values());
-        }
-        return cluster.nodes(Role.SERVER).stream()
-                .map(node -> Server.newBuilder()
-                        .setName(node.name())
-                        .setRegion(node.region())
-                        .setAddress(node.address())
-                        .build())
-                .toList();
-    }
-
-    static Testimony gather(KafkaLayout layout, List<Server> servers, Transport transport) {
-        Call call = Call.newBuilder()
-                .setDescribeServer(Nothing.getDefaultInstance())
-                .build();
-        Map<Server, CompletableFuture<Reply>> replies = new LinkedHashMap<>();
-        servers.forEach(server -> replies.put(server, transport.call(server.getAddress(), call, TIMEOUT_MS)));
-        Map<Server, ServerReport> reports = new LinkedHashMap<>();
-        replies.forEach((server, reply) -> {
-            Reply answer = reply.exceptionally(_ -> Reply.getDefaultInstance()).join();
-            // An old server has kept no note.
-            if (answer.hasServerReport()
-                    && !OldPrograms.isOne(answer.getServerReport().getPosition())) {
-                reports.put(server, answer.getServerReport());
-            }
-        });
-        return new Testimony(layout, servers, reports);
-    }
+record Testimony(KafkaLayout layout, KnownWitnesses.View witnesses, Map<Server, ServerReport> reports) {
 
     /**
      * Why a log node of the region may not go on, if there is a reason. Its own region's servers were the ones sure to be
@@ -84,42 +52,35 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
                 }
             }
         }
-        List<Server> local = in(region);
-        List<Server> up = local.stream().filter(reports::containsKey).toList();
-        if (!local.isEmpty() && up.size() <= local.size() / 2) {
+        if (!areEnough(region, _ -> true)) {
             return Optional.of("too few servers of " + region + " are up to show that this disk isn't old");
         }
-        return local.isEmpty() || mostRemember(local)
+        return mostRemember(region)
                 ? Optional.empty()
                 : Optional.of("the servers of " + region
                         + " have lost their disks, so nothing shows that this disk isn't old");
     }
 
     /** An emptied disk is no witness, nor is it made one by the control state of a server that was cut off. */
-    private boolean mostRemember(List<Server> region) {
-        long witnesses = region.stream()
-                .map(server -> reports.getOrDefault(server, ServerReport.getDefaultInstance()))
-                .filter(report -> report.getControlOffset() > 0 && !report.getMayHaveLostNote())
-                .count();
-        return witnesses > region.size() / 2;
-    }
+    private boolean mostRemember(String region) { return areEnough(region, report -> report.getControlOffset() > 0 && !report.getMayHaveLostNote()); }
+
+private boolean areEnough(String region, Predicate<ServerReport> counts) {
+Set<String> names = Maps.filterValues(reports, counts::test).keySet().stream().map(Server::getName).collect(Collectors.toSet());
+return witnesses.panels(region).stream().allMatch(panel -> panel.isHeard(server -> names.contains(server.getName()))); }
 
     /** @param atHand the furthest that the metadata on any disk at hand reaches */
     Optional<String> objection(LogNote atHand) {
-        Map<String, List<Server>> regions = servers.stream().collect(Collectors.groupingBy(Server::getRegion));
-        List<String> unheard = regions.entrySet().stream()
-                .filter(region -> !mostRemember(region.getValue()))
-                .map(Map.Entry::getKey)
+        Set<String> regions = witnesses.regions(); List<String> unheard = regions.stream().filter(region -> !mostRemember(region))
                 .sorted()
                 .toList();
         if (unheard.size() >= Notes.majority(regions.size())) {
             return Optional.of(
                     "most servers of " + unheard + " are down or empty, and they may have a note against this disk");
         }
-        return reports.entrySet().stream()
-                .filter(witness -> LogNotes.ORDER.compare(witness.getValue().getLogNote(), atHand) > 0)
-                .findFirst()
-                .map(witness -> witness.getKey().getName()
+        Map<String, LogNote> notes = new LinkedHashMap<>();
+reports.forEach((server, report) -> notes.put(server.getName(), report.getLogNote()));
+regions.forEach(region -> notes.put("the list of witnesses of " + region, witnesses.list(region).getNote()));
+return notes.entrySet().stream().filter(kept -> LogNotes.ORDER.compare(kept.getValue(), atHand) > 0).findFirst().map(kept -> kept.getKey()
                         + " has a note that the log saved without a region, later than any disk at hand knows of");
     }
 
@@ -134,21 +95,14 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
      */
     Optional<String> objection(String region, Set<String> absent, int majority) {
         Set<String> unheard = new TreeSet<>(Sets.filter(absent, other -> !other.equals(region) && !isWitnessed(other)));
-        return servers.isEmpty() || !in(region).isEmpty() || 1 + unheard.size() < majority
+        return witnesses.regions().isEmpty() || witnesses.regions().contains(region) || 1 + unheard.size() < majority
                 ? Optional.empty()
                 : Optional.of(
                         region + " has no servers, so only those of " + unheard + " can show that this disk isn't old");
     }
 
     private boolean isWitnessed(String region) {
-        return mostRemember(in(region));
-    }
-
-    private List<Server> in(String region) {
-        return servers.stream()
-                .filter(server -> server.getRegion().equals(region))
-                .toList();
-    }
+        return witnesses.regions().contains(region) && mostRemember(region); }
 
     /** How far any server has read, by its control state and by those of its replicas that count. */
     Map<TopicPartition, Long> furthest(Predicate<ReplicaReport> counts) {

@@ -52,7 +52,7 @@ final class Timekeeper implements AutoCloseable {
             Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()).build();
     private static final long PERIOD_MS = 250;
     private static final long TIMEOUT_MS = 1_000;
-    private static final long SERVERS_TIMEOUT_MS = 2_000;
+    
     private static final long SAVE_MS = 2_000;
     private static final int NODES_ASKED_IN_A_REGION = 3;
 
@@ -81,7 +81,7 @@ final class Timekeeper implements AutoCloseable {
         keptOffsetMs = keeping.keptOffsetMs();
     }
 
-    void start(Transport transport, Supplier<List<Server>> servers, MeterRegistry metrics) {
+    void start(Transport transport, KnownWitnesses servers, MeterRegistry metrics) {
         Gauge.builder("tarn.log.clock.skew.seconds", this::skewSeconds)
                 .description("How far this machine's clock is ahead of the log's time")
                 .register(metrics);
@@ -122,7 +122,7 @@ final class Timekeeper implements AutoCloseable {
         return report.hasLogMs() ? (report.getWallMs() - report.getLogMs()) / 1000.0 : 0;
     }
 
-    private void round(Transport transport, Supplier<List<Server>> servers) {
+    private void round(Transport transport, KnownWitnesses servers) {
         try {
             List<Heard> heard = hear(transport);
             Long sinceMs = wantedSinceMs;
@@ -131,7 +131,7 @@ final class Timekeeper implements AutoCloseable {
                 errors.note(time.join(), heard, roster.majority(), memberNames());
                 keeping.steer(heard);
             } else if (sinceMs != null) {
-                keeping.tryToStart(heard, () -> keptBy(servers.get(), transport), monotonicMs() - sinceMs);
+                keeping.tryToStart(heard, () -> keptBy(servers), monotonicMs() - sinceMs);
             }
             boolean changed = !standing.equals(keeping.report());
             standing = keeping.report();
@@ -183,15 +183,9 @@ final class Timekeeper implements AutoCloseable {
         return List.copyOf(heard.values());
     }
 
-    private static List<ClockReading> keptBy(List<Server> servers, Transport transport) {
-        Call call = Call.newBuilder()
-                .setDescribeServer(Nothing.getDefaultInstance())
-                .build();
+    private static List<ClockReading> keptBy(KnownWitnesses servers) {
         long sentMs = monotonicMs();
-        List<CompletableFuture<Optional<ClockReading>>> answers = servers.stream()
-                .map(server -> transport
-                        .call(server.getAddress(), call, SERVERS_TIMEOUT_MS)
-                        .handle((reply, _) -> Optional.ofNullable(reply)
+        List<CompletableFuture<Optional<ClockReading>>> answers = servers.timekeepers().stream().map(server -> servers.describe(server).thenApply(reply -> Optional.of(reply)
                                 .map(Reply::getServerReport)
                                 .filter(ServerReport::hasKeptLogMs)
                                 .map(report -> ClockReading.of(report.getKeptLogMs(), sentMs, monotonicMs()))))

@@ -140,7 +140,7 @@ class GuardTest {
         Server server = Server.newBuilder().setName("server").setRegion("east").build();
         Testimony testimony = new Testimony(
                 layout,
-                List.of(server),
+                KnownWitnesses.View.of(List.of(server), Map.of()),
                 Map.of(server, ServerReport.newBuilder().setControlOffset(20).build()));
         return new NodeParts(
                 layout, ClusterState::getDefaultInstance,
@@ -153,7 +153,7 @@ class GuardTest {
                 health,
                 new Syncer(Runnable::run),
                 new Room(files.dir().toFile(), List::of),
-                new Notes(disk, health, peers, List::of, Optional::empty),
+                new Notes(disk, health, new KnownWitnesses(cluster, ClusterState::getDefaultInstance, peers), Optional::empty),
                 new Confirmations(disk),
                 losses,
                 new LostOffsets(layout, ClusterState::getDefaultInstance, losses, () -> 0, (_, _) -> false),

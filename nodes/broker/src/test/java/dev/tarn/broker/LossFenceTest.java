@@ -148,7 +148,7 @@ class LossFenceTest {
             fence.review(
                     Set.of(copy.partition().topic(), layout.name(Topic.CONTROL)),
                     List.of(copy),
-                    () -> new Testimony(layout, List.of(A, B), reports));
+                    () -> new Testimony(layout, KnownWitnesses.View.of(List.of(A, B), Map.of()), reports));
         }
         return objection(HEARTBEAT).orElse("");
     }

@@ -1,5 +1,7 @@
 package dev.tarn.broker;
 
+import dev.tarn.proto.ClusterState;
+import dev.tarn.protocol.control.Servers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -41,15 +43,12 @@ class NotesTest implements Notes.Waiter, Transport {
     void start(@TempDir Path root) throws IOException {
         ClusterConfig cluster = LogNodes.cluster(root, 1000, 3);
         NodeConfig self = cluster.nodes().getFirst();
-        List<Server> servers = Stream.of("east", "central", "west")
-                .map(region ->
-                        Server.newBuilder().setRegion(region).setAddress(region).build())
-                .toList();
+        ClusterState.Builder state = ClusterState.newBuilder().setNextOffset(1);
+for (String region : List.of("east", "central", "west")) { Servers.put(state, region, Server.newBuilder().setName(region).setRegion(region).setAddress(region).build()); }
         notes = new Notes(
                 Disk.open(cluster.id(), self, new KafkaFiles(cluster, self)),
                 health,
-                this,
-                () -> servers,
+                new KnownWitnesses(cluster, state::build, this),
                 () -> Optional.of(new Placement(MetadataImage.EMPTY, 1)));
     }
 

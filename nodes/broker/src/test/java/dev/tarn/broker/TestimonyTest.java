@@ -69,7 +69,7 @@ class TestimonyTest {
         reports.put(
                 servers.get(3),
                 ServerReport.newBuilder().setLogNote(Notes.of(5, 100)).build());
-        Testimony testimony = new Testimony(layout, servers, reports);
+        Testimony testimony = new Testimony(layout, KnownWitnesses.View.of(servers, Map.of()), reports);
         assertThat(testimony.objection(Notes.of(5, 99))).isPresent();
         assertThat(testimony.objection(Notes.of(4, 200))).isPresent();
         assertThat(testimony.objection(Notes.of(5, 100))).isEmpty();
@@ -83,12 +83,12 @@ class TestimonyTest {
                 .toList();
         hear(0, 10, 1, 20);
         hear(1, 10, 1, 20);
-        assertThat(new Testimony(layout, three, reports).objection(Notes.of(1, 1)))
+        assertThat(new Testimony(layout, KnownWitnesses.View.of(three, Map.of()), reports).objection(Notes.of(1, 1)))
                 .get()
                 .asString()
                 .contains("[central, west]");
         hear(3, 10, 1, 20);
-        assertThat(new Testimony(layout, three, reports).objection(Notes.of(1, 1)))
+        assertThat(new Testimony(layout, KnownWitnesses.View.of(three, Map.of()), reports).objection(Notes.of(1, 1)))
                 .isEmpty();
     }
 
@@ -96,7 +96,7 @@ class TestimonyTest {
     void aRegionWithoutServersNeedsThoseOfTheRegionThatIsAway() {
         hear(0, 10, 1, 20);
         hear(1, 10, 1, 20);
-        Testimony testimony = new Testimony(layout, servers, reports);
+        Testimony testimony = new Testimony(layout, KnownWitnesses.View.of(servers, Map.of()), reports);
         assertThat(testimony.objection("central", Set.of("west"), 2))
                 .get()
                 .asString()
@@ -108,7 +108,7 @@ class TestimonyTest {
 
     @Test
     void aCleanStopCountsOnlyIfTheNodesOwnServersShowNoLaterNote() {
-        Testimony testimony = new Testimony(layout, servers, reports);
+        Testimony testimony = new Testimony(layout, KnownWitnesses.View.of(servers, Map.of()), reports);
         hear(0, 10, 1, 20);
         assertThat(testimony.showsNoNoteAfter("east", Notes.of(5, 100))).isFalse();
         reports.put(
@@ -135,6 +135,6 @@ class TestimonyTest {
     private Optional<String> objection() {
         Map<String, Long> ends =
                 Map.of(layout.name(Topic.CONTROL) + "-0", 10L, layout.name(Topic.stream(1)) + "-0", 20L);
-        return new Testimony(layout, servers, reports).objection("east", ends);
+        return new Testimony(layout, KnownWitnesses.View.of(servers, Map.of()), reports).objection("east", ends);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import dev.tarn.protocol.control.WitnessRules;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNote;
@@ -92,7 +93,7 @@ public final class ServerCore implements CallHandler {
     private long lastReadP99Micros;
     private boolean strained;
     private long nextSaveMs = Long.MIN_VALUE;
-    private boolean stateUnsaved;
+    private boolean stateUnsaved; private long savedOffset;
     private boolean usingDisk;
 
     private ServerCore(
@@ -285,7 +286,7 @@ public final class ServerCore implements CallHandler {
                 }
             }
         };
-        activity.when(activity.run(resources.bulk().work(), job), done -> usingDisk = false, failure -> {
+        activity.when(activity.run(resources.bulk().work(), job), done -> { usingDisk = false; savedOffset = save ? state.getNextOffset() : savedOffset; }, failure -> {
             LOG.warn("Can't save the control state: {}", failure.getMessage());
             stateUnsaved = true;
             nextSaveMs = nowMs + SAVE_RETRY_MS;
@@ -299,7 +300,9 @@ public final class ServerCore implements CallHandler {
                 .getControllerAddress();
     }
 
-    private ServerReport report() {
+    private Reply.Builder asWitness() { return Reply.newBuilder().setWitnesses(WitnessRules.of(control.state(), node.region())); }
+
+private ServerReport report() {
         followControl();
         Optional<LogNote> note = disk.logNote();
         ServerReport.Builder report = ServerReport.newBuilder()
@@ -318,7 +321,7 @@ public final class ServerCore implements CallHandler {
                 .setWantsLogTurn(logTurn.isWanted())
                 .setKeysPerSecond(readRate.keysPerSecond())
                 .addAllTraffic(catalog.traffic(resources.loop().nowMs()))
-                .setMayHaveLostNote(note.isEmpty())
+                .setMayHaveLostNote(note.isEmpty()).setSavedControlOffset(savedOffset)
                 .setLogNote(note.orElse(LogNote.getDefaultInstance()))
                 .setStrained(strained);
         resources.clockWitness().refresh();
@@ -390,13 +393,12 @@ public final class ServerCore implements CallHandler {
             case DIGEST -> feeds.answer(call.getDigest());
             case WRITE_CHECKPOINT -> feeds.answer(call.getWriteCheckpoint());
             case KEEP_NOTE ->
-                activity.run(resources.live().work(), () -> disk.keep(call.getKeepNote()))
-                        .thenApply(_ -> Reply.newBuilder()
+                activity.run(resources.live().work(), () -> disk.keep(call.getKeepNote())).thenApply(_ -> asWitness()
                                 .setDone(Nothing.getDefaultInstance())
                                 .build());
             case DESCRIBE_SERVER ->
                 CompletableFuture.completedFuture(
-                        Reply.newBuilder().setServerReport(report()).build());
+                        asWitness().setServerReport(report()).build());
             default -> throw new TarnException(ErrorCode.INVALID, "A server doesn't take " + call.getKindCase());
         };
     }

@@ -254,7 +254,8 @@ public final class ControlFold {
             case RETIRE_ID -> DatasetRules.retireUnused(state, decision.getRetireId());
             case DELETED_BATCH -> TopicRules.deleted(state, decision.getDeletedBatch());
             case MOVE_HORIZON -> HorizonRules.move(state, offset, decision.getMoveHorizon());
-            case AUDIT -> TopicRules.audit(state, decision.getAudit());
+            case NAME_WITNESSES -> WitnessRules.name(state, offset, region, decision.getNameWitnesses());
+case AUDIT -> TopicRules.audit(state, decision.getAudit());
             case ACTION_NOT_SET -> throw Rejections.invalid("The decision has no action that this release knows");
         }
     }

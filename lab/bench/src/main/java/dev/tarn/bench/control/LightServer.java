@@ -112,7 +112,7 @@ final class LightServer implements CallHandler {
                         .setZone(node.zone())
                         .setAddress(node.address())
                         .setUp(true))
-                .setControlOffset(reportedOffset)
+                .setControlOffset(reportedOffset).setSavedControlOffset(reportedOffset)
                 .setPosition(Lineage.position(held.state()))
                 .setFreeDiskBytes(FREE_DISK_BYTES)
                 .addAllReplicas(held.serving().get(node.name()));
