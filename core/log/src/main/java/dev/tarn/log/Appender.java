@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import java.util.concurrent.locks.LockSupport;
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -46,7 +47,11 @@ final class Appender implements AutoCloseable {
     private static final long RETRY_MS = 2;
     private static final long LONGEST_RETRY_MS = 100;
     private static final int WAIT_PER_RETRY = 20;
-    private static final long IDLE_MS = 200;
+    private static final long IDLE_MS = 200; private static final byte[] SENT = {};
+
+/** Records that come faster than this are taken together, since waking the thread for each costs more than sending it. */
+private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
 
     private final Lane lane;
     private final Function<TopicIdentities, Producer<byte[], byte[]>> producers;
@@ -57,7 +62,7 @@ final class Appender implements AutoCloseable {
     private final @Nullable WriterClock clock;
     private final Thread thread;
     /** Ends the thread's wait, and is never sent. */
-    private final Append wakeUp = new Append(new ProducerRecord<>("", new byte[0]), 0);
+    private final Append wakeUp = new Append("", 0, 0, SENT);
 
     private final boolean halts;
     private final AtomicBoolean aborted = new AtomicBoolean();
@@ -74,6 +79,8 @@ final class Appender implements AutoCloseable {
     private RetryCount retries = RetryCount.UNKNOWN;
     /** When the producer last took a record, or there was none to offer. */
     private long flowingNanos = System.nanoTime();
+
+ private boolean busy;
 
     Appender(Lane lane, Function<TopicIdentities, Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
         this(lane, producers, pacer, null, false);
@@ -97,7 +104,7 @@ final class Appender implements AutoCloseable {
     }
 
     CompletableFuture<RecordMetadata> append(String topic, long identity, int partition, byte[] value) {
-        Append append = new Append(new ProducerRecord<>(topic, partition, null, value), identity);
+        Append append = new Append(topic, identity, partition, value);
         if (waitingBytes.addAndGet(append.bytes()) > MAX_WAITING_BYTES) {
             refuse(append, new TarnException(ErrorCode.OVERLOADED, "Too many writes are waiting for the log"));
             return append.result;
@@ -150,14 +157,16 @@ final class Appender implements AutoCloseable {
     }
 
     private void lineUpArrivals() throws InterruptedException {
+if (busy) { LockSupport.parkNanos(GATHER_NANOS); } long waitedFromNanos = System.nanoTime();
         long idleMs = deadlines.isIdle() ? Long.MAX_VALUE : IDLE_MS;
         Append append = arrivals.poll(lines.isEmpty() ? idleMs : retryMs(), TimeUnit.MILLISECONDS);
+busy = System.nanoTime() - waitedFromNanos < GATHER_NANOS;
         if (lines.isEmpty()) {
             flowingNanos = System.nanoTime();
         }
         for (int left = arrivals.size(); append != null; append = left-- > 0 ? arrivals.poll() : null) {
             if (append != wakeUp) {
-                lines.computeIfAbsent(append.record.topic(), unused -> new ArrayDeque<>())
+                lines.computeIfAbsent(append.topic, unused -> new ArrayDeque<>())
                         .add(append);
             }
         }
@@ -180,7 +189,7 @@ final class Appender implements AutoCloseable {
             if (refusal == null) {
                 flowingNanos = System.nanoTime();
                 waitingBytes.addAndGet(-append.bytes());
-                stalls.sent(append.record.topic(), append.result);
+                append.value = SENT; stalls.sent(append.topic, append.result);
                 pace(append);
                 deadlines.watch(append.result);
             } else if (refusal instanceof TarnException known) {
@@ -227,7 +236,7 @@ final class Appender implements AutoCloseable {
                 producer = producers.apply(identities);
                 retries = RetryCount.of(producer);
             }
-            Exception obstacle = identities.obstacle(producer, append.record.topic(), append.identity);
+            Exception obstacle = identities.obstacle(producer, append.topic, append.identity);
             if (obstacle != null) {
                 return obstacle;
             }
@@ -286,12 +295,15 @@ final class Appender implements AutoCloseable {
     }
 
     private final class Append implements Callback {
-        final ProducerRecord<byte[], byte[]> record;
+        final String topic; final int partition; final int valueBytes;
         final long identity;
         final CompletableFuture<RecordMetadata> result = new CompletableFuture<>();
         final long arrivalNanos = System.nanoTime();
 
-        RetryCount.Mark retriesBefore = RetryCount.UNKNOWN.mark();
+        RetryCount.Mark retriesBefore = RetryCount.NO_MARK;
+
+/** Until the producer has copied it. */
+byte[] value;
 
         @Nullable
         Exception refusal;
@@ -303,27 +315,25 @@ final class Appender implements AutoCloseable {
 
         volatile boolean givenUp;
 
-        Append(ProducerRecord<byte[], byte[]> record, long identity) {
-            this.record = record;
+        Append(String topic, long identity, int partition, byte[] value) { this.topic = topic; this.partition = partition; this.value = value; valueBytes = value.length;
             this.identity = identity;
         }
 
         long bytes() {
-            return (long) record.value().length + OVERHEAD_BYTES;
+            return (long) valueBytes + OVERHEAD_BYTES;
         }
 
         ProducerRecord<byte[], byte[]> withDeadline() {
             OptionalLong logMs = clock == null ? OptionalLong.empty() : clock.nowMs();
             if (logMs.isEmpty()) {
-                return record;
+                return new ProducerRecord<>(topic, partition, null, value);
             }
             sentNanos = OptionalLong.of(System.nanoTime());
             return new ProducerRecord<>(
-                    record.topic(),
-                    record.partition(),
+                    topic, partition,
                     AppendDeadlines.timestamp(logMs.getAsLong()),
                     null,
-                    record.value());
+                    value);
         }
 
         /** A copy may still be on its way, so the caller hears of it only once the log would refuse that. */
@@ -371,7 +381,7 @@ final class Appender implements AutoCloseable {
             readClock(saved, failure);
             if (failure instanceof TimeoutException) {
                 Sequences.startAnew(
-                        Objects.requireNonNull(producer), new TopicPartition(record.topic(), record.partition()));
+                        Objects.requireNonNull(producer), new TopicPartition(topic, partition));
             }
             if (failure != null && halts && !aborted.getAndSet(true)) {
                 halted = true;

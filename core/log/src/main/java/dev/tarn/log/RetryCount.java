@@ -9,7 +9,9 @@ record RetryCount(DoubleSupplier total) {
     /** No two of its readings are equal. */
     static final RetryCount UNKNOWN = new RetryCount(() -> Double.NaN);
 
-    record Mark(DoubleSupplier total, double before) {
+    static final Mark NO_MARK = UNKNOWN.mark();
+
+record Mark(DoubleSupplier total, double before) {
         boolean noneSince() {
             return total.getAsDouble() == before;
         }

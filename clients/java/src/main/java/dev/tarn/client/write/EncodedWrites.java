@@ -1,5 +1,8 @@
 package dev.tarn.client.write;
 
+import dev.tarn.proto.AppendWindow;
+import org.jspecify.annotations.Nullable;
+import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Write;
 import dev.tarn.proto.Dataset;
@@ -19,26 +22,36 @@ import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** A batch of writes as log records. Making one checks them all. */
+/**
+ * A batch of writes as log records. Making one checks them all. It lets go of each record as that is sent, since the collector
+ * copies whatever lives until a save. See journal/writer-garbage.md.
+ */
 final class EncodedWrites {
     /** So that tiny writes, which cost nearly as much as small ones, can't queue in millions. */
     private static final int OVERHEAD_BYTES = 128;
 
+private static final byte[] TAKEN = {};
+
     final Dataset dataset;
-    final List<Write> writes;
-    final byte[][] records;
+    
     final int[] partitions;
 
-    /** The writes stay in memory as they came, so they count at that size. */
+    private final byte[][] records;
+private final ByteString[] keys;
+
+/** Null unless some write has one. */
+private @Nullable AppendWindow @Nullable [] windows;
+
+/** Writes that wait stay in memory as they came, so they count at that size. */
     private final int[] plainBytes;
 
-    private final boolean hasIds;
+    private final boolean hasIds; private int format = 1; private @Nullable Long earliestEventMs;
     private final DatasetCodec codec;
 
     EncodedWrites(Dataset dataset, List<Write> writes, UnaryOperator<StreamRecord> packer) {
         Limits.check("The number of writes in a request", writes.size(), Limits.KEYS_PER_REQUEST);
         this.dataset = dataset;
-        this.writes = List.copyOf(writes);
+        keys = new ByteString[writes.size()];
         codec = DatasetCodec.of(dataset);
         records = new byte[writes.size()][];
         partitions = new int[writes.size()];
@@ -49,7 +62,7 @@ final class EncodedWrites {
         boolean anyId = false;
         for (Write write : writes) {
             anyId |= !write.record().getIdBytes().isEmpty();
-            byte[] key = write.record().getKey().toByteArray();
+            note(index, write.record()); byte[] key = write.record().getKey().toByteArray();
             Limits.checkKey(key);
             partitions[index] = placement.partition(key);
             StreamRecord record = checked(write.record());
@@ -61,13 +74,26 @@ final class EncodedWrites {
         hasIds = anyId;
     }
 
-    /** What a write counts for in a queue. */
+    private void note(int index, StreamRecord record) {
+keys[index] = record.getKey();
+format = Math.max(format, record.getFormat());
+if (record.hasEventMs() && (earliestEventMs == null || record.getEventMs() < earliestEventMs)) { earliestEventMs = record.getEventMs(); }
+if (record.hasWindow()) { if (windows == null) { windows = new @Nullable AppendWindow[keys.length]; } windows[index] = record.getWindow(); } }
+
+int size() { return keys.length; }
+
+/** Once for each write. */
+byte[] takeRecord(int index) { byte[] record = records[index]; checkState(record != TAKEN, "A write is sent twice"); records[index] = TAKEN; return record; }
+
+@Nullable AppendWindow window(int index) { return windows == null ? null : windows[index]; }
+
+/** What a write counts for in a queue. */
     long bytes(int index) {
         return (long) plainBytes[index] + OVERHEAD_BYTES;
     }
 
     long bytes() {
-        return IntStream.range(0, records.length).mapToLong(this::bytes).sum();
+        long bytes = 0; for (int index = 0; index < size(); index++) { bytes += bytes(index); } return bytes;
     }
 
     /** Whether any has an id. */
@@ -77,18 +103,11 @@ final class EncodedWrites {
 
     /** The control format before which some server might skip one. */
     int format() {
-        return writes.stream()
-                .mapToInt(write -> write.record().getFormat())
-                .max()
-                .orElse(1);
+        return format;
     }
 
     Optional<Long> earliestEventMs() {
-        return writes.stream()
-                .map(Write::record)
-                .filter(StreamRecord::hasEventMs)
-                .map(StreamRecord::getEventMs)
-                .min(Long::compare);
+        return Optional.ofNullable(earliestEventMs);
     }
 
     /** Bytes that would be corrupt in a store are merely invalid as input. */
@@ -118,7 +137,7 @@ final class EncodedWrites {
     }
 
     ByteString key(int index) {
-        return writes.get(index).record().getKey();
+        return keys[index];
     }
 
     /** Replicas apply a write that has no order, which would let an old event overwrite a new one. */

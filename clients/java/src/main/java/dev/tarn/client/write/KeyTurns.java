@@ -68,7 +68,7 @@ final class KeyTurns {
 
     /** In the order of the calls. */
     Ticket enter(Way way, EncodedWrites writes) {
-        Ticket ticket = new Ticket(way, carrier(way, writes), writes.records.length);
+        Ticket ticket = new Ticket(way, carrier(way, writes), writes.size());
         Set<CompletableFuture<Void>> gates = new HashSet<>();
         for (int i = 0; i < ticket.turns.length; i++) {
             Turn turn = lastTurns.compute(writes.key(i), (key, last) -> next(last, ticket));
@@ -102,13 +102,13 @@ final class KeyTurns {
 
     private Way carrier(Way own, EncodedWrites writes) {
         Way best = own.host != null && own.host.isBetterHostThan(own) ? own.host : own;
-        for (int i = 0; i < writes.records.length; i++) {
+        for (int i = 0; i < writes.size(); i++) {
             Turn last = lastTurns.get(writes.key(i));
             if (last != null && last.via.isBetterHostThan(best)) {
                 best = last.via;
             }
         }
-        Way via = best.equals(own) || best.admitGuests(writes.records.length) ? best : own;
+        Way via = best.equals(own) || best.admitGuests(writes.size()) ? best : own;
         if (own.order != null) {
             // A sequence's batches wait for each other, so each change of connection would hold up all that follow.
             own.host = via;

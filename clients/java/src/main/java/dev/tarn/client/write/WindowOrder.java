@@ -1,5 +1,6 @@
 package dev.tarn.client.write;
 
+import org.jspecify.annotations.Nullable;
 import dev.tarn.client.Lifetime;
 import dev.tarn.client.WriteSequence;
 import dev.tarn.log.Log;
@@ -56,15 +57,15 @@ final class WindowOrder {
     }
 
     synchronized CompletableFuture<Log.Saved> append(
-            int partition, StreamRecord record, Supplier<CompletableFuture<Log.Saved>> append) {
+            int partition, @Nullable AppendWindow given, Supplier<CompletableFuture<Log.Saved>> append) { AppendWindow window = given == null ? ALWAYS : given;
         Partition line = partitions.computeIfAbsent(partition, unused -> new Partition());
         CompletableFuture<Void> turn = new CompletableFuture<>();
         CompletableFuture<CompletableFuture<Log.Saved>> sent =
                 turn.thenApply(due -> CompletableFuture.completedFuture(append)
                         .thenCompose(Supplier::get)
                         .whenComplete((saved, failure) -> judged(
-                                line, failure == null && AppendWindows.admit(record, saved.appendTimeMs()), saved)));
-        line.waiting.add(new Pending(record.hasWindow() ? record.getWindow() : ALWAYS, turn, sent));
+                                line, failure == null && AppendWindows.admit(window, saved.appendTimeMs()), saved)));
+        line.waiting.add(new Pending(window, turn, sent));
         held++;
         advance(line);
         if (!turn.isDone()) {

@@ -148,7 +148,7 @@ final class WriteQueue {
 
     CompletableFuture<WriteResult> submit(String dataset, Batch batch) {
         EncodedWrites writes = batch.encoded();
-        if (writes != null && writes.records.length == 0) {
+        if (writes != null && writes.size() == 0) {
             return batch.send(writes, batch.way(), index -> {});
         }
         long bytes = writes == null ? UNENCODED_BYTES : writes.bytes();
@@ -300,7 +300,7 @@ final class WriteQueue {
     }
 
     private KeyTurns.Ticket take(Lane lane, Batch batch, EncodedWrites writes) {
-        for (int i = 0; i < writes.records.length; i++) {
+        for (int i = 0; i < writes.size(); i++) {
             count(lane, writes.partitions[i], writes.bytes(i));
         }
         return lane.turns.enter(batch.way(), writes);
@@ -321,7 +321,7 @@ final class WriteQueue {
                     if (closed == null && loop.nowMs() - sinceMs < PATIENCE_MS) {
                         return batch.send(writes, ticket.via, ended);
                     }
-                    IntStream.range(0, writes.records.length).forEach(ended);
+                    IntStream.range(0, writes.size()).forEach(ended);
                     return completedFuture(closed != null ? unsent(closed) : outOfTurns());
                 })
                 .whenComplete((result, failure) -> {

@@ -1,5 +1,6 @@
 package dev.tarn.client.write;
 
+import dev.tarn.proto.AppendWindow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.client.Lifetime;
@@ -196,7 +197,7 @@ public final class Writer {
     }
 
     private CompletableFuture<EncodedWrites> openStream(EncodedWrites writes, long deadlineMs) {
-        if (isOpenFor(writes, writes.dataset) || writes.records.length == 0) {
+        if (isOpenFor(writes, writes.dataset) || writes.size() == 0) {
             return completedFuture(writes);
         }
         States.requireFormat(
@@ -228,16 +229,16 @@ public final class Writer {
     }
 
     private static CompletableFuture<Long> append(Way way, Way via, Topic topic, EncodedWrites writes, int index) {
-        StreamRecord record = writes.writes.get(index).record();
+        byte[] record = writes.takeRecord(index); AppendWindow window = writes.window(index);
         int partition = writes.partitions[index];
-        if (way.order == null && !record.hasWindow()) {
-            return via.watch(via.log.append(topic, partition, writes.records[index]));
+        if (way.order == null && window == null) {
+            return via.watch(via.log.append(topic, partition, record));
         }
         Supplier<CompletableFuture<Log.Saved>> append = () -> way.isClosed()
                 ? CompletableFuture.failedFuture(WriteSequence.closed())
-                : via.watch(via.log.appendTimed(topic, partition, writes.records[index]));
-        return (way.order == null ? append.get() : way.order.append(partition, record, append)).thenApply(saved -> {
-            if (!AppendWindows.admit(record, saved.appendTimeMs())) {
+                : via.watch(via.log.appendTimed(topic, partition, record));
+        return (way.order == null ? append.get() : way.order.append(partition, window, append)).thenApply(saved -> {
+            if (window != null && !AppendWindows.admit(window, saved.appendTimeMs())) {
                 throw new TarnException(
                         ErrorCode.UNAVAILABLE,
                         "The write doesn't count: the log took it at "
@@ -266,33 +267,26 @@ public final class Writer {
                 .or(control::logLost)
                 .or(request.lastRefusal())
                 .orElse(null);
-        List<CompletableFuture<@Nullable TarnException>> failures = new ArrayList<>(writes.records.length);
-        for (int i = 0; i < writes.records.length; i++) {
-            int partition = writes.partitions[i];
-            int index = i;
-            CompletableFuture<Long> appended = refusal == null
-                    ? append(request.way(), via, topic, writes, i)
-                    : CompletableFuture.failedFuture(refusal);
-            CompletableFuture<Long> saved = appended.whenComplete((offset, failure) -> ended.accept(index));
-            CompletableFuture<Long> counted = saved.thenApply(offset -> pastCuts(writes.dataset, partition, offset));
-            CompletableFuture<?> done = session == null
-                    ? counted
-                    : counted.thenCompose(offset -> join(session, writes.dataset, partition, offset + 1));
-            failures.add(done.handle((unused, failure) -> failure == null ? null : TarnException.from(failure)));
-        }
-        return CompletableFuture.allOf(failures.toArray(CompletableFuture<?>[]::new))
-                .thenApply(all -> WriteResult.of(
-                        failures.stream().map(CompletableFuture::join).toList()));
-    }
+        Outcomes outcomes = new Outcomes(writes.size());
+for (int i = 0; i < writes.size(); i++) {
+int index = i;
+CompletableFuture<Long> appended = refusal == null ? append(request.way(), via, topic, writes, i) : CompletableFuture.failedFuture(refusal);
+appended.whenComplete((offset, failure) -> {
+try {
+ended.accept(index);
+int partition = writes.partitions[index];
+if (failure == null) { requirePastCuts(writes.dataset, partition, offset); }
+if (failure != null || session == null) { outcomes.end(index, failure); } else {
+join(session, writes.dataset, partition, offset + 1).whenComplete((joined, unjoined) -> outcomes.end(index, unjoined)); }
+} catch (RuntimeException unsound) { outcomes.end(index, unsound); } }); }
+return outcomes.result; }
 
     /** A log that has lost records gives their offsets out again, until its replicas have halted. */
-    private static long pastCuts(Dataset beforeSending, int partition, long offset) {
+    private static void requirePastCuts(Dataset beforeSending, int partition, long offset) {
         if (offset < States.reached(beforeSending, partition)) {
             throw new TarnException(
                     ErrorCode.OUTCOME_UNKNOWN,
-                    "The log has lost records, and took the write below a version's cut, where it isn't read");
-        }
-        return offset;
+                    "The log has lost records, and took the write below a version's cut, where it isn't read"); }
     }
 
     private final class Call implements WriteQueue.Batch {

@@ -40,6 +40,6 @@ class NewestTiesTest {
 
     private static StreamRecord sent(Map<String, ?> row) throws InvalidProtocolBufferException {
         Write put = Write.put(new byte[] {'k'}, CODEC.values().fromJava(row));
-        return StreamRecord.parseFrom(new EncodedWrites(DATASET, List.of(put), UnaryOperator.identity()).records[0]);
+        return StreamRecord.parseFrom(new EncodedWrites(DATASET, List.of(put), UnaryOperator.identity()).takeRecord(0));
     }
 }
