@@ -1,6 +1,5 @@
 package dev.tarn.log;
 
-import java.util.concurrent.locks.LockSupport;
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -18,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
@@ -47,11 +47,11 @@ final class Appender implements AutoCloseable {
     private static final long RETRY_MS = 2;
     private static final long LONGEST_RETRY_MS = 100;
     private static final int WAIT_PER_RETRY = 20;
-    private static final long IDLE_MS = 200; private static final byte[] SENT = {};
+    private static final long IDLE_MS = 200;
+    private static final byte[] SENT = {};
 
-/** Records that come faster than this are taken together, since waking the thread for each costs more than sending it. */
-private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
+    /** Records that come faster than this are taken together, since waking the thread for each costs more than sending it. */
+    private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Lane lane;
     private final Function<TopicIdentities, Producer<byte[], byte[]>> producers;
@@ -80,7 +80,7 @@ private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     /** When the producer last took a record, or there was none to offer. */
     private long flowingNanos = System.nanoTime();
 
- private boolean busy;
+    private boolean busy;
 
     Appender(Lane lane, Function<TopicIdentities, Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
         this(lane, producers, pacer, null, false);
@@ -157,10 +157,13 @@ private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     }
 
     private void lineUpArrivals() throws InterruptedException {
-if (busy) { LockSupport.parkNanos(GATHER_NANOS); } long waitedFromNanos = System.nanoTime();
+        if (busy) {
+            LockSupport.parkNanos(GATHER_NANOS);
+        }
+        long waitedFromNanos = System.nanoTime();
         long idleMs = deadlines.isIdle() ? Long.MAX_VALUE : IDLE_MS;
         Append append = arrivals.poll(lines.isEmpty() ? idleMs : retryMs(), TimeUnit.MILLISECONDS);
-busy = System.nanoTime() - waitedFromNanos < GATHER_NANOS;
+        busy = System.nanoTime() - waitedFromNanos < GATHER_NANOS;
         if (lines.isEmpty()) {
             flowingNanos = System.nanoTime();
         }
@@ -189,7 +192,8 @@ busy = System.nanoTime() - waitedFromNanos < GATHER_NANOS;
             if (refusal == null) {
                 flowingNanos = System.nanoTime();
                 waitingBytes.addAndGet(-append.bytes());
-                append.value = SENT; stalls.sent(append.topic, append.result);
+                append.value = SENT;
+                stalls.sent(append.topic, append.result);
                 pace(append);
                 deadlines.watch(append.result);
             } else if (refusal instanceof TarnException known) {
@@ -295,15 +299,17 @@ busy = System.nanoTime() - waitedFromNanos < GATHER_NANOS;
     }
 
     private final class Append implements Callback {
-        final String topic; final int partition; final int valueBytes;
+        final String topic;
+        final int partition;
+        final int valueBytes;
         final long identity;
         final CompletableFuture<RecordMetadata> result = new CompletableFuture<>();
         final long arrivalNanos = System.nanoTime();
 
         RetryCount.Mark retriesBefore = RetryCount.NO_MARK;
 
-/** Until the producer has copied it. */
-byte[] value;
+        /** Until the producer has copied it. */
+        byte[] value;
 
         @Nullable
         Exception refusal;
@@ -315,7 +321,11 @@ byte[] value;
 
         volatile boolean givenUp;
 
-        Append(String topic, long identity, int partition, byte[] value) { this.topic = topic; this.partition = partition; this.value = value; valueBytes = value.length;
+        Append(String topic, long identity, int partition, byte[] value) {
+            this.topic = topic;
+            this.partition = partition;
+            this.value = value;
+            valueBytes = value.length;
             this.identity = identity;
         }
 
@@ -329,11 +339,7 @@ byte[] value;
                 return new ProducerRecord<>(topic, partition, null, value);
             }
             sentNanos = OptionalLong.of(System.nanoTime());
-            return new ProducerRecord<>(
-                    topic, partition,
-                    AppendDeadlines.timestamp(logMs.getAsLong()),
-                    null,
-                    value);
+            return new ProducerRecord<>(topic, partition, AppendDeadlines.timestamp(logMs.getAsLong()), null, value);
         }
 
         /** A copy may still be on its way, so the caller hears of it only once the log would refuse that. */
@@ -380,8 +386,7 @@ byte[] value;
             }
             readClock(saved, failure);
             if (failure instanceof TimeoutException) {
-                Sequences.startAnew(
-                        Objects.requireNonNull(producer), new TopicPartition(topic, partition));
+                Sequences.startAnew(Objects.requireNonNull(producer), new TopicPartition(topic, partition));
             }
             if (failure != null && halts && !aborted.getAndSet(true)) {
                 halted = true;
@@ -392,10 +397,11 @@ byte[] value;
                 // Had it been retried, an attempt from before the right was withdrawn might have been saved.
                 result.completeExceptionally(notSent(ErrorCode.FORBIDDEN, failure));
             } else if (failure instanceof PolicyViolationException && retriesBefore.noneSince()) {
-                result.completeExceptionally(notSent(ErrorCode.UNAVAILABLE, failure));
+                boolean tooFast = String.valueOf(failure.getMessage()).startsWith(KafkaLayout.OVER_QUOTA);
+                result.completeExceptionally(notSent(tooFast ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE, failure));
             } else if (failure != null) {
                 giveUp(failure);
-            } else if (identities.replaced(Objects.requireNonNull(producer), record.topic(), identity)) {
+            } else if (identities.replaced(Objects.requireNonNull(producer), topic, identity)) {
                 result.completeExceptionally(unknown(new KafkaException(TopicIdentities.REPLACED)));
             } else if (saved.hasOffset()) {
                 result.complete(saved);

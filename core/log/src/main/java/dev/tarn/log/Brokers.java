@@ -177,9 +177,12 @@ record Brokers(
     }
 
     List<Integer> ledFrom(String region, List<Integer> replicas) {
-return replicas.stream().sorted(Comparator.comparing(id -> !region.equals(racks.get(id)))).toList(); }
+        return replicas.stream()
+                .sorted(Comparator.comparing(id -> !region.equals(racks.get(id))))
+                .toList();
+    }
 
-List<String> regionsWithout(List<Integer> replicas) {
+    List<String> regionsWithout(List<Integer> replicas) {
         return regions.stream()
                 .filter(region -> !regionsOf(replicas).contains(region))
                 .toList();

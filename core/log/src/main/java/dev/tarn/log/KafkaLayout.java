@@ -30,10 +30,13 @@ public final class KafkaLayout {
     public static final int SOCKET_BUFFER_BYTES = -1;
 
     /** Of a stream. A log node with a large disk makes larger ones. */
-public static final int SEGMENT_BYTES = 128 << 20;
+    public static final int SEGMENT_BYTES = 128 << 20;
 
-/** Begins a log node's refusal of new partitions. */
+    /** Begins a log node's refusal of new partitions. */
     public static final String TOO_MANY_PARTITIONS = "The log has no room for so many partitions: ";
+
+    /** Begins a log node's refusal of records that come too fast. */
+    public static final String OVER_QUOTA = "it is over its quota: ";
 
     /** Those that each of Tarn's topics has. A log node runs by them, whatever the topic says. */
     public static final Map<String, String> FIXED_SETTINGS = Map.of(
@@ -46,6 +49,8 @@ public static final int SEGMENT_BYTES = 128 << 20;
             "max.message.bytes", String.valueOf(MAX_BATCH_BYTES));
 
     private static final String UNKNOWN = "broker ";
+    private static final String NAMES = "(?:control|stream-([0-9a-f]{16})|batch-([0-9a-f]{16})-([0-9a-f]{16}))";
+    private static final Pattern ANY_CLUSTERS = Pattern.compile("tarn-.*-" + NAMES);
     private static final Pattern BATCH = Pattern.compile("tarn-.*-batch-[0-9a-f]{16}-[0-9a-f]{16}");
 
     private final ClusterConfig cluster;
@@ -64,7 +69,7 @@ public static final int SEGMENT_BYTES = 128 << 20;
             throw new TarnException(ErrorCode.INVALID, "Two log nodes' names give the same broker id; rename one");
         }
         prefix = "tarn-" + cluster.id().replaceAll("[^A-Za-z0-9]", "-") + "-";
-        names = Pattern.compile(prefix + "(?:control|stream-([0-9a-f]{16})|batch-([0-9a-f]{16})-([0-9a-f]{16}))");
+        names = Pattern.compile(prefix + NAMES);
     }
 
     /** Follows from the name alone, so that editing the cluster file renumbers no broker. */
@@ -116,7 +121,15 @@ public static final int SEGMENT_BYTES = 128 << 20;
 
     /** Empty for a topic that is not this cluster's. */
     public Optional<Topic> parse(String name) {
-        Matcher match = names.matcher(name);
+        return parse(names.matcher(name));
+    }
+
+    /** Of any cluster. */
+    static Optional<Topic> parseAny(String name) {
+        return parse(ANY_CLUSTERS.matcher(name));
+    }
+
+    private static Optional<Topic> parse(Matcher match) {
         if (!match.matches()) {
             return Optional.empty();
         }
@@ -145,11 +158,12 @@ public static final int SEGMENT_BYTES = 128 << 20;
             List<Integer> brokers = idsByRegion.get(region);
             // Without the shift, a region with as many brokers as there are regions would lead from only one.
             long shift = turn / leastCommonMultiple(regions, brokers.size());
-            
-            // Two brokers of an existing Kafka replicate all that they share through the same few connections. So a push
-// takes other pairs of brokers than the streams do.
-int apart = topic.kind() == Topic.Kind.BATCH ? region : 0;
-replicas.add(region == leading ? 0 : i, brokers.get((int) ((turn + shift + apart) % brokers.size())));
+
+            // Two brokers of an existing Kafka replicate all that they share through the same few connections. So a
+            // push
+            // takes other pairs of brokers than the streams do.
+            int apart = topic.kind() == Topic.Kind.BATCH ? region : 0;
+            replicas.add(region == leading ? 0 : i, brokers.get((int) ((turn + shift + apart) % brokers.size())));
         }
         return replicas;
     }

@@ -96,9 +96,11 @@ public final class KafkaLogAdmin implements LogAdmin {
     }
 
     @Override
-public CompletableFuture<Void> leadFrom(Topic topic, String region) { return withTopics(topics -> topics.leadFrom(topic, region)); }
+    public CompletableFuture<Void> leadFrom(Topic topic, String region) {
+        return withTopics(topics -> topics.leadFrom(topic, region));
+    }
 
-@Override
+    @Override
     public CompletableFuture<Void> repair(Topic topic) {
         return withTopics(topics -> topics.repair(topic));
     }

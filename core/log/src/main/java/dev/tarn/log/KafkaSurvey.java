@@ -8,7 +8,9 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ExistingKafka;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -119,7 +121,11 @@ record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members member
                 .orElse(KafkaLayout.nameOfUnknown(id));
         long free = dirs.stream().mapToLong(dir -> dir.usableBytes().orElse(0)).sum();
         long total = dirs.stream().mapToLong(dir -> dir.totalBytes().orElse(0)).sum();
-        return total == 0 ? Stream.empty() : Stream.of(new BrokerDisk(name, brokers.regionOf(id), free, total));
+        Map<Topic, Long> topics = new HashMap<>();
+        dirs.forEach(dir -> dir.replicaInfos()
+                .forEach((partition, copy) -> KafkaLayout.parseAny(partition.topic())
+                        .ifPresent(topic -> topics.merge(topic, copy.size(), Long::sum))));
+        return total == 0 ? Stream.empty() : Stream.of(new BrokerDisk(name, brokers.regionOf(id), free, total, topics));
     }
 
     private CompletableFuture<Collection<Node>> registered() {

@@ -126,7 +126,10 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                 TopicIdentities.of(found.topicId()),
                 found.partitions().size(),
                 danger,
-                isMisplaced(topic, found) || wrong.stream().anyMatch(wanted -> followsTheCopies(wanted, config)), replicas(found).stream().map(replicas -> brokers.racks().getOrDefault(replicas.get(0), "")).collect(Collectors.toSet()));
+                isMisplaced(topic, found) || wrong.stream().anyMatch(wanted -> followsTheCopies(wanted, config)),
+                replicas(found).stream()
+                        .map(replicas -> brokers.racks().getOrDefault(replicas.get(0), ""))
+                        .collect(Collectors.toSet()));
     }
 
     /** The minimum changes as regions come and go, and is no danger while it outlasts the loss of one. */
@@ -153,17 +156,26 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
     }
 
     /** Puts the region's copy first, where the log nodes' supervisor then elects it. Partitions that move are left for later. */
-CompletableFuture<Void> leadFrom(Topic topic, String region) {
-return description(topic).thenCompose(found -> running().thenCompose(running -> {
-Map<TopicPartition, Optional<NewPartitionReassignment>> changes = new HashMap<>();
-for (TopicPartitionInfo now : found.partitions()) {
-TopicPartition partition = new TopicPartition(found.name(), now.partition());
-List<Integer> wanted = brokers.ledFrom(region, replicas(now));
-if (changes.size() < PARTITIONS_PER_REQUEST && !running.containsKey(partition) && !wanted.equals(replicas(now)) && brokers.safe(wanted) && ids(now.isr()).containsAll(wanted)) {
-changes.put(partition, Optional.of(new NewPartitionReassignment(wanted))); } }
-return future(admin.alterPartitionReassignments(changes).all()); })); }
+    CompletableFuture<Void> leadFrom(Topic topic, String region) {
+        return description(topic)
+                .thenCompose(found -> running().thenCompose(running -> {
+                    Map<TopicPartition, Optional<NewPartitionReassignment>> changes = new HashMap<>();
+                    for (TopicPartitionInfo now : found.partitions()) {
+                        TopicPartition partition = new TopicPartition(found.name(), now.partition());
+                        List<Integer> wanted = brokers.ledFrom(region, replicas(now));
+                        if (changes.size() < PARTITIONS_PER_REQUEST
+                                && !running.containsKey(partition)
+                                && !wanted.equals(replicas(now))
+                                && brokers.safe(wanted)
+                                && ids(now.isr()).containsAll(wanted)) {
+                            changes.put(partition, Optional.of(new NewPartitionReassignment(wanted)));
+                        }
+                    }
+                    return future(admin.alterPartitionReassignments(changes).all());
+                }));
+    }
 
-/** Whether no copy of these topics is on its way, or has yet to move. One that is gone has none. */
+    /** Whether no copy of these topics is on its way, or has yet to move. One that is gone has none. */
     CompletableFuture<Boolean> areInPlace(Set<Topic> topics) {
         return running().thenCompose(running -> {
             if (!running.isEmpty()) {

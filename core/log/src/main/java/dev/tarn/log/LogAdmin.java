@@ -25,9 +25,11 @@ public interface LogAdmin extends AutoCloseable {
     }
 
     /** Has the region's copies of an existing topic lead while they are in sync. */
-default CompletableFuture<Void> leadFrom(Topic topic, String region) { return CompletableFuture.completedFuture(null); }
+    default CompletableFuture<Void> leadFrom(Topic topic, String region) {
+        return CompletableFuture.completedFuture(null);
+    }
 
-/** Of whichever topic has the name. Empty only if it is certain that none has. */
+    /** Of whichever topic has the name. Empty only if it is certain that none has. */
     CompletableFuture<Optional<TopicStatus>> describe(Topic topic);
 
     /** Sets the topic's settings right, and starts to move a few of its misplaced copies. */

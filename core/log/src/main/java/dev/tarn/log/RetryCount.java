@@ -11,7 +11,7 @@ record RetryCount(DoubleSupplier total) {
 
     static final Mark NO_MARK = UNKNOWN.mark();
 
-record Mark(DoubleSupplier total, double before) {
+    record Mark(DoubleSupplier total, double before) {
         boolean noneSince() {
             return total.getAsDouble() == before;
         }

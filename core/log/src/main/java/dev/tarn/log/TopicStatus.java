@@ -1,7 +1,7 @@
 package dev.tarn.log;
 
-import java.util.Set;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A topic as the log has it.
@@ -11,7 +11,8 @@ import java.util.Optional;
  * @param misplaced whether its copies are not where the cluster's members say
  * @param leadingRegions those whose copies lead some partition while they are in sync
  */
-public record TopicStatus(long identity, int partitions, Optional<String> danger, boolean misplaced, Set<String> leadingRegions) {
+public record TopicStatus(
+        long identity, int partitions, Optional<String> danger, boolean misplaced, Set<String> leadingRegions) {
     public boolean needsRepair() {
         return danger.isPresent() || misplaced;
     }

@@ -8,8 +8,10 @@ public final class AppendWindows {
     private AppendWindows() {}
 
     public static boolean admit(StreamRecord record, long appendTimeMs) {
-        return !record.hasWindow() || admit(record.getWindow(), appendTimeMs); }
+        return !record.hasWindow() || admit(record.getWindow(), appendTimeMs);
+    }
 
-public static boolean admit(AppendWindow window, long appendTimeMs) { return window.getFromMs() <= appendTimeMs && appendTimeMs < window.getUntilMs();
+    public static boolean admit(AppendWindow window, long appendTimeMs) {
+        return window.getFromMs() <= appendTimeMs && appendTimeMs < window.getUntilMs();
     }
 }

@@ -64,10 +64,13 @@ final class BulkBenchCommand extends Subcommand {
             description = "Where the nodes keep their files. Default: the temporary folder.")
     private Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
-    @Option(names = "--home", paramLabel = "REGION", description = "The home of the stream beside the push, or '' for none. Default: east, which writes it.")
-private String home = "east";
+    @Option(
+            names = "--home",
+            paramLabel = "REGION",
+            description = "The home of the stream beside the push, or '' for none. Default: east, which writes it.")
+    private String home = "east";
 
-/** The command runs itself again in a network namespace, with this. */
+    /** The command runs itself again in a network namespace, with this. */
     @Option(names = "--inside", hidden = true)
     private @Nullable Path inside;
 
@@ -87,7 +90,15 @@ private String home = "east";
         Figures figures = BulkBench.run(
                 inside,
                 new BulkBench.Settings(
-                        Set.copyOf(parts), linkMbit, pushMb, partitions, rebuildMb, updates, updateBytes, seconds, home),
+                        Set.copyOf(parts),
+                        linkMbit,
+                        pushMb,
+                        partitions,
+                        rebuildMb,
+                        updates,
+                        updateBytes,
+                        seconds,
+                        home),
                 this::note);
         print(
                 Output.of(figures.values()),

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -211,6 +212,22 @@ class KafkaLogIT {
                             .allMatch(partition ->
                                     "west".equals(partition.leader().rack())));
         }
+    }
+
+    @Test
+    void anExistingStreamCanBeGivenAHomeRegion() throws Exception {
+        Topic topic = Topic.stream(3131);
+        admin.create(topic, 6).get();
+        LogCluster.eventually("central leads it", () -> {
+            admin.leadFrom(topic, "central").get();
+            return cluster.describe(topic).stream()
+                    .allMatch(partition -> "central".equals(partition.leader().rack()));
+        });
+        LogCluster.eventually(
+                "it is found so",
+                () -> admin.describe(topic).get().orElseThrow().leadingRegions().equals(Set.of("central")));
+        assertThat(log.append(topic, 0, new byte[] {7}).get()).isZero();
+        admin.delete(topic).get();
     }
 
     /** No move can leave it so any more, but one could on an earlier release. A controller makes these two calls. */

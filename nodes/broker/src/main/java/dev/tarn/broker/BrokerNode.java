@@ -1,8 +1,5 @@
 package dev.tarn.broker;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Collection;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -42,9 +39,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -73,9 +73,8 @@ public final class BrokerNode implements RunningNode {
     private final RpcServer server;
     private final NettyTransport transport;
 
-/** With a thread of its own, so that no large state or crowd of handshakes delays the supervisor's probes. */
-private final NettyTransport toServers;
-
+    /** With a thread of its own, so that no large state or crowd of handshakes delays the supervisor's probes. */
+    private final NettyTransport toServers;
 
     private final Roster roster;
     private final Peers peers;
@@ -100,7 +99,8 @@ private final NettyTransport toServers;
 
     private volatile boolean closed;
 
-    private BrokerNode(ClusterConfig cluster, NodeConfig node, Executor syncs, File space) throws IOException {
+    private BrokerNode(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics, Executor syncs, File space)
+            throws IOException {
         this.cluster = cluster;
         this.node = node;
         layout = new KafkaLayout(cluster);
@@ -113,7 +113,8 @@ private final NettyTransport toServers;
         timekeeper = new Timekeeper(roster, node);
         standIn = new StandIn(cluster, node, roster, timekeeper::awaitTime);
         transport = new NettyTransport(cluster, 1);
-        toServers = new NettyTransport(cluster, 1); Supplier<ClusterState> state = followState();
+        toServers = new NettyTransport(cluster, 1);
+        Supplier<ClusterState> state = followState();
         if (cluster.security() != null) {
             LogAuthorizer.install(new LogRights(Keyring.of(cluster.security()), layout, state));
         }
@@ -129,7 +130,8 @@ private final NettyTransport toServers;
         servers = new KnownWitnesses(cluster, state, toServers);
         AcceptedLosses acceptedLosses = new AcceptedLosses(layout, disk);
         parts = new NodeParts(
-                layout, state,
+                layout,
+                state,
                 node,
                 disk,
                 dir,
@@ -139,6 +141,7 @@ private final NettyTransport toServers;
                 health,
                 new Syncer(syncs),
                 new Room(space, () -> kafka().flatMap(EmbeddedKafka::logs).orElse(List.of())),
+                new WriteRates(layout, state, transport.loop()::nowMs, metrics),
                 new Notes(disk, health, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 new Confirmations(disk),
                 acceptedLosses,
@@ -158,12 +161,14 @@ private final NettyTransport toServers;
     }
 
     /** Those that it has, or should have. */
-private Set<TopicPartition> ownCopies() {
-Set<TopicPartition> own = new HashSet<>(disk.inventory().copies().keySet());
-kafka().flatMap(EmbeddedKafka::placement).ifPresent(known -> known.copies().forEach(copy -> own.add(copy.partition())));
-return own; }
+    private Set<TopicPartition> ownCopies() {
+        Set<TopicPartition> own = new HashSet<>(disk.inventory().copies().keySet());
+        kafka().flatMap(EmbeddedKafka::placement)
+                .ifPresent(known -> known.copies().forEach(copy -> own.add(copy.partition())));
+        return own;
+    }
 
-/** Servers come last, for when the controllers are down. It ends when the transport closes. */
+    /** Servers come last, for when the controllers are down. It ends when the transport closes. */
     private Supplier<ClusterState> followState() {
         List<String> sources = Stream.of(
                         cluster.nodes(Role.CONTROLLER, node.region()),
@@ -173,7 +178,9 @@ return own; }
                 .map(NodeConfig::address)
                 .distinct()
                 .toList();
-        StateFollower follower = new StateFollower(toServers.loop(), toServers,
+        StateFollower follower = new StateFollower(
+                toServers.loop(),
+                toServers,
                 () -> Stream.concat(sources.stream(), recordedServers.stream().map(Server::getAddress))
                         .distinct()
                         .toList(),
@@ -197,7 +204,7 @@ return own; }
     static BrokerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics, Executor syncs, File space) {
         BrokerNode broker;
         try {
-            broker = new BrokerNode(cluster, node, syncs, space);
+            broker = new BrokerNode(cluster, node, metrics, syncs, space);
         } catch (IOException failure) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "Can't use " + node.dir() + ": " + failure, failure);
         }
@@ -446,6 +453,7 @@ return own; }
         timekeeper.close();
         server.close();
         fileWork.shutdown();
-        transport.close(); toServers.close();
+        transport.close();
+        toServers.close();
     }
 }

@@ -132,7 +132,7 @@ final class BrokerSettings {
         set("replica.fetch.max.bytes", 4 << 20);
         set("replica.fetch.response.max.bytes", FetchLanes.LARGEST_ANSWER_BYTES);
         // Each append waits for the disk, so more threads than cores pay.
-        
+
         set("num.io.threads", Math.clamp(cores, 4, 16));
         set("num.network.threads", Math.clamp(cores / 8, 2, 8));
         set("num.recovery.threads.per.data.dir", Math.clamp(cores, 2, 8));

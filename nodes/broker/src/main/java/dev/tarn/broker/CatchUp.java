@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class CatchUp implements AutoCloseable {
     private static final long PERIOD_MS = 200;
     private static final int PERIODS_PER_REVIEW = 10;
-    
+
     private static final long HIGHEST_BYTES_PER_SECOND = 8L << 30;
 
     private final KafkaLayout layout;
@@ -46,7 +46,9 @@ final class CatchUp implements AutoCloseable {
         return 4 * recordsWritten <= recordsFetched ? Math.max(floor, bytesPerSecond / 2) : bytesPerSecond;
     }
 
-    CatchUp(KafkaLayout layout, EmbeddedKafka kafka, DiskScale disk) { floor = disk.refillBytesPerSecond(Runtime.getRuntime().availableProcessors()); bytesPerSecond = floor;
+    CatchUp(KafkaLayout layout, EmbeddedKafka kafka, DiskScale disk) {
+        floor = disk.refillBytesPerSecond(Runtime.getRuntime().availableProcessors());
+        bytesPerSecond = floor;
         this.layout = layout;
         this.kafka = kafka;
     }

@@ -8,7 +8,7 @@ record DiskScale(long diskBytes) {
     private static final Duration REFILL_TIME = Duration.ofHours(16);
 
     /** A daily push trims the stream after about 56 hours, so each record is checked at least once. */
-    private static final Duration SCRUB_TIME = Duration.ofHours(48);
+    private static final Duration SCRUB_TIME = Duration.ofDays(2);
 
     /** Linux's usual limit on memory mappings allows 30,000. */
     private static final int SEGMENTS = 12_000;

@@ -128,7 +128,8 @@ final class FetchLanes {
     }
 
     private void resize(Lane lane, long wanted) {
-        int widest = Math.clamp(fetchersPerLane / Math.max(1, lane.leaders.elementSet().size()), 1, WIDEST);
+        int widest = Math.clamp(
+                fetchersPerLane / Math.max(1, lane.leaders.elementSet().size()), 1, WIDEST);
         int width = Math.clamp(wanted, lane.equals(pushes) ? 0 : 1, widest);
         lane.sinceMs = nowMs.getAsLong();
         lane.largestAnswer = 0;

@@ -42,7 +42,8 @@ final class FinishedPushes {
                         .flatMap(dataset -> States.push(dataset, topic.pushId()))
                         .map(Push::getManifest)
                         .filter(manifest -> partition < manifest.getPartitionsCount()
-                                && log.highWatermark() >= manifest.getPartitions(partition).getEndOffset())
+                                && log.highWatermark()
+                                        >= manifest.getPartitions(partition).getEndOffset())
                         .isPresent();
     }
 }

@@ -136,7 +136,10 @@ final class GuardedBroker extends BrokerServer {
         Properties settings = new Properties();
         settings.putAll(Maps.filterKeys(asked, FREE_SETTINGS::contains));
         settings.putAll(KafkaLayout.FIXED_SETTINGS);
-settings.replace(TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(KafkaLayout.SEGMENT_BYTES), String.valueOf(DiskScale.of(config().logDirs().getFirst()).segmentBytes(KafkaLayout.SEGMENT_BYTES)));
+        settings.replace(
+                TopicConfig.SEGMENT_BYTES_CONFIG,
+                String.valueOf(KafkaLayout.SEGMENT_BYTES),
+                String.valueOf(DiskScale.of(config().logDirs().getFirst()).segmentBytes(KafkaLayout.SEGMENT_BYTES)));
         String inSync = asked.getProperty(
                 TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
                 String.valueOf(config().getInt(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)));

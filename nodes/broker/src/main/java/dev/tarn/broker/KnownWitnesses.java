@@ -4,8 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import dev.tarn.protocol.runtime.Transport;
-import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Call;
@@ -18,10 +16,12 @@ import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.WitnessList;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WitnessRules;
 import dev.tarn.protocol.control.WitnessRules.Panel;
+import dev.tarn.protocol.runtime.Transport;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -145,7 +145,8 @@ final class KnownWitnesses {
                 return hear(copies, choice);
             }
             // An old server has kept no note.
-            if (answer.hasServerReport() && !OldPrograms.isOne(answer.getServerReport().getPosition())) {
+            if (answer.hasServerReport()
+                    && !OldPrograms.isOne(answer.getServerReport().getPosition())) {
                 reports.put(reply.getKey(), answer.getServerReport());
             }
         }
@@ -155,7 +156,8 @@ final class KnownWitnesses {
     private Stream<Server> readers(Collection<TopicPartition> copies) {
         ClusterState known = state.get();
         return copies.stream()
-                .flatMap(copy -> layout.parse(copy.topic())
+                .flatMap(copy -> layout
+                        .parse(copy.topic())
                         .filter(topic -> topic.kind() == Topic.Kind.STREAM)
                         .flatMap(topic -> States.dataset(known, topic.datasetId()))
                         .filter(dataset -> copy.partition() < dataset.getSpec().getPartitions())

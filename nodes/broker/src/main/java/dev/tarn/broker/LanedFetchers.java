@@ -1,11 +1,11 @@
 package dev.tarn.broker;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import kafka.server.ReplicaFetcherThread;
 import com.google.common.collect.Maps;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import kafka.server.InitialFetchState;
 import kafka.server.ReplicaFetcherManager;
+import kafka.server.ReplicaFetcherThread;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -51,12 +51,14 @@ abstract class LanedFetchers extends ReplicaFetcherManager {
 
     @Override
     public synchronized void addFetcherForPartitions(Map<TopicPartition, InitialFetchState> added) {
-        lanes.add(Maps.transformValues(CollectionConverters.asJava(added), from -> from.leader().id()));
+        lanes.add(Maps.transformValues(
+                CollectionConverters.asJava(added), from -> from.leader().id()));
         super.addFetcherForPartitions(added);
     }
 
     @Override
-    public synchronized Map<TopicPartition, PartitionFetchState> removeFetcherForPartitions(Set<TopicPartition> removed) {
+    public synchronized Map<TopicPartition, PartitionFetchState> removeFetcherForPartitions(
+            Set<TopicPartition> removed) {
         CollectionConverters.asJava(removed).forEach(lanes::remove);
         return super.removeFetcherForPartitions(removed);
     }
@@ -96,20 +98,27 @@ abstract class LanedFetchers extends ReplicaFetcherManager {
         due.set(false);
         if (!stopped) {
             super.resizeThreadPool(FetchLanes.RESTING + 1 + reassignments.get() % 2);
-reassignments.incrementAndGet(); } }
+            reassignments.incrementAndGet();
+        }
+    }
 
-/** Kafka drops an answer that comes during one, and with it word of what is saved. */
-int reassignments() { return reassignments.get(); }
+    /** Kafka drops an answer that comes during one, and with it word of what is saved. */
+    int reassignments() {
+        return reassignments.get();
+    }
 
-/** The lanes decide, whatever another program sets. */
-@Override
-public void resizeThreadPool(int size) {}
+    /** The lanes decide, whatever another program sets. */
+    @Override
+    public void resizeThreadPool(int size) {}
 
-/** Kafka would wait for each in turn, while no leader can change. */
-@Override
-public synchronized void shutdownIdleFetcherThreads() {
-CollectionConverters.asJava(fetcherThreadMap()).values().stream().filter(fetcher -> fetcher.partitionCount() <= 0).forEach(ReplicaFetcherThread::initiateShutdown);
-super.shutdownIdleFetcherThreads(); }
+    /** Kafka would wait for each in turn, while no leader can change. */
+    @Override
+    public synchronized void shutdownIdleFetcherThreads() {
+        CollectionConverters.asJava(fetcherThreadMap()).values().stream()
+                .filter(fetcher -> fetcher.partitionCount() <= 0)
+                .forEach(ReplicaFetcherThread::initiateShutdown);
+        super.shutdownIdleFetcherThreads();
+    }
 
     @Override
     public synchronized void closeAllFetchers() {

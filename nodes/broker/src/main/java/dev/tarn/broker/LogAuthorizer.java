@@ -30,7 +30,7 @@ public final class LogAuthorizer implements Authorizer {
     private static volatile @Nullable LogRights installed;
 
     /** Kafka asks for the right to append on the thread that then appends, but doesn't hand the caller on. */
-    private static final ThreadLocal<Boolean> USER_APPENDS = ThreadLocal.withInitial(() -> false);
+    private static final ThreadLocal<String> APPENDING_USER = ThreadLocal.withInitial(() -> "");
 
     private final LogRights rights = Objects.requireNonNull(installed);
 
@@ -38,17 +38,23 @@ public final class LogAuthorizer implements Authorizer {
         installed = rights;
     }
 
+    /** Whose append this thread serves. Empty for a node, and on a cluster without users. */
+    static String appendingUser() {
+        return APPENDING_USER.get();
+    }
+
     /** Why the caller that this thread serves may not append these records, if there is a reason. */
     static Optional<String> objection(TopicPartition partition, MemoryRecords records) {
         return Optional.ofNullable(installed)
-                .filter(_ -> USER_APPENDS.get())
+                .filter(_ -> !appendingUser().isEmpty())
                 .flatMap(rights -> rights.objection(partition, records));
     }
 
     @Override
     public List<AuthorizationResult> authorize(AuthorizableRequestContext request, List<Action> actions) {
         Caller caller = rights.caller(request).orElse(null);
-        USER_APPENDS.set(request.requestType() == ApiKeys.PRODUCE.id && (caller == null || !caller.isNode()));
+        String user = caller == null ? request.principal().getName() : caller.isNode() ? "" : caller.name();
+        APPENDING_USER.set(request.requestType() == ApiKeys.PRODUCE.id ? user : "");
         return actions.stream()
                 .map(action -> rights.allow(caller, request, action)
                         ? AuthorizationResult.ALLOWED

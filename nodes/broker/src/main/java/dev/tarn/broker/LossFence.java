@@ -1,6 +1,5 @@
 package dev.tarn.broker;
 
-import dev.tarn.proto.Server;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import dev.tarn.broker.copy.Tail;
@@ -9,8 +8,8 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ReplicaReport;
+import dev.tarn.proto.Server;
 import dev.tarn.proto.StreamRecord;
-import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.storage.internals.log.LogSegment;
@@ -210,7 +208,9 @@ final class LossFence {
 
     private Optional<String> unheard(ClusterState known, TopicPartition partition, Map<String, ReplicaReport> heard) {
         List<String> unheard = dataset(known, partition).filter(Dataset::getStreamed).stream()
-                .flatMap(dataset -> KnownWitnesses.replicas(known, dataset, partition.partition())).map(Server::getName).filter(server -> Optional.ofNullable(heard.get(server))
+                .flatMap(dataset -> KnownWitnesses.replicas(known, dataset, partition.partition()))
+                .map(Server::getName)
+                .filter(server -> Optional.ofNullable(heard.get(server))
                         .filter(Testimony::hasOpened)
                         .isEmpty())
                 .sorted()

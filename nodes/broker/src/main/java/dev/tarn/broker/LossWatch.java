@@ -1,10 +1,8 @@
 package dev.tarn.broker;
 
-import dev.tarn.proto.Server;
-import java.util.Comparator;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.broker.LossFence.End;
 import dev.tarn.broker.Placement.Copy;
@@ -12,9 +10,11 @@ import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
+import dev.tarn.proto.Server;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +37,7 @@ final class LossWatch implements AutoCloseable {
 
     private static final int ASKED_AGAIN_AT_ONCE = 32;
 
-interface Metadata {
+    interface Metadata {
         /** Blocks until the node has all that the quorum had committed, and returns whether it does. */
         boolean catchUp() throws InterruptedException;
     }
@@ -46,7 +46,8 @@ interface Metadata {
     private final EmbeddedKafka kafka;
     private final Metadata metadata;
     private final LossFence fence;
-    private final Set<String> heard = new HashSet<>(); private final Multiset<String> asked = HashMultiset.create();
+    private final Set<String> heard = new HashSet<>();
+    private final Multiset<String> asked = HashMultiset.create();
     private final Thread thread =
             Thread.ofPlatform().name("tarn-log-losses").daemon().unstarted(this::watch);
 
@@ -152,14 +153,20 @@ interface Metadata {
     }
 
     /** All at first, and then those that were silent in turns, since hundreds may be down. */
-private List<Server> nextToAsk(List<Server> servers) {
-List<Server> next = servers.stream().filter(server -> !heard.contains(server.getName())).sorted(Comparator.comparingInt(server -> asked.count(server.getName()))).toList();
-long neverAsked = next.stream().filter(server -> !asked.contains(server.getName())).count();
-next = next.subList(0, (int) Math.min(next.size(), neverAsked + ASKED_AGAIN_AT_ONCE));
-next.forEach(server -> asked.add(server.getName()));
-return next; }
+    private List<Server> nextToAsk(List<Server> servers) {
+        List<Server> next = servers.stream()
+                .filter(server -> !heard.contains(server.getName()))
+                .sorted(Comparator.comparingInt(server -> asked.count(server.getName())))
+                .toList();
+        long neverAsked = next.stream()
+                .filter(server -> !asked.contains(server.getName()))
+                .count();
+        next = next.subList(0, (int) Math.min(next.size(), neverAsked + ASKED_AGAIN_AT_ONCE));
+        next.forEach(server -> asked.add(server.getName()));
+        return next;
+    }
 
-private Optional<TopicPartition> findLost(Map<TopicPartition, Long> read) {
+    private Optional<TopicPartition> findLost(Map<TopicPartition, Long> read) {
         Map<String, Long> own = node.copies().ends();
         Map<Integer, DiskReport> peers = new HashMap<>();
         node.peers().askForEnds().forEach((peer, report) -> peers.put(KafkaLayout.brokerId(peer), report));

@@ -1,18 +1,18 @@
 package dev.tarn.broker;
 
-import java.util.function.UnaryOperator;
-import java.util.function.Supplier;
-import dev.tarn.proto.ClusterState;
 import dev.tarn.log.KafkaLayout;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.config.NodeConfig;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** What the jobs of one log node share. */
 record NodeParts(
-        KafkaLayout layout, Supplier<ClusterState> state,
+        KafkaLayout layout,
+        Supplier<ClusterState> state,
         NodeConfig self,
         Disk disk,
         NodeDir dir,
@@ -22,6 +22,7 @@ record NodeParts(
         Health health,
         Syncer syncer,
         Room room,
+        WriteRates rates,
         Notes notes,
         Confirmations confirmations,
         AcceptedLosses acceptedLosses,

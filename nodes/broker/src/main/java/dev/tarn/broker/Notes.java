@@ -1,17 +1,15 @@
 package dev.tarn.broker;
 
-import dev.tarn.protocol.control.WitnessRules.Panel;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.LogNote;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.LogNotes;
-import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.protocol.control.WitnessRules.Panel;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -26,7 +24,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.kafka.image.MetadataImage;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * that the disks at hand are behind: see {@link Testimony}. Any thread may call.
  */
 final class Notes implements AutoCloseable {
-    
+
     private static final long RETRY_MS = 20;
     private static final long RETRY_FAILED_MS = 250;
     /** For servers that were down, emptied or added since. */
@@ -66,11 +63,7 @@ final class Notes implements AutoCloseable {
     private volatile boolean waived;
 
     /** @param placement by metadata that is committed and on this disk */
-    Notes(
-            Disk disk,
-            Health health,
-            KnownWitnesses witnesses,
-            Supplier<Optional<Placement>> placement) {
+    Notes(Disk disk, Health health, KnownWitnesses witnesses, Supplier<Optional<Placement>> placement) {
         this.disk = disk;
         this.health = health;
         this.witnesses = witnesses;
@@ -123,8 +116,8 @@ final class Notes implements AutoCloseable {
             failed = !lacking.isEmpty();
             health.stalled(
                     failed
-                            ? "to save while a region is out of sync, it needs half the witnesses among the servers of " + lacking
-                                    + " to write that down"
+                            ? "to save while a region is out of sync, it needs half the witnesses among the servers of "
+                                    + lacking + " to write that down"
                             : "");
             waiters.removeAll(served);
             served.forEach(Waiter::trySaving);
@@ -186,19 +179,29 @@ final class Notes implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> send(KnownWitnesses.View all, String region, LogNote note) {
-return all.panels(region).stream().map(panel -> send(all, panel, note)).reduce(CompletableFuture.completedFuture(true), (one, other) -> one.thenCombine(other, Boolean::logicalAnd)); }
+        return all.panels(region).stream()
+                .map(panel -> send(all, panel, note))
+                .reduce(
+                        CompletableFuture.completedFuture(true),
+                        (one, other) -> one.thenCombine(other, Boolean::logicalAnd));
+    }
 
-/** A server that knows of later witnesses doesn't count, and the next try goes to those. */
-private CompletableFuture<Boolean> send(KnownWitnesses.View all, Panel panel, LogNote note) {
-CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-AtomicInteger needed = new AtomicInteger(panel.toKeep());
-AtomicInteger spare = new AtomicInteger(panel.servers().size() - panel.toKeep());
-Call call = Call.newBuilder().setKeepNote(note).build();
-for (Server server : panel.servers()) {
-witnesses.call(server, call).whenComplete((reply, failure) -> {
-boolean kept = failure == null && !all.isOlderThan(reply.getWitnesses());
-if (kept ? needed.decrementAndGet() == 0 : spare.decrementAndGet() < 0) { outcome.complete(kept); } }); }
-return outcome; }
+    /** A server that knows of later witnesses doesn't count, and the next try goes to those. */
+    private CompletableFuture<Boolean> send(KnownWitnesses.View all, Panel panel, LogNote note) {
+        CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+        AtomicInteger needed = new AtomicInteger(panel.toKeep());
+        AtomicInteger spare = new AtomicInteger(panel.servers().size() - panel.toKeep());
+        Call call = Call.newBuilder().setKeepNote(note).build();
+        for (Server server : panel.servers()) {
+            witnesses.call(server, call).whenComplete((reply, failure) -> {
+                boolean kept = failure == null && !all.isOlderThan(reply.getWitnesses());
+                if (kept ? needed.decrementAndGet() == 0 : spare.decrementAndGet() < 0) {
+                    outcome.complete(kept);
+                }
+            });
+        }
+        return outcome;
+    }
 
     private void repeat() {
         if (reliedOn) {

@@ -104,6 +104,9 @@ final class Refusals implements GuardedBroker.Rules {
                 .<ApiException>map(PolicyViolationException::new)
                 .or(() -> node.lostOffsets().objection(partition, log.logEndOffset(), records))
                 .or(() -> node.timedAppends().objection(records))
+                .or(() -> node.rates()
+                        .objection(partition, records, LogAuthorizer.appendingUser())
+                        .map(PolicyViolationException::new))
                 .or(() -> takeRoom(partition, records.sizeInBytes(), true).map(PolicyViolationException::new));
     }
 

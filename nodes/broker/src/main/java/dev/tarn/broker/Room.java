@@ -49,9 +49,12 @@ final class Room {
         return spareSegments > copies || !needsOne.getAsBoolean() || spareSegments-- > 0;
     }
 
-    synchronized boolean hasSegmentsToSpare() { measure(); return spareSegments > copies + ConnectionLimit.SEGMENTS_FOR_GROWTH; }
+    synchronized boolean hasSegmentsToSpare() {
+        measure();
+        return spareSegments > copies + ConnectionLimit.SEGMENTS_FOR_GROWTH;
+    }
 
-private void measure() {
+    private void measure() {
         if (System.nanoTime() - measuredNanos >= MEASURE_NANOS) {
             measuredNanos = System.nanoTime();
             freeBytes = dir.getUsableSpace();

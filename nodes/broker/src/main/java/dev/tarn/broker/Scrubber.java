@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 final class Scrubber implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final Duration REST = Duration.ofSeconds(10);
-    
+
     private static final int ERASE_BYTES_PER_SECOND = 32 << 20;
 
     private final NodeParts node;
@@ -49,13 +49,19 @@ final class Scrubber implements AutoCloseable {
 
     Scrubber(NodeParts node, EmbeddedKafka kafka) {
         this.node = node;
-        this.kafka = kafka; scrubPace = new Pace(DiskScale.of(node.self().dir()).scrubBytesPerSecond());
+        this.kafka = kafka;
+        scrubPace = new Pace(DiskScale.of(node.self().dir()).scrubBytesPerSecond());
     }
 
     void start() {
         threads.scheduleWithFixedDelay(this::scrubAll, 0, REST.toMillis(), TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(this::eraseAll, 0, REST.toMillis(), TimeUnit.MILLISECONDS);
-        threads.scheduleWithFixedDelay(this::keepSpare, 0, REST.toMillis(), TimeUnit.MILLISECONDS); threads.scheduleWithFixedDelay(() -> FinishedPushes.closeSegments(node, kafka.logs().orElse(List.of())), 0, REST.toMillis(), TimeUnit.MILLISECONDS);
+        threads.scheduleWithFixedDelay(this::keepSpare, 0, REST.toMillis(), TimeUnit.MILLISECONDS);
+        threads.scheduleWithFixedDelay(
+                () -> FinishedPushes.closeSegments(node, kafka.logs().orElse(List.of())),
+                0,
+                REST.toMillis(),
+                TimeUnit.MILLISECONDS);
     }
 
     private void keepSpare() {

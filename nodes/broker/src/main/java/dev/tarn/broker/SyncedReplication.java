@@ -1,6 +1,5 @@
 package dev.tarn.broker;
 
-import org.apache.kafka.common.KafkaException;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.cache.Cache;
@@ -19,6 +18,7 @@ import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.clients.FetchSessionHandler;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -244,9 +244,12 @@ final class SyncedReplication extends ReplicaManager {
     /** One fetcher thread's way to its leader. */
     private final class Leader extends RemoteLeaderEndPoint {
         /** Well within the silence after which a connection is given up. */
-private static final int RESTING_WAIT_MS = 1000;
+        private static final int RESTING_WAIT_MS = 1000;
 
-private final LanedFetchers fetchers; private final int number; private int reassignments; private Map<TopicPartition, FetchRequest.PartitionData> next = Map.of();
+        private final LanedFetchers fetchers;
+        private final int number;
+        private int reassignments;
+        private Map<TopicPartition, FetchRequest.PartitionData> next = Map.of();
         /** These ask only now and then, for word of a trim and in case there is room again. */
         private final Cache<TopicPartition, String> outOfRoom = CacheBuilder.newBuilder()
                 .expireAfterWrite(Duration.ofSeconds(2))
@@ -265,7 +268,9 @@ private final LanedFetchers fetchers; private final int number; private int reas
                     SyncedReplication.this,
                     quota,
                     metadataCache()::metadataVersion,
-                    brokerEpochSupplier()); this.fetchers = fetchers; this.number = number;
+                    brokerEpochSupplier());
+            this.fetchers = fetchers;
+            this.number = number;
         }
 
         @Override
@@ -277,11 +282,12 @@ private final LanedFetchers fetchers; private final int number; private int reas
         public ResultWithPartitions<Optional<ReplicaFetch>> buildFetch(
                 Map<TopicPartition, PartitionFetchState> states) {
             fetchers.willAsk(number, states.keySet());
-if (reassignments != fetchers.reassignments()) {
-reassignments = fetchers.reassignments();
-// Within one session a leader says only once how far a partition is saved.
-fetchSessionHandler().handleError(new KafkaException("Partitions have changed their fetchers"));
-} ResultWithPartitions<Optional<ReplicaFetch>> built = super.buildFetch(Maps.filterKeys(
+            if (reassignments != fetchers.reassignments()) {
+                reassignments = fetchers.reassignments();
+                // Within one session a leader says only once how far a partition is saved.
+                fetchSessionHandler().handleError(new KafkaException("Partitions have changed their fetchers"));
+            }
+            ResultWithPartitions<Optional<ReplicaFetch>> built = super.buildFetch(Maps.filterKeys(
                     states,
                     partition ->
                             outOfRoom.getIfPresent(partition) == null && unconfirmed.getIfPresent(partition) == null));
@@ -304,7 +310,9 @@ fetchSessionHandler().handleError(new KafkaException("Partitions have changed th
                 fetchSessionHandler().handleError(failure);
                 throw failure;
             }
-            Map<TopicPartition, FetchResponseData.PartitionData> answers = super.fetch(number == FetchLanes.RESTING ? resting(request) : request); fetchers.answered(number, answers);
+            Map<TopicPartition, FetchResponseData.PartitionData> answers =
+                    super.fetch(number == FetchLanes.RESTING ? resting(request) : request);
+            fetchers.answered(number, answers);
             Map<TopicPartition, Integer> dropping = new HashMap<>();
             answers.forEach((partition, answer) -> {
                 FetchRequest.PartitionData asked = next.get(partition);
@@ -329,13 +337,16 @@ fetchSessionHandler().handleError(new KafkaException("Partitions have changed th
             return answers;
         }
 
-private static FetchRequest.Builder resting(FetchRequest.Builder request) {
-short version = request.latestAllowedVersion();
-return new FetchRequest.Builder(version, version, 0, 0, 0, 0, request.fetchData()) {
-@Override
-public FetchRequest build(short chosen) {
-FetchRequest built = request.build(chosen);
-built.data().setMaxWaitMs(RESTING_WAIT_MS);
-return built; } }; }
+        private static FetchRequest.Builder resting(FetchRequest.Builder request) {
+            short version = request.latestAllowedVersion();
+            return new FetchRequest.Builder(version, version, 0, 0, 0, 0, request.fetchData()) {
+                @Override
+                public FetchRequest build(short chosen) {
+                    FetchRequest built = request.build(chosen);
+                    built.data().setMaxWaitMs(RESTING_WAIT_MS);
+                    return built;
+                }
+            };
+        }
     }
 }

@@ -4,20 +4,11 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
-import dev.tarn.proto.Call;
-import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNote;
-import dev.tarn.proto.Nothing;
 import dev.tarn.proto.ReplicaReport;
-import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.LogNotes;
-import dev.tarn.protocol.config.ClusterConfig;
-import dev.tarn.protocol.config.Role;
-import dev.tarn.protocol.control.OldPrograms;
-import dev.tarn.protocol.control.Servers;
-import dev.tarn.protocol.runtime.Transport;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
@@ -62,15 +52,23 @@ record Testimony(KafkaLayout layout, KnownWitnesses.View witnesses, Map<Server, 
     }
 
     /** An emptied disk is no witness, nor is it made one by the control state of a server that was cut off. */
-    private boolean mostRemember(String region) { return areEnough(region, report -> report.getControlOffset() > 0 && !report.getMayHaveLostNote()); }
+    private boolean mostRemember(String region) {
+        return areEnough(region, report -> report.getControlOffset() > 0 && !report.getMayHaveLostNote());
+    }
 
-private boolean areEnough(String region, Predicate<ServerReport> counts) {
-Set<String> names = Maps.filterValues(reports, counts::test).keySet().stream().map(Server::getName).collect(Collectors.toSet());
-return witnesses.panels(region).stream().allMatch(panel -> panel.isHeard(server -> names.contains(server.getName()))); }
+    private boolean areEnough(String region, Predicate<ServerReport> counts) {
+        Set<String> names = Maps.filterValues(reports, counts::test).keySet().stream()
+                .map(Server::getName)
+                .collect(Collectors.toSet());
+        return witnesses.panels(region).stream()
+                .allMatch(panel -> panel.isHeard(server -> names.contains(server.getName())));
+    }
 
     /** @param atHand the furthest that the metadata on any disk at hand reaches */
     Optional<String> objection(LogNote atHand) {
-        Set<String> regions = witnesses.regions(); List<String> unheard = regions.stream().filter(region -> !mostRemember(region))
+        Set<String> regions = witnesses.regions();
+        List<String> unheard = regions.stream()
+                .filter(region -> !mostRemember(region))
                 .sorted()
                 .toList();
         if (unheard.size() >= Notes.majority(regions.size())) {
@@ -78,9 +76,13 @@ return witnesses.panels(region).stream().allMatch(panel -> panel.isHeard(server 
                     "most servers of " + unheard + " are down or empty, and they may have a note against this disk");
         }
         Map<String, LogNote> notes = new LinkedHashMap<>();
-reports.forEach((server, report) -> notes.put(server.getName(), report.getLogNote()));
-regions.forEach(region -> notes.put("the list of witnesses of " + region, witnesses.list(region).getNote()));
-return notes.entrySet().stream().filter(kept -> LogNotes.ORDER.compare(kept.getValue(), atHand) > 0).findFirst().map(kept -> kept.getKey()
+        reports.forEach((server, report) -> notes.put(server.getName(), report.getLogNote()));
+        regions.forEach(region -> notes.put(
+                "the list of witnesses of " + region, witnesses.list(region).getNote()));
+        return notes.entrySet().stream()
+                .filter(kept -> LogNotes.ORDER.compare(kept.getValue(), atHand) > 0)
+                .findFirst()
+                .map(kept -> kept.getKey()
                         + " has a note that the log saved without a region, later than any disk at hand knows of");
     }
 
@@ -102,7 +104,8 @@ return notes.entrySet().stream().filter(kept -> LogNotes.ORDER.compare(kept.getV
     }
 
     private boolean isWitnessed(String region) {
-        return witnesses.regions().contains(region) && mostRemember(region); }
+        return witnesses.regions().contains(region) && mostRemember(region);
+    }
 
     /** How far any server has read, by its control state and by those of its replicas that count. */
     Map<TopicPartition, Long> furthest(Predicate<ReplicaReport> counts) {

@@ -12,7 +12,6 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Reply;
-import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.runtime.Transport;
@@ -36,7 +35,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.utils.Time;
@@ -52,7 +50,7 @@ final class Timekeeper implements AutoCloseable {
             Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()).build();
     private static final long PERIOD_MS = 250;
     private static final long TIMEOUT_MS = 1_000;
-    
+
     private static final long SAVE_MS = 2_000;
     private static final int NODES_ASKED_IN_A_REGION = 3;
 
@@ -185,7 +183,9 @@ final class Timekeeper implements AutoCloseable {
 
     private static List<ClockReading> keptBy(KnownWitnesses servers) {
         long sentMs = monotonicMs();
-        List<CompletableFuture<Optional<ClockReading>>> answers = servers.timekeepers().stream().map(server -> servers.describe(server).thenApply(reply -> Optional.of(reply)
+        List<CompletableFuture<Optional<ClockReading>>> answers = servers.timekeepers().stream()
+                .map(server -> servers.describe(server)
+                        .thenApply(reply -> Optional.of(reply)
                                 .map(Reply::getServerReport)
                                 .filter(ServerReport::hasKeptLogMs)
                                 .map(report -> ClockReading.of(report.getKeptLogMs(), sentMs, monotonicMs()))))

@@ -26,7 +26,9 @@ class FetchLanesTest {
         var push = add(PUSH, 48, 1);
         answer(push, FULL);
         assertThat(fetchers(push).values()).hasSize(16).containsOnly(3L);
-        assertThat(fetchers(stream).keySet()).hasSize(1).doesNotContainAnyElementsOf(fetchers(push).keySet());
+        assertThat(fetchers(stream).keySet())
+                .hasSize(1)
+                .doesNotContainAnyElementsOf(fetchers(push).keySet());
         assertThat(reassignments).isEqualTo(1);
     }
 
@@ -78,7 +80,9 @@ class FetchLanesTest {
     }
 
     private List<TopicPartition> add(String topic, int count, int leaders) {
-        var partitions = IntStream.range(0, count).mapToObj(n -> new TopicPartition(topic, n)).toList();
+        var partitions = IntStream.range(0, count)
+                .mapToObj(n -> new TopicPartition(topic, n))
+                .toList();
         lanes.add(Maps.toMap(partitions, partition -> partition.partition() % leaders));
         return partitions;
     }

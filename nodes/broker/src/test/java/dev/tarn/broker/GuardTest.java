@@ -23,6 +23,7 @@ import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.runtime.Transport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,7 +144,8 @@ class GuardTest {
                 KnownWitnesses.View.of(List.of(server), Map.of()),
                 Map.of(server, ServerReport.newBuilder().setControlOffset(20).build()));
         return new NodeParts(
-                layout, ClusterState::getDefaultInstance,
+                layout,
+                ClusterState::getDefaultInstance,
                 self,
                 disk,
                 new NodeDir(Path.of(self.dir())),
@@ -153,7 +155,12 @@ class GuardTest {
                 health,
                 new Syncer(Runnable::run),
                 new Room(files.dir().toFile(), List::of),
-                new Notes(disk, health, new KnownWitnesses(cluster, ClusterState::getDefaultInstance, peers), Optional::empty),
+                new WriteRates(layout, ClusterState::getDefaultInstance, () -> 0, new SimpleMeterRegistry()),
+                new Notes(
+                        disk,
+                        health,
+                        new KnownWitnesses(cluster, ClusterState::getDefaultInstance, peers),
+                        Optional::empty),
                 new Confirmations(disk),
                 losses,
                 new LostOffsets(layout, ClusterState::getDefaultInstance, losses, () -> 0, (_, _) -> false),

@@ -1,17 +1,23 @@
 package dev.tarn.broker;
 
-import dev.tarn.proto.ClusterState;
-import dev.tarn.protocol.control.Servers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
 import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.LogNote;
+import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.proto.WitnessList;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.control.Servers;
+import dev.tarn.protocol.control.WitnessRules;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Transport;
@@ -19,25 +25,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.apache.kafka.image.MetadataImage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-
-import dev.tarn.proto.LogNote;
-import dev.tarn.proto.LogPosition;
-import dev.tarn.proto.ServerReport;
-import dev.tarn.proto.WitnessList;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import dev.tarn.protocol.control.WitnessRules;
-import java.util.stream.IntStream;
 
 /** Three regions of 1,500 servers. A partition is in sync in east and central, and a server's address is its name. */
 class KnownWitnessesTest implements Notes.Waiter, Transport {
@@ -58,11 +56,17 @@ class KnownWitnessesTest implements Notes.Waiter, Transport {
     void start(@TempDir Path root) throws IOException {
         cluster = LogNodes.cluster(root, 1000, 3);
         NodeConfig self = cluster.nodes().getFirst();
-        notes = new Notes(Disk.open(cluster.id(), self, new KafkaFiles(cluster, self)), health, knowing(0), () -> Optional.of(new Placement(MetadataImage.EMPTY, 1)));
+        notes = new Notes(
+                Disk.open(cluster.id(), self, new KafkaFiles(cluster, self)),
+                health,
+                knowing(0),
+                () -> Optional.of(new Placement(MetadataImage.EMPTY, 1)));
     }
 
     @AfterEach
-    void stop() { notes.close(); }
+    void stop() {
+        notes.close();
+    }
 
     @Test
     void onlyTheWitnessesAreCalled() {
@@ -116,7 +120,9 @@ class KnownWitnessesTest implements Notes.Waiter, Transport {
         assertThat(saved).isNotDone();
     }
 
-    private Optional<String> objection(int changes) { return knowing(changes).hear(List.of(), all -> all).objection(BEFORE); }
+    private Optional<String> objection(int changes) {
+        return knowing(changes).hear(List.of(), all -> all).objection(BEFORE);
+    }
 
     private KnownWitnesses knowing(int changes) {
         ClusterState state = state(changes);
@@ -127,9 +133,20 @@ class KnownWitnessesTest implements Notes.Waiter, Transport {
     private static ClusterState state(int changes) {
         ClusterState.Builder state = ClusterState.newBuilder().setNextOffset(1000);
         for (String region : REGIONS) {
-            List<Server> servers = IntStream.range(0, 1500).mapToObj(n -> Server.newBuilder().setName(region + "-" + n).setAddress(region + "-" + n).setRegion(region).build()).toList();
+            List<Server> servers = IntStream.range(0, 1500)
+                    .mapToObj(n -> Server.newBuilder()
+                            .setName(region + "-" + n)
+                            .setAddress(region + "-" + n)
+                            .setRegion(region)
+                            .build())
+                    .toList();
             Servers.putAll(state, Maps.uniqueIndex(servers, Server::getName));
-            state.addWitnessLists(WitnessList.newBuilder().setRegion(region).setOffset(1 + changes).setAlone(true).setNote(BEFORE).addAllServers(servers.subList(changes, changes + 15)));
+            state.addWitnessLists(WitnessList.newBuilder()
+                    .setRegion(region)
+                    .setOffset(1 + changes)
+                    .setAlone(true)
+                    .setNote(BEFORE)
+                    .addAllServers(servers.subList(changes, changes + 15)));
         }
         return state.build();
     }
@@ -140,21 +157,38 @@ class KnownWitnessesTest implements Notes.Waiter, Transport {
     }
 
     @Override
-    public Set<String> regionsInSync() { return Set.of("east", "central"); }
+    public Set<String> regionsInSync() {
+        return Set.of("east", "central");
+    }
 
     @Override
-    public void trySaving() { if (notes.cover(this, _ -> true)) { saved.complete(null); } }
+    public void trySaving() {
+        if (notes.cover(this, _ -> true)) {
+            saved.complete(null);
+        }
+    }
 
     @Override
     public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
         called.add(address);
-        if (down.contains(address)) { return CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "It is down")); }
-        if (call.hasKeepNote()) { kept.put(address, call.getKeepNote()); }
+        if (down.contains(address)) {
+            return CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "It is down"));
+        }
+        if (call.hasKeepNote()) {
+            kept.put(address, call.getKeepNote());
+        }
         return CompletableFuture.completedFuture(Reply.newBuilder()
-            .setWitnesses(WitnessRules.of(ofServers, Servers.named(ofServers, address).getRegion()))
-            .setServerReport(ServerReport.newBuilder().setControlOffset(1).setPosition(LogPosition.newBuilder().setKnownFormat(4)).setLogNote(kept.getOrDefault(address, BEFORE))).build());
+                .setWitnesses(WitnessRules.of(
+                        ofServers, Servers.named(ofServers, address).getRegion()))
+                .setServerReport(ServerReport.newBuilder()
+                        .setControlOffset(1)
+                        .setPosition(LogPosition.newBuilder().setKnownFormat(4))
+                        .setLogNote(kept.getOrDefault(address, BEFORE)))
+                .build());
     }
 
     @Override
-    public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) { throw new UnsupportedOperationException(); }
+    public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
+        throw new UnsupportedOperationException();
+    }
 }

@@ -1,17 +1,17 @@
 package dev.tarn.broker;
 
-import dev.tarn.proto.ClusterState;
-import dev.tarn.protocol.control.Servers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Transport;
@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.apache.kafka.image.MetadataImage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,7 +43,16 @@ class NotesTest implements Notes.Waiter, Transport {
         ClusterConfig cluster = LogNodes.cluster(root, 1000, 3);
         NodeConfig self = cluster.nodes().getFirst();
         ClusterState.Builder state = ClusterState.newBuilder().setNextOffset(1);
-for (String region : List.of("east", "central", "west")) { Servers.put(state, region, Server.newBuilder().setName(region).setRegion(region).setAddress(region).build()); }
+        for (String region : List.of("east", "central", "west")) {
+            Servers.put(
+                    state,
+                    region,
+                    Server.newBuilder()
+                            .setName(region)
+                            .setRegion(region)
+                            .setAddress(region)
+                            .build());
+        }
         notes = new Notes(
                 Disk.open(cluster.id(), self, new KafkaFiles(cluster, self)),
                 health,

@@ -170,8 +170,11 @@ final class Auditor {
                                                         + (found.isEmpty() ? "" : ", and another has its name"))));
                             }
                             TopicStatus status = found.get();
-                            repair(topic, status); if (stream && !status.needsRepair()) { leadFromHome(topic.withIdentity(0), status); }
-                            Optional<String> danger = status.danger().or(space::full);
+                            repair(topic, status);
+                            if (stream && !status.needsRepair()) {
+                                leadFromHome(topic.withIdentity(0), status);
+                            }
+                            Optional<String> danger = status.danger().or(() -> space.refusal(topic.datasetId()));
                             return stream && danger.isPresent()
                                     ? completedFuture(
                                             new Finding(status.identity(), fault(LogFault.Kind.UNSAFE, danger.get())))
@@ -217,12 +220,14 @@ final class Auditor {
     }
 
     private void leadFromHome(Topic stream, TopicStatus status) {
-States.dataset(log.state(), stream.datasetId()).map(dataset -> dataset.getSpec().getHomeRegion())
-.filter(log.state().getMembers().getLogRegionsList()::contains)
-.filter(home -> !Set.of(home).containsAll(status.leadingRegions()))
-.ifPresent(home -> term.once(stream, () -> admin.leadFrom(stream, home))); }
+        States.dataset(log.state(), stream.datasetId())
+                .map(dataset -> dataset.getSpec().getHomeRegion())
+                .filter(log.state().getMembers().getLogRegionsList()::contains)
+                .filter(home -> !Set.of(home).containsAll(status.leadingRegions()))
+                .ifPresent(home -> term.once(stream, () -> admin.leadFrom(stream, home)));
+    }
 
-private void repair(Topic topic, TopicStatus status) {
+    private void repair(Topic topic, TopicStatus status) {
         Topic named = topic.withIdentity(0);
         if (status.misplaced()) {
             moving.add(named);

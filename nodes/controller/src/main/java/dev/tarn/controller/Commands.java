@@ -189,7 +189,10 @@ final class Commands {
                     .schemas()
                     .checkNext(create.getSchema());
         }
-        return admin.create(Topic.stream(dataset.getId()), dataset.getSpec().getPartitions(), dataset.getSpec().getHomeRegion())
+        return admin.create(
+                        Topic.stream(dataset.getId()),
+                        dataset.getSpec().getPartitions(),
+                        dataset.getSpec().getHomeRegion())
                 .thenApply(topicId -> command.toBuilder().setTopicId(topicId).build());
     }
 

@@ -2,7 +2,9 @@ package dev.tarn.controller;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.summingLong;
 
+import com.google.common.collect.Maps;
 import dev.tarn.log.BrokerDisk;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
@@ -13,6 +15,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,10 +23,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Keeps the log's disks from filling up, since Kafka stops on a full one, and freeing space needs the log. Pushes give
- * way first, and then streamed writes. What is left is for commands and heartbeats.
+ * way first, and then streamed writes. What is left is for commands and heartbeats. Before that, a dataset that
+ * passes its share is refused alone.
  */
 final class LogSpace {
     private static final long PERIOD_MS = 1_000;
@@ -31,12 +36,18 @@ final class LogSpace {
     /** From a disk's measurement until an aborted push's topic is gone. */
     private static final long REACTION_MS = 4_000;
 
+    /** A stream that takes so many times the room that is left has had its share, unless it is a small part of the disk. */
+    private static final int TIMES_THE_ROOM = 8;
+
+    private static final int SMALL_PARTS = 50;
+
     private final Term term;
     private final Loop loop;
     private final ControlLog log;
     private final LogAdmin admin;
     private Map<String, Long> lastFreeBytes = Map.of();
     private long measuredMs;
+    private List<BrokerDisk> measured = List.of();
     private Optional<String> full = Optional.empty();
 
     private record Abort(long pushId) {}
@@ -67,9 +78,49 @@ final class LogSpace {
         return disk.freeBytes() - BrokerDisk.pushReserveBytes(disk.totalBytes());
     }
 
-    /** Why no dataset may take writes, if none may. */
-    Optional<String> full() {
-        return full;
+    /** Why the dataset may take no writes, if there is a reason. */
+    Optional<String> refusal(long datasetId) {
+        long quota = States.dataset(log.state(), datasetId)
+                .map(dataset -> dataset.getQuota().getLogBytes())
+                .orElse(0L);
+        String cure = ". Push a new version so that its stream can be trimmed, or ";
+        if (full.isEmpty() && isOver(quota, topic -> topic.datasetId() == datasetId)) {
+            return Optional.of("It has passed its quota of " + quota + " bytes of the log" + cure
+                    + "raise that with `tarn dataset quota`");
+        }
+        return full.or(() -> inHalfTheRegions(disk -> isOutgrown(disk, datasetId))
+                .map(names ->
+                        "Its stream has used its share of the log's disk space on " + names + cure + "add log nodes"));
+    }
+
+    private static boolean isOutgrown(BrokerDisk disk, long datasetId) {
+        long bytes = disk.topicBytes().getOrDefault(Topic.stream(datasetId), 0L);
+        long room = disk.freeBytes() - BrokerDisk.writeReserveBytes(disk.totalBytes());
+        return bytes > disk.totalBytes() / SMALL_PARTS && bytes / TIMES_THE_ROOM > room;
+    }
+
+    /** Whether those topics together take more than the quota in some region. */
+    private boolean isOver(long quota, Predicate<Topic> counted) {
+        return quota > 0
+                && measured.stream()
+                        .collect(groupingBy(
+                                BrokerDisk::region,
+                                summingLong(disk -> Maps.filterKeys(disk.topicBytes(), counted::test).values().stream()
+                                        .mapToLong(bytes -> bytes)
+                                        .sum())))
+                        .values()
+                        .stream()
+                        .anyMatch(bytes -> bytes > quota);
+    }
+
+    /** Names such disks. The log outlives the loss of one region, so one region's are no reason to stop the others. */
+    private Optional<String> inHalfTheRegions(Predicate<BrokerDisk> such) {
+        List<BrokerDisk> found = measured.stream().filter(such).toList();
+        long regions = measured.stream().map(BrokerDisk::region).distinct().count();
+        return !found.isEmpty()
+                        && 2 * found.stream().map(BrokerDisk::region).distinct().count() >= regions
+                ? Optional.of(found.stream().map(BrokerDisk::name).sorted().collect(joining(", ")))
+                : Optional.empty();
     }
 
     void tick() {
@@ -85,39 +136,44 @@ final class LogSpace {
             freeBytes.put(disk.name(), disk.freeBytes());
             long takenBytes = Math.max(0, lastFreeBytes.getOrDefault(disk.name(), 0L) - disk.freeBytes());
             if (roomBytes(disk) < takenBytes * REACTION_MS / elapsedMs) {
-                abortPushes("The disk of " + disk.name() + " is about to be full");
+                log.state()
+                        .getDatasetsMap()
+                        .values()
+                        .forEach(
+                                dataset -> abortPushes(dataset, "The disk of " + disk.name() + " is about to be full"));
             }
         }
         lastFreeBytes = freeBytes;
         measuredMs = loop.nowMs();
 
-        // The log outlives the loss of one region, so one region's full disk is no reason to stop the others.
-        List<BrokerDisk> tight = disks.stream()
-                .filter(disk -> disk.freeBytes() < BrokerDisk.writeReserveBytes(disk.totalBytes()))
-                .toList();
-        long regions = disks.stream().map(BrokerDisk::region).distinct().count();
-        boolean most = 2 * tight.stream().map(BrokerDisk::region).distinct().count() >= regions && !tight.isEmpty();
-        full = most
-                ? Optional.of("The log is out of disk space on "
-                        + tight.stream().map(BrokerDisk::name).sorted().collect(joining(", ")))
-                : Optional.empty();
+        measured = disks;
+        full = inHalfTheRegions(disk -> disk.freeBytes() < BrokerDisk.writeReserveBytes(disk.totalBytes()))
+                .map(names -> "The log is out of disk space on " + names);
+        for (Dataset dataset : log.state().getDatasetsMap().values()) {
+            long quota = dataset.getQuota().getLogBytes();
+            // Without its stream, since only a push can trim that.
+            if (isOver(quota, topic -> topic.datasetId() == dataset.getId() && topic.kind() == Topic.Kind.BATCH)) {
+                abortPushes(
+                        dataset,
+                        "The dataset's pushes have passed its quota of " + quota
+                                + " bytes of the log. Retire a version, or raise that with `tarn dataset quota`");
+            }
+        }
     }
 
-    private void abortPushes(String reason) {
-        for (Dataset dataset : log.state().getDatasetsMap().values()) {
-            for (Push push : dataset.getPushesList()) {
-                if (push.getStage() == Push.Stage.WRITING) {
-                    AbortPush.Builder abort = AbortPush.newBuilder()
-                            .setPushId(push.getId())
-                            .setFailure(PushFailure.newBuilder().setMessage(reason));
-                    term.once(
-                            new Abort(push.getId()),
-                            () -> term.command(Command.newBuilder()
-                                            .setDataset(dataset.getSpec().getName())
-                                            .setDatasetId(dataset.getId())
-                                            .setAbortPush(abort))
-                                    .thenCompose(_ -> admin.delete(Topic.batch(dataset.getId(), push.getId()))));
-                }
+    private void abortPushes(Dataset dataset, String reason) {
+        for (Push push : dataset.getPushesList()) {
+            if (push.getStage() == Push.Stage.WRITING) {
+                AbortPush.Builder abort = AbortPush.newBuilder()
+                        .setPushId(push.getId())
+                        .setFailure(PushFailure.newBuilder().setMessage(reason));
+                term.once(
+                        new Abort(push.getId()),
+                        () -> term.command(Command.newBuilder()
+                                        .setDataset(dataset.getSpec().getName())
+                                        .setDatasetId(dataset.getId())
+                                        .setAbortPush(abort))
+                                .thenCompose(_ -> admin.delete(Topic.batch(dataset.getId(), push.getId()))));
             }
         }
     }

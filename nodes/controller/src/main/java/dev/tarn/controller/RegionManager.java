@@ -167,7 +167,9 @@ final class RegionManager {
             heartbeat();
             hugePrefixes.find(log.state()).forEach(pushes::failed);
             horizons.next(log.state(), nowMs).ifPresent(term::decide);
-WitnessChoice.next(log.state(), term.region(), membership::reports).ifPresent(list -> term.once("witnesses", () -> term.decide(Decision.newBuilder().setNameWitnesses(list))));
+            WitnessChoice.next(log.state(), term.region(), membership::reports)
+                    .ifPresent(list -> term.once(
+                            "witnesses", () -> term.decide(Decision.newBuilder().setNameWitnesses(list))));
             reviewSoon();
         }
         janitor.tick();

@@ -84,11 +84,12 @@ final class WitnessChoice {
         }
         Multiset<String> zones = zones(now.getServersList());
         Comparator<Server> worstLast = Comparator.<Server, Boolean>comparing(named -> !serves(state, named))
-                .thenComparing(named -> zones.count(named.getZone()));
+                .thenComparingInt(named -> zones.count(named.getZone()));
         Server worst = now.getServersList().stream().max(worstLast).orElseThrow();
         next.removeServers(now.getServersList().indexOf(worst));
         return another(next.getServersList(), servers)
-                .filter(other -> !serves(state, worst) || zones.count(other.getZone()) + 1 < zones.count(worst.getZone()))
+                .filter(other ->
+                        !serves(state, worst) || zones.count(other.getZone()) + 1 < zones.count(worst.getZone()))
                 .map(next::addServers)
                 .orElseGet(now::toBuilder);
     }

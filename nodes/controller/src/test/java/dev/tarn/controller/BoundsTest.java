@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.BaseEncoding;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.BrokerDisk;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
@@ -22,6 +21,7 @@ import dev.tarn.proto.Place;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.Plan;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.Quota;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.control.ControlFold;
@@ -30,6 +30,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,7 +157,6 @@ class BoundsTest {
     }
 
     @Test
-    @KnownBug(value = "O9", failsWith = "the refusal of a dataset that has written nothing")
     void oneWriterLeavesTheOthersRoomInTheLog() {
         FakeCluster cluster = new FakeCluster();
         cluster.run(create(1));
@@ -177,13 +177,37 @@ class BoundsTest {
                 .isEmpty();
     }
 
+    @Test
+    void aDatasetPastItsShareOfTheLogIsRefusedUntilThatIsRaised() {
+        FakeCluster cluster = new FakeCluster();
+        cluster.run(create(1));
+        setFree(cluster, 50 * GB, 50 * GB);
+        cluster.run(command().setSetQuota(Quota.newBuilder().setLogBytes(100_000)));
+        cluster.join(cluster.admin.append(Topic.stream(cluster.dataset()), 0, new byte[100_001]));
+        cluster.loop.runUntil(10_000, () -> cluster.dataset().hasLogFault());
+        assertThat(WriteRefusals.of(cluster.state(), FakeCluster.DATASET).orElseThrow())
+                .hasMessageContaining("quota of 100000 bytes");
+
+        // A push is the cure, so only the pushes' own bytes count against it.
+        cluster.run(begin(5, 0));
+        cluster.loop.runFor(5_000);
+        assertThat(States.push(cluster.dataset(), 5).orElseThrow().getStage()).isEqualTo(Push.Stage.WRITING);
+        cluster.join(cluster.admin.append(Topic.batch(FakeCluster.DATASET_ID, 5), 0, new byte[100_001]));
+        cluster.loop.runUntil(
+                5_000, () -> States.push(cluster.dataset(), 5).orElseThrow().getStage() == Push.Stage.ABORTED);
+
+        cluster.run(command().setSetQuota(Quota.newBuilder().setLogBytes(200_000)));
+        cluster.loop.runUntil(10_000, () -> !cluster.dataset().hasLogFault());
+    }
+
     private static void setFree(FakeCluster cluster, long east, long others) {
         setFree(cluster, east, others, 100 * GB);
     }
 
     private static void setFree(FakeCluster cluster, long east, long others, long total) {
         cluster.log.setDisks(FakeCluster.REGIONS.stream()
-                .map(region -> new BrokerDisk(region + "-log", region, region.equals("east") ? east : others, total))
+                .map(region ->
+                        new BrokerDisk(region + "-log", region, region.equals("east") ? east : others, total, Map.of()))
                 .toList());
     }
 

@@ -23,7 +23,8 @@ import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
 
 class WitnessChoiceTest {
-    private final ClusterState.Builder state = ClusterState.newBuilder().setLogId(1).setRaisedFormat(4);
+    private final ClusterState.Builder state =
+            ClusterState.newBuilder().setLogId(1).setRaisedFormat(4);
 
     /** A list's offset is its index. */
     private final List<WitnessList> lists = new ArrayList<>(List.of(WitnessList.getDefaultInstance()));
@@ -87,7 +88,10 @@ class WitnessChoiceTest {
                 List<String> answers = answering(view, Panel::toHear, random);
                 if (!answers.isEmpty()) {
                     heard++;
-                    assertThat(answers.stream().mapToLong(this::note).reduce(view.getNote().getMetadataEnd(), Math::max)).isEqualTo(kept);
+                    assertThat(answers.stream()
+                                    .mapToLong(this::note)
+                                    .reduce(view.getNote().getMetadataEnd(), Math::max))
+                            .isEqualTo(kept);
                 }
             }
         }
@@ -97,13 +101,17 @@ class WitnessChoiceTest {
     /** Empty if too few know of no later list. */
     private List<String> answering(WitnessList view, ToIntFunction<Panel> needed, Random random) {
         List<String> chosen = new ArrayList<>();
-        for (Panel panel : WitnessRules.panels(view, List.copyOf(Servers.of(state.build()).values()))) {
-            List<String> names = new ArrayList<>(panel.servers().stream().map(Server::getName).filter(name -> knows.getOrDefault(name, 0L) <= view.getOffset()).toList());
+        for (Panel panel :
+                WitnessRules.panels(view, List.copyOf(Servers.of(state.build()).values()))) {
+            List<String> names = new ArrayList<>(panel.servers().stream()
+                    .map(Server::getName)
+                    .filter(name -> knows.getOrDefault(name, 0L) <= view.getOffset())
+                    .toList());
             if (names.size() < needed.applyAsInt(panel)) {
                 return List.of();
             }
             Collections.shuffle(names, random);
-            names.sort(Comparator.comparing(this::note));
+            names.sort(Comparator.comparingLong(this::note));
             chosen.addAll(names.subList(0, needed.applyAsInt(panel)));
         }
         return chosen;
@@ -120,20 +128,37 @@ class WitnessChoiceTest {
     }
 
     private void set(int n, boolean up) {
-        Servers.put(state, "" + n, Server.newBuilder().setName("" + n).setRegion("east").setZone("z" + n % 3).setUp(up).build());
+        Servers.put(
+                state,
+                "" + n,
+                Server.newBuilder()
+                        .setName("" + n)
+                        .setRegion("east")
+                        .setZone("z" + n % 3)
+                        .setUp(up)
+                        .build());
     }
 
     private void settle() {
         do {
-            Servers.of(state.build()).keySet().forEach(name -> knows.put(name, lists.getLast().getOffset()));
+            Servers.of(state.build())
+                    .keySet()
+                    .forEach(name -> knows.put(name, lists.getLast().getOffset()));
         } while (step());
     }
 
     private boolean step() {
         ClusterState now = state.build();
-        var next = WitnessChoice.next(now, "east", () -> Servers.of(now).values().stream().filter(Server::getUp)
-                .map(server -> ServerReport.newBuilder().setServer(server).setSavedControlOffset(knows.getOrDefault(server.getName(), 0L) + 1)
-                        .setLogNote(LogNote.newBuilder().setMetadataEnd(note(server.getName()))).build()));
+        var next = WitnessChoice.next(
+                now,
+                "east",
+                () -> Servers.of(now).values().stream()
+                        .filter(Server::getUp)
+                        .map(server -> ServerReport.newBuilder()
+                                .setServer(server)
+                                .setSavedControlOffset(knows.getOrDefault(server.getName(), 0L) + 1)
+                                .setLogNote(LogNote.newBuilder().setMetadataEnd(note(server.getName())))
+                                .build()));
         next.ifPresent(list -> {
             lists.add(list.toBuilder().setRegion("east").setOffset(lists.size()).build());
             state.clearWitnessLists().addWitnessLists(lists.getLast());
@@ -142,6 +167,8 @@ class WitnessChoiceTest {
     }
 
     private List<Long> byZone() {
-        return List.copyOf(lists.getLast().getServersList().stream().collect(groupingBy(Server::getZone, counting())).values());
+        return List.copyOf(lists.getLast().getServersList().stream()
+                .collect(groupingBy(Server::getZone, counting()))
+                .values());
     }
 }

@@ -1,6 +1,5 @@
 package dev.tarn.server;
 
-import dev.tarn.protocol.control.WitnessRules;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNote;
@@ -20,6 +19,7 @@ import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.StateSources;
+import dev.tarn.protocol.control.WitnessRules;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.CallHandler;
 import dev.tarn.server.feed.ControlWatch;
@@ -93,7 +93,8 @@ public final class ServerCore implements CallHandler {
     private long lastReadP99Micros;
     private boolean strained;
     private long nextSaveMs = Long.MIN_VALUE;
-    private boolean stateUnsaved; private long savedOffset;
+    private boolean stateUnsaved;
+    private long savedOffset;
     private boolean usingDisk;
 
     private ServerCore(
@@ -286,12 +287,18 @@ public final class ServerCore implements CallHandler {
                 }
             }
         };
-        activity.when(activity.run(resources.bulk().work(), job), done -> { usingDisk = false; savedOffset = save ? state.getNextOffset() : savedOffset; }, failure -> {
-            LOG.warn("Can't save the control state: {}", failure.getMessage());
-            stateUnsaved = true;
-            nextSaveMs = nowMs + SAVE_RETRY_MS;
-            usingDisk = false;
-        });
+        activity.when(
+                activity.run(resources.bulk().work(), job),
+                done -> {
+                    usingDisk = false;
+                    savedOffset = save ? state.getNextOffset() : savedOffset;
+                },
+                failure -> {
+                    LOG.warn("Can't save the control state: {}", failure.getMessage());
+                    stateUnsaved = true;
+                    nextSaveMs = nowMs + SAVE_RETRY_MS;
+                    usingDisk = false;
+                });
     }
 
     private String controllerAddress() {
@@ -300,9 +307,11 @@ public final class ServerCore implements CallHandler {
                 .getControllerAddress();
     }
 
-    private Reply.Builder asWitness() { return Reply.newBuilder().setWitnesses(WitnessRules.of(control.state(), node.region())); }
+    private Reply.Builder asWitness() {
+        return Reply.newBuilder().setWitnesses(WitnessRules.of(control.state(), node.region()));
+    }
 
-private ServerReport report() {
+    private ServerReport report() {
         followControl();
         Optional<LogNote> note = disk.logNote();
         ServerReport.Builder report = ServerReport.newBuilder()
@@ -321,7 +330,8 @@ private ServerReport report() {
                 .setWantsLogTurn(logTurn.isWanted())
                 .setKeysPerSecond(readRate.keysPerSecond())
                 .addAllTraffic(catalog.traffic(resources.loop().nowMs()))
-                .setMayHaveLostNote(note.isEmpty()).setSavedControlOffset(savedOffset)
+                .setMayHaveLostNote(note.isEmpty())
+                .setSavedControlOffset(savedOffset)
                 .setLogNote(note.orElse(LogNote.getDefaultInstance()))
                 .setStrained(strained);
         resources.clockWitness().refresh();
@@ -393,7 +403,8 @@ private ServerReport report() {
             case DIGEST -> feeds.answer(call.getDigest());
             case WRITE_CHECKPOINT -> feeds.answer(call.getWriteCheckpoint());
             case KEEP_NOTE ->
-                activity.run(resources.live().work(), () -> disk.keep(call.getKeepNote())).thenApply(_ -> asWitness()
+                activity.run(resources.live().work(), () -> disk.keep(call.getKeepNote()))
+                        .thenApply(_ -> asWitness()
                                 .setDone(Nothing.getDefaultInstance())
                                 .build());
             case DESCRIBE_SERVER ->

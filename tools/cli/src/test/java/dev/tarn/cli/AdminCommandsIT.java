@@ -52,8 +52,9 @@ class AdminCommandsIT {
                         .hasToString("[{\"sun\":1265},null]"));
 
         cluster.tarn("dataset", "quota", "rain", "--keys-per-second=500");
-        assertThat(cluster.tarn("dataset", "quota", "rain", "--bytes-per-second=9000"))
-                .hasToString("{\"keys_per_second\":500,\"bytes_per_second\":9000}");
+        assertThat(cluster.tarn("dataset", "quota", "rain", "--bytes-per-second=9000", "--log-bytes=2GB"))
+                .hasToString(
+                        "{\"keys_per_second\":500,\"bytes_per_second\":9000,\"write_bytes_per_second\":0,\"log_bytes\":2000000000}");
         assertThat(cluster.tarn("dataset", "replicas", "rain")).hasToString("{\"replicas\":3}");
         assertThat(cluster.tarn("dataset", "replicas", "rain", "4")).hasToString("{\"replicas\":4}");
         assertFails("3 to 21 replicas", "dataset", "replicas", "rain", "2");

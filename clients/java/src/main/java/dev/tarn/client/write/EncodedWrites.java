@@ -1,10 +1,10 @@
 package dev.tarn.client.write;
 
-import dev.tarn.proto.AppendWindow;
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Write;
+import dev.tarn.proto.AppendWindow;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.StreamRecord;
@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch of writes as log records. Making one checks them all. It lets go of each record as that is sent, since the collector
@@ -30,22 +30,24 @@ final class EncodedWrites {
     /** So that tiny writes, which cost nearly as much as small ones, can't queue in millions. */
     private static final int OVERHEAD_BYTES = 128;
 
-private static final byte[] TAKEN = {};
+    private static final byte[] TAKEN = {};
 
     final Dataset dataset;
-    
+
     final int[] partitions;
 
     private final byte[][] records;
-private final ByteString[] keys;
+    private final ByteString[] keys;
 
-/** Null unless some write has one. */
-private @Nullable AppendWindow @Nullable [] windows;
+    /** Null unless some write has one. */
+    private @Nullable AppendWindow @Nullable [] windows;
 
-/** Writes that wait stay in memory as they came, so they count at that size. */
+    /** Writes that wait stay in memory as they came, so they count at that size. */
     private final int[] plainBytes;
 
-    private final boolean hasIds; private int format = 1; private @Nullable Long earliestEventMs;
+    private final boolean hasIds;
+    private int format = 1;
+    private @Nullable Long earliestEventMs;
     private final DatasetCodec codec;
 
     EncodedWrites(Dataset dataset, List<Write> writes, UnaryOperator<StreamRecord> packer) {
@@ -62,7 +64,8 @@ private @Nullable AppendWindow @Nullable [] windows;
         boolean anyId = false;
         for (Write write : writes) {
             anyId |= !write.record().getIdBytes().isEmpty();
-            note(index, write.record()); byte[] key = write.record().getKey().toByteArray();
+            note(index, write.record());
+            byte[] key = write.record().getKey().toByteArray();
             Limits.checkKey(key);
             partitions[index] = placement.partition(key);
             StreamRecord record = checked(write.record());
@@ -75,25 +78,47 @@ private @Nullable AppendWindow @Nullable [] windows;
     }
 
     private void note(int index, StreamRecord record) {
-keys[index] = record.getKey();
-format = Math.max(format, record.getFormat());
-if (record.hasEventMs() && (earliestEventMs == null || record.getEventMs() < earliestEventMs)) { earliestEventMs = record.getEventMs(); }
-if (record.hasWindow()) { if (windows == null) { windows = new @Nullable AppendWindow[keys.length]; } windows[index] = record.getWindow(); } }
+        keys[index] = record.getKey();
+        format = Math.max(format, record.getFormat());
+        if (record.hasEventMs() && (earliestEventMs == null || record.getEventMs() < earliestEventMs)) {
+            earliestEventMs = record.getEventMs();
+        }
+        if (record.hasWindow()) {
+            if (windows == null) {
+                windows = new @Nullable AppendWindow[keys.length];
+            }
+            windows[index] = record.getWindow();
+        }
+    }
 
-int size() { return keys.length; }
+    int size() {
+        return keys.length;
+    }
 
-/** Once for each write. */
-byte[] takeRecord(int index) { byte[] record = records[index]; checkState(record != TAKEN, "A write is sent twice"); records[index] = TAKEN; return record; }
+    /** Once for each write. */
+    byte[] takeRecord(int index) {
+        byte[] record = records[index];
+        checkState(record.length > 0, "A write is sent twice");
+        records[index] = TAKEN;
+        return record;
+    }
 
-@Nullable AppendWindow window(int index) { return windows == null ? null : windows[index]; }
+    @Nullable
+    AppendWindow window(int index) {
+        return windows == null ? null : windows[index];
+    }
 
-/** What a write counts for in a queue. */
+    /** What a write counts for in a queue. */
     long bytes(int index) {
         return (long) plainBytes[index] + OVERHEAD_BYTES;
     }
 
     long bytes() {
-        long bytes = 0; for (int index = 0; index < size(); index++) { bytes += bytes(index); } return bytes;
+        long bytes = 0;
+        for (int index = 0; index < size(); index++) {
+            bytes += bytes(index);
+        }
+        return bytes;
     }
 
     /** Whether any has an id. */

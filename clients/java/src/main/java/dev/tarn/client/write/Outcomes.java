@@ -40,7 +40,8 @@ final class Outcomes {
 
     private synchronized WriteResult summary() {
         return failures == null
-                ? new WriteResult(WriteResult.Outcome.SAVED, Collections.nCopies(writes, WriteResult.Outcome.SAVED), null)
+                ? new WriteResult(
+                        WriteResult.Outcome.SAVED, Collections.nCopies(writes, WriteResult.Outcome.SAVED), null)
                 : WriteResult.of(Arrays.asList(failures));
     }
 }

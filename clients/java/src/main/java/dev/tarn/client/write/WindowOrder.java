@@ -1,11 +1,9 @@
 package dev.tarn.client.write;
 
-import org.jspecify.annotations.Nullable;
 import dev.tarn.client.Lifetime;
 import dev.tarn.client.WriteSequence;
 import dev.tarn.log.Log;
 import dev.tarn.proto.AppendWindow;
-import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayDeque;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Halts a {@link WriteSequence} at a write that misses its window. The log takes such a write like any other, so its
@@ -57,7 +56,8 @@ final class WindowOrder {
     }
 
     synchronized CompletableFuture<Log.Saved> append(
-            int partition, @Nullable AppendWindow given, Supplier<CompletableFuture<Log.Saved>> append) { AppendWindow window = given == null ? ALWAYS : given;
+            int partition, @Nullable AppendWindow given, Supplier<CompletableFuture<Log.Saved>> append) {
+        AppendWindow window = given == null ? ALWAYS : given;
         Partition line = partitions.computeIfAbsent(partition, unused -> new Partition());
         CompletableFuture<Void> turn = new CompletableFuture<>();
         CompletableFuture<CompletableFuture<Log.Saved>> sent =

@@ -1,6 +1,5 @@
 package dev.tarn.client.write;
 
-import dev.tarn.proto.AppendWindow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.client.Lifetime;
@@ -12,6 +11,7 @@ import dev.tarn.client.control.Commands;
 import dev.tarn.client.control.ControlView;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.AppendWindow;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Nothing;
@@ -19,6 +19,7 @@ import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.WriteDebts;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
@@ -28,7 +29,6 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
 import dev.tarn.records.StreamRecords;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +55,9 @@ public final class Writer {
 
     private static final int PACKERS = 64;
 
+    /** The quota may be raised meanwhile. */
+    private static final long LONGEST_PAUSE_MS = 1_000;
+
     private final Loop loop;
     private final Log log;
     private final Way plain;
@@ -64,6 +67,7 @@ public final class Writer {
     private final Handover handover;
     private final LossNews losses;
     private final WriteQueue queue;
+    private final WriteDebts debts = new WriteDebts();
     private final AtomicLong sequences = new AtomicLong();
     private final boolean compresses = Boolean.parseBoolean(System.getProperty(PutPacker.ENABLED, "true"));
     /** Datasets that share one may try a few values more or fewer. */
@@ -99,7 +103,7 @@ public final class Writer {
         return submit(new Request(name, List.of(), encoder, session, lastRefusal, plain));
     }
 
-    /** @param inTurn is asked once nothing else keeps the batch from the log, and may refuse it */
+    /** For a sequence. {@code inTurn} is asked once nothing else keeps the batch from the log, and may refuse it */
     public CompletableFuture<WriteResult> write(
             String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Way way) {
         Supplier<Optional<TarnException>> halted =
@@ -119,8 +123,16 @@ public final class Writer {
         return queue.submit(request.name(), new Call(request, tryEncode(request, known(request.name()))));
     }
 
+    /** It also waits out the dataset's quota, so that a loader isn't refused. */
     public CompletableFuture<Void> room(String name) {
-        return queue.room(name);
+        Dataset dataset = known(name);
+        long aheadMs = dataset == null ? 0 : (long) debts.aheadMs(dataset, loop.nowMs());
+        if (aheadMs == 0) {
+            return queue.room(name);
+        }
+        CompletableFuture<Void> paused = lifetime.bound(new CompletableFuture<>());
+        loop.schedule(Math.min(aheadMs, LONGEST_PAUSE_MS), () -> paused.complete(null));
+        return paused.thenCompose(unused -> room(name));
     }
 
     public void close() {
@@ -229,7 +241,8 @@ public final class Writer {
     }
 
     private static CompletableFuture<Long> append(Way way, Way via, Topic topic, EncodedWrites writes, int index) {
-        byte[] record = writes.takeRecord(index); AppendWindow window = writes.window(index);
+        byte[] record = writes.takeRecord(index);
+        AppendWindow window = writes.window(index);
         int partition = writes.partitions[index];
         if (way.order == null && window == null) {
             return via.watch(via.log.append(topic, partition, record));
@@ -267,26 +280,43 @@ public final class Writer {
                 .or(control::logLost)
                 .or(request.lastRefusal())
                 .orElse(null);
+        if (refusal == null && WriteDebts.quota(writes.dataset) > 0) {
+            debts.add(writes.dataset, writes.bytes(), loop.nowMs());
+        }
         Outcomes outcomes = new Outcomes(writes.size());
-for (int i = 0; i < writes.size(); i++) {
-int index = i;
-CompletableFuture<Long> appended = refusal == null ? append(request.way(), via, topic, writes, i) : CompletableFuture.failedFuture(refusal);
-appended.whenComplete((offset, failure) -> {
-try {
-ended.accept(index);
-int partition = writes.partitions[index];
-if (failure == null) { requirePastCuts(writes.dataset, partition, offset); }
-if (failure != null || session == null) { outcomes.end(index, failure); } else {
-join(session, writes.dataset, partition, offset + 1).whenComplete((joined, unjoined) -> outcomes.end(index, unjoined)); }
-} catch (RuntimeException unsound) { outcomes.end(index, unsound); } }); }
-return outcomes.result; }
+        for (int i = 0; i < writes.size(); i++) {
+            int index = i;
+            CompletableFuture<Long> appended = refusal == null
+                    ? append(request.way(), via, topic, writes, i)
+                    : CompletableFuture.failedFuture(refusal);
+            appended.whenComplete((offset, failure) -> {
+                try {
+                    ended.accept(index);
+                    int partition = writes.partitions[index];
+                    if (failure == null) {
+                        requirePastCuts(writes.dataset, partition, offset);
+                    }
+                    if (failure != null || session == null) {
+                        outcomes.end(index, failure);
+                    } else {
+                        join(session, writes.dataset, partition, offset + 1)
+                                .whenComplete((joined, unjoined) -> outcomes.end(index, unjoined));
+                    }
+                } catch (RuntimeException unsound) {
+                    outcomes.end(index, unsound);
+                }
+            });
+        }
+        return outcomes.result;
+    }
 
     /** A log that has lost records gives their offsets out again, until its replicas have halted. */
     private static void requirePastCuts(Dataset beforeSending, int partition, long offset) {
         if (offset < States.reached(beforeSending, partition)) {
             throw new TarnException(
                     ErrorCode.OUTCOME_UNKNOWN,
-                    "The log has lost records, and took the write below a version's cut, where it isn't read"); }
+                    "The log has lost records, and took the write below a version's cut, where it isn't read");
+        }
     }
 
     private final class Call implements WriteQueue.Batch {

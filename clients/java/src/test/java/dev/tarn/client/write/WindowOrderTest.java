@@ -6,7 +6,6 @@ import dev.tarn.client.FakeCluster;
 import dev.tarn.client.Lifetime;
 import dev.tarn.log.Log;
 import dev.tarn.proto.AppendWindow;
-import dev.tarn.proto.StreamRecord;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -14,9 +13,8 @@ class WindowOrderTest {
     @Test
     void anAppendThatThrowsHaltsThoseAfterIt() {
         WindowOrder order = new WindowOrder(new FakeCluster().loop, new Lifetime());
-        StreamRecord write = StreamRecord.newBuilder()
-                .setWindow(AppendWindow.newBuilder().setFromMs(1).setUntilMs(2))
-                .build();
+        AppendWindow write =
+                AppendWindow.newBuilder().setFromMs(1).setUntilMs(2).build();
         var first = order.append(0, write, () -> {
             throw new IllegalStateException("No producer");
         });
@@ -31,12 +29,11 @@ class WindowOrderTest {
     void aLaterAnswerDoesNotShowThatAWindowHadBegun() {
         FakeCluster cluster = new FakeCluster();
         WindowOrder order = new WindowOrder(cluster.loop, new Lifetime());
-        StreamRecord write = StreamRecord.newBuilder()
-                .setWindow(AppendWindow.newBuilder().setFromMs(10).setUntilMs(20))
-                .build();
+        AppendWindow write =
+                AppendWindow.newBuilder().setFromMs(10).setUntilMs(20).build();
         CompletableFuture<Log.Saved> first = new CompletableFuture<>();
         CompletableFuture<Log.Saved> tooEarly = new CompletableFuture<>();
-        var unusedFirst = order.append(0, StreamRecord.getDefaultInstance(), () -> first);
+        var unusedFirst = order.append(0, null, () -> first);
         var unusedSecond = order.append(0, write, () -> tooEarly);
         first.complete(new Log.Saved(1, 11));
         var third = order.append(0, write, () -> CompletableFuture.completedFuture(new Log.Saved(2, 12)));

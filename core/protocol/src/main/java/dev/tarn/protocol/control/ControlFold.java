@@ -255,7 +255,7 @@ public final class ControlFold {
             case DELETED_BATCH -> TopicRules.deleted(state, decision.getDeletedBatch());
             case MOVE_HORIZON -> HorizonRules.move(state, offset, decision.getMoveHorizon());
             case NAME_WITNESSES -> WitnessRules.name(state, offset, region, decision.getNameWitnesses());
-case AUDIT -> TopicRules.audit(state, decision.getAudit());
+            case AUDIT -> TopicRules.audit(state, decision.getAudit());
             case ACTION_NOT_SET -> throw Rejections.invalid("The decision has no action that this release knows");
         }
     }

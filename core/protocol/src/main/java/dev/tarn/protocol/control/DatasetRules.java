@@ -50,7 +50,8 @@ final class DatasetRules {
                 throw Rejections.invalid("Writes can be ordered only by a record's column that is not part of its key");
             }
         }
-        checkKept(state, spec); checkHome(state, spec.getHomeRegion());
+        checkKept(state, spec);
+        checkHome(state, spec.getHomeRegion());
         checkNewId(state, id);
         if (spec.getPlacingColumns() != 0) {
             States.requireUpgraded(state, "Placement by a part of the key");
@@ -110,13 +111,17 @@ final class DatasetRules {
     }
 
     private static void checkHome(ClusterState.Builder state, String region) {
-if (!region.isEmpty()) {
-States.requireFormat(state, 4, "A home region");
-List<String> regions = state.getMembers().getLogRegionsList();
-if (!regions.contains(region)) {
-throw Rejections.invalid("A home region must hold a copy of the log, as " + regions + " do, and " + region + " doesn't"); } } }
+        if (!region.isEmpty()) {
+            States.requireFormat(state, 4, "A home region");
+            List<String> regions = state.getMembers().getLogRegionsList();
+            if (!regions.contains(region)) {
+                throw Rejections.invalid(
+                        "A home region must hold a copy of the log, as " + regions + " do, and " + region + " doesn't");
+            }
+        }
+    }
 
-static void delete(ClusterState.Builder state, long offset, Command command) {
+    static void delete(ClusterState.Builder state, long offset, Command command) {
         if (!state.getRetiredIdsList().contains(command.getDatasetId())) {
             retire(
                     state,
@@ -144,7 +149,10 @@ static void delete(ClusterState.Builder state, long offset, Command command) {
     }
 
     static void setQuota(Dataset.Builder dataset, Quota quota) {
-        if (quota.getKeysPerSecond() < 0 || quota.getBytesPerSecond() < 0) {
+        if (quota.getKeysPerSecond() < 0
+                || quota.getBytesPerSecond() < 0
+                || quota.getWriteBytesPerSecond() < 0
+                || quota.getLogBytes() < 0) {
             throw Rejections.invalid("A quota can't be negative");
         }
         dataset.setQuota(quota);

@@ -22,9 +22,11 @@ public final class BulkBench {
     }
 
     /**
- * @param partitions there is a push for each number
- * @param home of the dataset that is written beside the push, or empty
- */
+     * What to run.
+     *
+     * @param partitions there is a push for each number
+     * @param home of the dataset that is written beside the push, or empty
+     */
     public record Settings(
             Set<Part> parts,
             int linkMbit,
@@ -33,7 +35,8 @@ public final class BulkBench {
             int rebuildMb,
             int updatesPerSecond,
             int updateBytes,
-            int streamSeconds, String home) {}
+            int streamSeconds,
+            String home) {}
 
     private BulkBench() {}
 

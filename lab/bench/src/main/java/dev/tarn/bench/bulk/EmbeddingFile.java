@@ -103,7 +103,7 @@ final class EmbeddingFile {
 
     private void page(int values, ByteBuffer body) {
         thrift(Map.of(1, 0, 2, body.limit(), 3, body.limit(), 5, Map.of(1, values, 2, PLAIN, 3, RLE, 4, RLE)));
-        out.writeBytes(body.array());
+        out.write(body.array(), body.arrayOffset(), body.limit());
     }
 
     private Object column(int type, List<String> path, long values, long start) {

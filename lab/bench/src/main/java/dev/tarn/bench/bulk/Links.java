@@ -59,7 +59,7 @@ public final class Links {
                 ip route add 127.77.0.0/16 dev $0 src 127.0.0.1
                 """, DEVICE);
         // In a session of its own, so that the scheduler gives it the share of a node.
-Process links = new ProcessBuilder("setsid", program, DEVICE, "" + mbitPerSecond)
+        Process links = new ProcessBuilder("setsid", program, DEVICE, "" + mbitPerSecond)
                 .redirectError(Redirect.INHERIT)
                 .start();
         if (links.inputReader().readLine() == null) {

@@ -25,7 +25,8 @@ final class LogPush {
 
     static void measure(FarCluster cluster, BulkBench.Settings settings, Figures figures) {
         try (TarnTarget stream = cluster.dataset("streamed", 0)) {
-            stream.create(DatasetSpec.newBuilder().setPartitions(STREAM_PARTITIONS).setHomeRegion(settings.home()), null);
+            stream.create(
+                    DatasetSpec.newBuilder().setPartitions(STREAM_PARTITIONS).setHomeRegion(settings.home()), null);
             try (TarnTarget warmUp =
                     create(cluster, "warm-up", settings.partitions().getFirst())) {
                 Workload data = BulkBench.largeValues(settings.pushMb() / WARM_UP_SHARE);

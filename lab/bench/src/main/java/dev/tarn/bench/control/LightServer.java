@@ -112,7 +112,8 @@ final class LightServer implements CallHandler {
                         .setZone(node.zone())
                         .setAddress(node.address())
                         .setUp(true))
-                .setControlOffset(reportedOffset).setSavedControlOffset(reportedOffset)
+                .setControlOffset(reportedOffset)
+                .setSavedControlOffset(reportedOffset)
                 .setPosition(Lineage.position(held.state()))
                 .setFreeDiskBytes(FREE_DISK_BYTES)
                 .addAllReplicas(held.serving().get(node.name()));

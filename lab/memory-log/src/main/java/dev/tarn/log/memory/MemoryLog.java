@@ -1,5 +1,6 @@
 package dev.tarn.log.memory;
 
+import com.google.common.collect.Maps;
 import dev.tarn.log.BrokerDisk;
 import dev.tarn.log.Topic;
 import dev.tarn.log.TopicStatus;
@@ -62,13 +63,24 @@ public final class MemoryLog {
         loop.execute(() -> partition(topic, partition).deposedEnd = end);
     }
 
-    /** What the brokers report. It limits nothing. */
+    /** What the brokers report, with every topic on each. It limits nothing. */
     public void setDisks(List<BrokerDisk> disks) {
         this.disks = disks;
     }
 
-    List<BrokerDisk> disks() {
-        return disks;
+    synchronized List<BrokerDisk> disks() {
+        return disks.stream()
+                .map(disk -> new BrokerDisk(
+                        disk.name(),
+                        disk.region(),
+                        disk.freeBytes(),
+                        disk.totalBytes(),
+                        Map.copyOf(Maps.transformValues(
+                                topics,
+                                stored -> stored.partitions.stream()
+                                        .mapToLong(MemoryPartition::bytes)
+                                        .sum()))))
+                .toList();
     }
 
     long create(Topic topic, int count) {
@@ -86,7 +98,8 @@ public final class MemoryLog {
 
     Optional<TopicStatus> describe(Topic topic) {
         return Optional.ofNullable(topics.get(topic.withIdentity(0)))
-                .map(stored -> new TopicStatus(stored.identity, stored.partitions.size(), Optional.empty(), false, Set.of()));
+                .map(stored ->
+                        new TopicStatus(stored.identity, stored.partitions.size(), Optional.empty(), false, Set.of()));
     }
 
     private Stored stored(Topic topic) {

@@ -62,6 +62,10 @@ final class MemoryPartition {
         epoch++;
     }
 
+    long bytes() {
+        return records.stream().mapToLong(record -> record.value().length).sum();
+    }
+
     private int index(long offset) {
         return (int) Math.max(0, Math.min(offset - start, records.size()));
     }

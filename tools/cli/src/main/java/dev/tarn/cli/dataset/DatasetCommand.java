@@ -147,13 +147,16 @@ public final class DatasetCommand {
                         "Give a version up this long after another replaced it. Default: once it is one too many.")
         Duration retireAfter = Duration.ZERO;
 
-/**
- * It about halves a save's time from that region, and sends each write between regions 2 times in place of 2.67. It is off
- * since writers elsewhere then always have a far leader. Turn it on where one region does most of the writing. See
- * journal/log-windows.md.
- */
-@Option(names = "--home", paramLabel = "REGION", description = "The region that does most of the writing. Its writes are saved sooner. Default: none.")
-String home = "";
+        /**
+         * It about halves a save's time from that region, and sends each write between regions 2 times in place of 2.67. It is off
+         * since writers elsewhere then always have a far leader. Turn it on where one region does most of the writing. See
+         * journal/log-windows.md.
+         */
+        @Option(
+                names = "--home",
+                paramLabel = "REGION",
+                description = "The region that does most of the writing. Its writes are saved sooner. Default: none.")
+        String home = "";
 
         @Override
         protected void run() throws IOException {
@@ -182,7 +185,8 @@ String home = "";
                     .setExpectedBytes(size)
                     .setExpectedKeysPerSecond(reads)
                     .setExpectedStreamBytesPerSecond(stream)
-                    .setOrderBy(orderBy).setHomeRegion(home)
+                    .setOrderBy(orderBy)
+                    .setHomeRegion(home)
                     .setTtlMs(ttl.toMillis())
                     .setCheckpointMs(checkpoint.toMillis());
             if (reads < 0) {
@@ -247,7 +251,7 @@ String home = "";
         }
     }
 
-    @Command(name = "quota", description = "Show or set how much reading each server gives a dataset. 0 is no limit.")
+    @Command(name = "quota", description = "Show or set the limits on a dataset's reads and writes. 0 is no limit.")
     static final class SetQuota extends AdminCommand {
         @Parameters(paramLabel = "NAME", description = "The dataset.")
         String name;
@@ -260,23 +264,46 @@ String home = "";
         @Nullable
         Long bytes;
 
+        @Option(
+                names = "--write-bytes-per-second",
+                paramLabel = "BYTES",
+                converter = SizeConverter.class,
+                description = "Bytes streamed to one log node, such as 20MB.")
+        @Nullable
+        Long writeBytes;
+
+        @Option(
+                names = "--log-bytes",
+                paramLabel = "BYTES",
+                converter = SizeConverter.class,
+                description = "What its stream and pushes may take of one region's log, such as 5TB.")
+        @Nullable
+        Long logBytes;
+
         @Override
         protected void run(Admin admin) {
             Quota before = await(admin.describe(name)).getQuota();
             Quota quota = Quota.newBuilder()
                     .setKeysPerSecond(keys == null ? before.getKeysPerSecond() : keys)
                     .setBytesPerSecond(bytes == null ? before.getBytesPerSecond() : bytes)
+                    .setWriteBytesPerSecond(writeBytes == null ? before.getWriteBytesPerSecond() : writeBytes)
+                    .setLogBytes(logBytes == null ? before.getLogBytes() : logBytes)
                     .build();
             // Even if it changes nothing, since it must overtake an earlier command that is still on its way.
-            if (keys != null || bytes != null) {
+            if (keys != null || bytes != null || writeBytes != null || logBytes != null) {
                 await(admin.setQuota(name, quota));
             }
             print(
                     Output.object()
                             .put("keys_per_second", quota.getKeysPerSecond())
-                            .put("bytes_per_second", quota.getBytesPerSecond()),
+                            .put("bytes_per_second", quota.getBytesPerSecond())
+                            .put("write_bytes_per_second", quota.getWriteBytesPerSecond())
+                            .put("log_bytes", quota.getLogBytes()),
                     "Each server gives " + name + " " + limit(quota.getKeysPerSecond()) + " keys and "
-                            + limit(quota.getBytesPerSecond()) + " bytes a second.");
+                            + limit(quota.getBytesPerSecond()) + " bytes a second. Each log node takes "
+                            + limit(quota.getWriteBytesPerSecond())
+                            + " streamed bytes a second, and each region's log holds " + limit(quota.getLogBytes())
+                            + " bytes of it.");
         }
 
         private static String limit(long perSecond) {
