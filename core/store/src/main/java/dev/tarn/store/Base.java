@@ -1,6 +1,7 @@
 package dev.tarn.store;
 
 import com.google.common.base.Preconditions;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.proto.BaseFeed;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ public final class Base implements AutoCloseable {
     private final Path directory;
     private final FrameFile blocks;
     private volatile @Nullable SealedBase sealed;
+    private final Supplier<KeyFilter> filter = Suppliers.memoize(() -> KeyFilter.of(this));
     private volatile @Nullable Coding coding;
     private volatile boolean closed;
     private volatile long syncedBytes;
@@ -377,6 +380,11 @@ public final class Base implements AutoCloseable {
         // Without its index, what a crash leaves behind is merely an unfinished base.
         Disk.delete(directory.resolve(INDEX));
         Disk.delete(directory);
+    }
+
+    /** For a sealed base. The first call reads the whole index. */
+    public KeyFilter filter() {
+        return filter.get();
     }
 
     /** False if its index shows that it has no key with this {@code KeyHash}. If it can't be read, a look-up will say why. */

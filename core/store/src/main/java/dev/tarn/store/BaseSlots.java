@@ -53,6 +53,10 @@ final class BaseSlots {
     }
 
     long home(long hash) {
+        return home(hash, count);
+    }
+
+    static long home(long hash, long count) {
         return ((hash & 0xFFFFFFFFL) * count) >>> 32;
     }
 
@@ -135,7 +139,7 @@ final class BaseSlots {
         memory.set(WORD, slot * SLOT_BYTES + Long.BYTES, guard(slot, place, hash));
     }
 
-    private long guard(long slot) {
+    long guard(long slot) {
         return memory.get(WORD, slot * SLOT_BYTES + Long.BYTES);
     }
 

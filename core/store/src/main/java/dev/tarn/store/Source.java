@@ -77,10 +77,6 @@ public final class Source {
         bottom = sealed[Math.max(0, bases.length - 1)];
     }
 
-    public boolean hasDeltas() {
-        return deltas != null;
-    }
-
     /** Whether one that was made now would be the same. */
     public boolean isCurrent() {
         return !baseUnsealed && (possibleDeltas == null || (possibleDeltas.keys() == 0) == (deltas == null));

@@ -526,6 +526,16 @@ class ControlFoldTest {
         return command;
     }
 
+    @Test
+    void aRulingSaysWhenItHasMadeAVersion() {
+        startInNewestFormat();
+        run(begin(1, 100, 10));
+        REGIONS.forEach(region -> heartbeat(region, 1L));
+        Ruling ruling = new Ruling(state).add(ControlFold.record(seal(1, 1000).build()));
+        assertThat(ruling.makesVersion()).isFalse();
+        assertThat(ruling.add(activation(1)).makesVersion()).isTrue();
+    }
+
     private void startInNewestFormat() {
         start();
         Found.Builder found = Found.newBuilder().setLogId(1);

@@ -1,5 +1,7 @@
 package dev.tarn.server.delta;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.proto.Dataset;
 import dev.tarn.server.delta.Layers.Beneath;
 import dev.tarn.server.work.Resources.Sizes;
@@ -35,6 +37,10 @@ public final class DeltaStore implements AutoCloseable {
 
     /** What a crash has left ahead of the stream is cut off, and what it has left with gaps is started over. */
     public static DeltaStore open(Path directory, StreamStore stream, Beneath beneath, Sizes sizes) {
+        if (beneath.patch()) {
+            // Here it blocks neither the loop nor a read.
+            var _ = requireNonNull(beneath.base()).filter();
+        }
         long limit = stream.state().position();
         StreamStore store = StreamStore.openUpTo(directory, sizes.segment(), limit);
         if (!store.state().complete()) {

@@ -170,6 +170,10 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
         }
     }
 
+    public boolean hasDeltas() {
+        return deltas != null && deltas.keys() > 0;
+    }
+
     /** The offset of the key's delta, or -1. */
     public long deltaOffset(byte[] key) {
         return deltas == null ? -1 : deltas.offsetOf(key);

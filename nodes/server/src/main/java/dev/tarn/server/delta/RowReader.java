@@ -78,7 +78,8 @@ public final class RowReader {
         if (!version.patches().isEmpty() && !Arrays.equals(key, lastKey)) {
             long hash = KeyHash.of(key);
             lastOwner = version.patches().stream()
-                    .filter(patch -> requireNonNull(patch.beneath().base()).mayHave(hash) && stored(patch, key) != null)
+                    .filter(patch ->
+                            requireNonNull(patch.beneath().base()).filter().mayHave(hash) && stored(patch, key) != null)
                     .findFirst()
                     .orElse(version);
             lastKey = key;
@@ -88,7 +89,8 @@ public final class RowReader {
 
     /** For a reader of one patch alone. */
     boolean isNamed(byte[] key) {
-        return stored(version, key) != null;
+        return requireNonNull(version.beneath().base()).filter().mayHave(KeyHash.of(key))
+                && stored(version, key) != null;
     }
 
     public Resolved read(byte[] key) {

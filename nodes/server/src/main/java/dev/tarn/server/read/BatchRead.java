@@ -173,11 +173,12 @@ final class BatchRead {
         int start = request.keyOffset(key);
         Supplier<byte[]> bytes = () -> Arrays.copyOfRange(request.keyBytes(), start, start + request.keyLength(key));
         try {
-            return held.version().needsExactOwner(patch, bytes)
-                    ? new RowReader(held.version().layers(), source().codec(), Lookup.ColdPagePolicy.MAP)
-                            .owner(bytes.get())
-                            .source()
-                    : patch.source();
+            return partitions.using(
+                    held.version().needsExactOwner(patch, bytes)
+                            ? new RowReader(held.version().layers(), source().codec(), Lookup.ColdPagePolicy.MAP)
+                                    .owner(bytes.get())
+                                    .source()
+                            : patch.source());
         } catch (Lookup.Failed failure) {
             if (failure.code() == ErrorCode.CORRUPT) {
                 held.replica().reportDamage(failure.damagedBase(), "a read found a damaged patch");

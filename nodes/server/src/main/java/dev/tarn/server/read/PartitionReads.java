@@ -33,6 +33,7 @@ final class PartitionReads {
     private static final int RECENT = 128;
 
     private final List<Held> held = new ArrayList<>();
+    private final List<Source> patches = new ArrayList<>();
     /** By the partition's last bits. Two that collide are merely looked at again. */
     private final @Nullable Held[] recent = new Held[RECENT];
 
@@ -45,10 +46,21 @@ final class PartitionReads {
         return known != null && known.partition == partition ? known : open(dataset, partition, version, nowMs);
     }
 
-    /** Whether that is true of any replica that has been found. */
+    /** Notes that a key is looked up in a patch. */
+    Source using(Source patch) {
+        patches.add(patch);
+        return patch;
+    }
+
+    /** Whether that is true of any replica that has been found, or any patch that is used. */
     boolean any(Predicate<Source> condition) {
         for (int i = 0; i < held.size(); i++) {
-            if (condition.test(held.get(i).source) || held.get(i).version.anyPatch(condition)) {
+            if (condition.test(held.get(i).source)) {
+                return true;
+            }
+        }
+        for (int i = 0; i < patches.size(); i++) {
+            if (condition.test(patches.get(i))) {
                 return true;
             }
         }
@@ -65,6 +77,7 @@ final class PartitionReads {
             recent[held.get(i).partition & (RECENT - 1)] = null;
         }
         held.clear();
+        patches.clear();
     }
 
     private @Nullable Held open(DatasetView dataset, int partition, long number, long nowMs) {

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.server.delta.Layers;
+import dev.tarn.store.KeyFilter;
 import dev.tarn.store.Source;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +18,8 @@ public final class HeldVersion {
     /** Newest first, each as a version of the keys that it names. */
     private final HeldVersion[] patches;
 
+    private final KeyFilter[] filters;
+
     private volatile @Nullable Source source;
 
     public HeldVersion(long number, Layers layers, long minPosition) {
@@ -27,6 +29,9 @@ public final class HeldVersion {
         patches = layers.patches().stream()
                 .map(patch -> new HeldVersion(number, patch, minPosition))
                 .toArray(HeldVersion[]::new);
+        filters = layers.patches().stream()
+                .map(patch -> requireNonNull(patch.beneath().base()).filter())
+                .toArray(KeyFilter[]::new);
     }
 
     public long number() {
@@ -56,14 +61,12 @@ public final class HeldVersion {
         return patches.length > 0;
     }
 
-    /** Whether that is true of the source of any patch. */
-    public boolean anyPatch(Predicate<Source> condition) {
+    private boolean anyLayerHasDeltas() {
+        boolean any = layers.hasDeltas();
         for (HeldVersion patch : patches) {
-            if (condition.test(patch.source())) {
-                return true;
-            }
+            any |= patch.layers.hasDeltas();
         }
-        return false;
+        return any;
     }
 
     /**
@@ -71,9 +74,10 @@ public final class HeldVersion {
      * hashes it can give a patch that lacks the key. A look-up there may find nothing, but finds nothing wrong unless {@link #needsExactOwner}.
      */
     public @Nullable HeldVersion likelyPatch(long hash) {
-        for (HeldVersion patch : patches) {
-            if (requireNonNull(patch.layers.beneath().base()).mayHave(hash)) {
-                return patch;
+        for (int i = 0; i < filters.length; i++) {
+            if (filters[i].mayHave(hash)
+                    && requireNonNull(patches[i].layers.beneath().base()).mayHave(hash)) {
+                return patches[i];
             }
         }
         return null;
@@ -82,7 +86,7 @@ public final class HeldVersion {
     /** Whether another layer may have later writes of the key than a look-up in this patch would find. */
     public boolean needsExactOwner(HeldVersion likely, Supplier<byte[]> keyBytes) {
         boolean checkpointed = layers.beneath().checkpoint() != null;
-        if (!checkpointed && !source().hasDeltas() && !anyPatch(Source::hasDeltas)) {
+        if (!checkpointed && !anyLayerHasDeltas()) {
             return false;
         }
         byte[] key = keyBytes.get();
