@@ -223,3 +223,12 @@ def test_a_held_push_is_read_by_its_id_and_a_canary_in_its_region(client: tarn.C
         assert traveller.get(1).version == version
     assert rows.get(1).value == {"v": [1]}
     assert rows.session(traveller.token).get(1).value == {"v": [2]}
+
+    assert name in [dataset["name"] for dataset in client.datasets()]
+    listed = rows.versions()
+    assert rows.abort(if_version=listed["version"]) == listed["pushes"][0]["push"]
+    second = rows.activate(run("push", name, "-", "--hold", rows='{"id": 1, "v": [3]}')["push"])
+    assert rows.rollback(if_version=second) == second + 1
+    with pytest.raises(tarn.TarnError, match="is at version"):
+        rows.rollback(if_version=second)
+    assert rows.get(1).value == {"v": [1]}

@@ -21,8 +21,19 @@ ARROW = "application/vnd.apache.arrow.stream"
 
 _ENCODER = json.JSONEncoder(separators=(",", ":"))
 _ON_THE_DATASET = {"describe": "GET", "define": "PUT", "drop": "DELETE"}
+_METHODS = {**_ON_THE_DATASET, "datasets": "GET", "versions": "GET"}
 # The member by which a gateway's answer is known, where it isn't "session".
-_SESSIONLESS = {"describe": "revision", "define": "dataset", "drop": "deleted", "cut": "cut"}
+_SESSIONLESS = {
+    "describe": "revision",
+    "define": "dataset",
+    "drop": "deleted",
+    "cut": "cut",
+    "datasets": "datasets",
+    "versions": "versions",
+    "activate": "version",
+    "abort": "aborted",
+    "rollback": "version",
+}
 
 
 @dataclass(frozen=True)
@@ -60,17 +71,19 @@ class Request:
 
     @property
     def writes(self) -> bool:
-        return self.calls[0].action in ("write", "drop")
+        return self.calls[0].action in ("write", "drop", "activate", "abort", "rollback")
 
     def message(self) -> Message:
         first = self.calls[0]
         accept = ARROW if first.read_arrow else JSON
-        method = _ON_THE_DATASET.get(first.action, "POST")
+        method = _METHODS.get(first.action, "POST")
         content = b"" if method == "GET" else self._content()
         return Message(method, self._path(), accept, content, first.revision and f'"{first.revision}"')
 
     def _path(self) -> str:
         first = self.calls[0]
+        if first.action == "datasets":
+            return "/v1/datasets"
         action = "" if first.action in _ON_THE_DATASET else f"/{first.action}"
         return "/v1/get" if len(self.calls) > 1 else f"/v1/datasets/{quote(first.dataset, safe='')}{action}"
 
@@ -197,6 +210,32 @@ class Calls(Generic[V]):
     def cut(self) -> Call[str]:
         """Where the stream ends now. It is right as a push's as-of only if the job's input has every earlier write."""
         return Call(self.name, "cut", {}, lambda reply: str(reply["cut"]))
+
+    def versions(self) -> Call[Document]:
+        """The current `version`, the kept `versions`, and the `pushes` that are running, held or aborted."""
+        return Call(self.name, "versions", {}, lambda reply: reply)
+
+    def activate(
+        self,
+        push: str | None = None,
+        *,
+        label: str | None = None,
+        canary: str | None = None,
+        if_version: int | None = None,
+    ) -> Call[int]:
+        """Serves a held push or a canary, and returns its version. With `canary`, only that region serves it."""
+        body = {"push": push, "label": label, "canary": canary, "if_version": to_json(if_version)}
+        return Call(self.name, "activate", body, lambda reply: int(reply["version"]))
+
+    def abort(self, push: str | None = None, *, if_version: int | None = None) -> Call[str]:
+        """Discards a push that is held, a canary, or still running, and returns its id."""
+        body = {"push": push, "if_version": to_json(if_version)}
+        return Call(self.name, "abort", body, lambda reply: str(reply["aborted"]))
+
+    def rollback(self, to: int | None = None, *, if_version: int | None = None) -> Call[int]:
+        """Serves the previous push or a kept version again. With `if_version`, a repeat can't go back further."""
+        body = {"to": to_json(to), "if_version": to_json(if_version)}
+        return Call(self.name, "rollback", body, lambda reply: int(reply["version"]))
 
     def define(
         self,

@@ -9,9 +9,9 @@ from typing import Any
 
 import httpx
 
-from ._calls import Calls, raw_calls, record_calls
+from ._calls import Calls, Document, raw_calls, record_calls
 from ._credentials import Credentials
-from ._datasets import AsyncDataset, Dataset, Exchange, Read, gets
+from ._datasets import AsyncDataset, Dataset, Exchange, Read, gets, list_datasets
 from ._gateways import Gateways
 from ._http import Address, AsyncConnections, Connections, Message, Response
 from ._httpx import AsyncHttpxConnections, HttpxConnections, source
@@ -52,6 +52,10 @@ class Client:
     def raw(self, name: str) -> Dataset[bytes]:
         """A dataset of opaque bytes."""
         return Dataset(self, raw_calls(name))
+
+    def datasets(self) -> list[Document]:
+        """The datasets that this user may read, each with its `name`, `version` and settings."""
+        return list(self._run(list_datasets())[0])
 
     def get_many(self, reads: Iterable[Read[Dataset[Any]]]) -> list[Batch[Any]]:
         """Reads several datasets or sessions in one request. Each read is `(dataset, keys, fields)`."""
@@ -116,6 +120,9 @@ class AsyncClient:
 
     def raw(self, name: str) -> AsyncDataset[bytes]:
         return AsyncDataset(self, raw_calls(name))
+
+    async def datasets(self) -> list[Document]:
+        return list((await self._run(list_datasets()))[0])
 
     async def get_many(self, reads: Iterable[Read[AsyncDataset[Any]]]) -> list[Batch[Any]]:
         return await self._run(gets(reads, Calls.get_many))

@@ -76,6 +76,10 @@ def gets(reads: Iterable[Read[D]], make: Callable[..., Call[Any]]) -> Exchange[D
     return Exchange(parts)
 
 
+def list_datasets() -> Exchange[Any]:
+    return Exchange([(None, Call("", "datasets", {}, lambda reply: reply["datasets"]))])
+
+
 def _revision_attempts() -> Iterator[AbstractContextManager[None]]:
     """A change whose revision was outdated did nothing, and its caller still wants it, so it is tried again."""
 
@@ -157,6 +161,10 @@ class Dataset(_Handle[V]):
     add = _blocking(Calls[V].add)
     append = _blocking(Calls[V].append)
     write = _blocking(Calls[V].write)
+    versions = _blocking(Calls[V].versions)
+    activate = _blocking(Calls[V].activate)
+    abort = _blocking(Calls[V].abort)
+    rollback = _blocking(Calls[V].rollback)
     cut = _blocking(Calls[V].cut)
     define = _blocking(Calls[V].define)
     drop = _blocking(Calls[V].drop)
@@ -198,6 +206,10 @@ class AsyncDataset(_Handle[V]):
     add = _awaitable(Calls[V].add)
     append = _awaitable(Calls[V].append)
     write = _awaitable(Calls[V].write)
+    versions = _awaitable(Calls[V].versions)
+    activate = _awaitable(Calls[V].activate)
+    abort = _awaitable(Calls[V].abort)
+    rollback = _awaitable(Calls[V].rollback)
     cut = _awaitable(Calls[V].cut)
     define = _awaitable(Calls[V].define)
     drop = _awaitable(Calls[V].drop)

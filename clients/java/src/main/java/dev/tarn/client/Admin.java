@@ -21,6 +21,7 @@ import dev.tarn.proto.Quota;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.SetDrained;
+import dev.tarn.proto.SetSettings;
 import dev.tarn.proto.TryPush;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
@@ -198,7 +199,11 @@ public final class Admin {
     public CompletableFuture<Long> tryPush(String dataset, long pushId, String region, Duration timeout) {
         TryPush.Builder trial = TryPush.newBuilder().setPushId(pushId).setRegion(region);
         return change(dataset, Command.newBuilder().setTryPush(trial))
-                .thenCompose(asked -> awaitState(state -> onTrial(state, dataset, pushId), timeout))
+                .thenCompose(asked -> awaitTrial(dataset, pushId, timeout));
+    }
+
+    CompletableFuture<Long> awaitTrial(String dataset, long pushId, Duration timeout) {
+        return awaitState(state -> onTrial(state, dataset, pushId), timeout)
                 .thenApply(state ->
                         States.requireDataset(state, dataset, 0).getCanary().getNumber())
                 .thenCompose(this::onceNamed);
@@ -229,22 +234,17 @@ public final class Admin {
 
     /** Serves the previous base again, and completes with its new number once the healthy regions serve it. */
     public CompletableFuture<Long> rollBack(String dataset) {
-        return describe(dataset).thenCompose(found -> rollBack(found, Command.newBuilder()));
+        return versions(dataset, SERVED_TIMEOUT).rollBack(null);
     }
 
     /** As {@link #rollBack(String)}, to any version that is kept. */
     public CompletableFuture<Long> rollBack(String dataset, long version) {
-        return describe(dataset).thenCompose(found -> {
-            States.requireUpgraded(state(), "A rollback to a given version");
-            return rollBack(found, Command.newBuilder().setRollBackTo(version));
-        });
+        return versions(dataset, SERVED_TIMEOUT).rollBack(version);
     }
 
-    private CompletableFuture<Long> rollBack(Dataset dataset, Command.Builder command) {
-        long from = States.currentVersion(dataset).getNumber();
-        return commands.submit(dataset, command.setRollBackFrom(from), Commands.TIMEOUT_MS)
-                .thenCompose(changed -> awaitServed(dataset.getSpec().getName(), from + 1, SERVED_TIMEOUT))
-                .thenApply(served -> from + 1);
+    /** Activates, aborts and rolls back. Past the timeout, a change fails with OUTCOME_UNKNOWN. */
+    public VersionAdmin versions(String dataset, Duration timeout) {
+        return new VersionAdmin(this, dataset, timeout, null);
     }
 
     /** The handle is cheap, and the group needn't exist yet. */
@@ -297,6 +297,11 @@ public final class Admin {
 
     public CompletableFuture<Dataset> setQuota(String dataset, Quota quota) {
         return change(dataset, Command.newBuilder().setSetQuota(quota));
+    }
+
+    /** Changes the settings that are given. Keeping fewer versions gives the oldest up at once. */
+    public CompletableFuture<Dataset> setSettings(String dataset, SetSettings settings) {
+        return change(dataset, Command.newBuilder().setSetSettings(settings));
     }
 
     /** Completes before the replicas have been added or dropped. */
@@ -352,6 +357,10 @@ public final class Admin {
     }
 
     private CompletableFuture<Dataset> change(String dataset, Command.Builder action) {
-        return describe(dataset).thenCompose(found -> commands.submit(found, action, Commands.TIMEOUT_MS));
+        return describe(dataset).thenCompose(found -> change(found, action));
+    }
+
+    CompletableFuture<Dataset> change(Dataset dataset, Command.Builder action) {
+        return commands.submit(dataset, action, Commands.TIMEOUT_MS);
     }
 }

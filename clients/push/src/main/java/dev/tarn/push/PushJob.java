@@ -17,12 +17,14 @@ import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Groups;
+import dev.tarn.protocol.control.JobRuns;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -101,7 +103,7 @@ public final class PushJob {
                 .thenCompose(found -> {
                     if (!options.equals(PushOptions.DEFAULT)) {
                         // An earlier release's controller would take a patch for a full push.
-                        States.requireFormat(client.admin().state(), 4, "A patch or a label");
+                        States.requireFormat(client.admin().state(), 4, "A patch, a label or a run's id");
                     }
                     return asOf.request(client, found);
                 })
@@ -114,12 +116,27 @@ public final class PushJob {
                                         .setExpectedBytes(expectedBytes)
                                         .setPatch(options.patch())
                                         .setLabel(options.label())
+                                        .setRun(options.run())
                                         .build()))
                 .thenApply(begun -> {
                     PushJob job = new PushJob(client, begun, pushId);
                     job.keepAlive();
                     return job;
                 });
+    }
+
+    /**
+     * What an earlier start of the run has come to, as {@link #awaitDone} gives it. Empty if none has sealed its push, or that was
+     * aborted. Otherwise {@link #begin} refuses the run with CONFLICT.
+     */
+    public static Optional<CompletableFuture<PushResult>> resultOf(TarnClient client, Dataset dataset, String run) {
+        return JobRuns.served(dataset, run)
+                .map(done -> client.admin()
+                        .awaitServed(dataset.getSpec().getName(), done.getVersion(), SERVE_TIMEOUT)
+                        .thenApply(served ->
+                                new PushResult(done.getPushId(), done.getVersion(), done.getKeys(), done.getBytes())))
+                .or(() -> JobRuns.sealed(dataset, run)
+                        .map(push -> new PushJob(client, dataset, push.getId()).awaitDone()));
     }
 
     /** The dataset as it was when the push began. */

@@ -47,7 +47,7 @@ record WriteOptions(CaseInsensitiveStringMap given) {
         return new TarnPush(
                 Target.of(given),
                 asOf,
-                new PushOptions(given.getBoolean("patch", false), given.getOrDefault("label", "")));
+                new PushOptions(given.getBoolean("patch", false), given.getOrDefault("label", ""), ""));
     }
 
     /** See {@link PushJob#compress} for what it gains, and why it is off. */

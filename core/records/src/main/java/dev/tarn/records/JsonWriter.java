@@ -20,7 +20,8 @@ final class JsonWriter {
         switch (Kind.of(schema)) {
             case NULL -> json.writeNull();
             case BOOLEAN -> json.writeBoolean(in.readBoolean());
-            case INT, LONG -> json.writeNumber(in.readLong());
+            case INT -> json.writeNumber((int) in.readLong());
+            case LONG -> json.writeNumber(in.readLong());
             case FLOAT -> json.writeNumber(in.readFloat());
             case DOUBLE -> json.writeNumber(in.readDouble());
             case STRING -> writeString(in, json);

@@ -82,8 +82,14 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                 caller.require(Right.ADMIN, command.getDataset());
                 caller.require(Right.ADMIN, command.getCreateDataset().getSpec().getName());
             }
-            case DELETE_DATASET, RENEW_REVISION, RETIRE_BELOW, ROLL_BACK_FROM, SET_QUOTA, SET_REPLICAS, ACCEPT_LOSS ->
-                caller.require(Right.ADMIN, command.getDataset());
+            case DELETE_DATASET,
+                    RENEW_REVISION,
+                    RETIRE_BELOW,
+                    ROLL_BACK_FROM,
+                    SET_QUOTA,
+                    SET_REPLICAS,
+                    SET_SETTINGS,
+                    ACCEPT_LOSS -> caller.require(Right.ADMIN, command.getDataset());
             default -> caller.require(Right.ADMIN, Rights.EVERYTHING);
         }
     }

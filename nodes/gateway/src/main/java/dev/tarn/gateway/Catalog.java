@@ -1,6 +1,7 @@
 package dev.tarn.gateway;
 
 import dev.tarn.client.GroupAdmin;
+import dev.tarn.client.VersionAdmin;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.security.Caller;
@@ -23,6 +24,8 @@ interface Catalog {
 
     /** Where the dataset's stream ends now, as a push takes it for its as-of time. */
     CompletableFuture<String> cut(String dataset);
+
+    VersionAdmin versions(String dataset);
 
     GroupAdmin group(String name);
 

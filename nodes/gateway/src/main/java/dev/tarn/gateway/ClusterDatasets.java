@@ -7,6 +7,7 @@ import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.StreamEnds;
 import dev.tarn.client.TarnClient;
+import dev.tarn.client.VersionAdmin;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
 import dev.tarn.proto.ClusterState;
@@ -91,6 +92,11 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletion
     @Override
     public CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         return StreamEnds.reach(client, dataset, keys, session);
+    }
+
+    @Override
+    public VersionAdmin versions(String dataset) {
+        return client.admin().versions(dataset, Duration.ofSeconds(30));
     }
 
     @Override

@@ -1,10 +1,12 @@
 package dev.tarn.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
+import dev.tarn.client.ReadTrace;
 import dev.tarn.client.TarnClient;
 import dev.tarn.gateway.arrow.ArrowStream;
 import dev.tarn.proto.Dataset;
@@ -34,8 +36,15 @@ public final class GetDocument implements Json.Content {
     private final boolean whole;
 
     private final ReadOptions options;
+    private final boolean quotesLongs;
 
-    private GetDocument(ReadResult<byte[]> result, @Nullable List<String> fields, boolean whole, ReadOptions options) {
+    private GetDocument(
+            ReadResult<byte[]> result,
+            @Nullable List<String> fields,
+            boolean whole,
+            ReadOptions options,
+            boolean quotesLongs) {
+        this.quotesLongs = quotesLongs;
         this.result = result;
         this.fields = fields;
         this.whole = whole;
@@ -50,7 +59,8 @@ public final class GetDocument implements Json.Content {
                 dataset,
                 codec -> keys.stream().map(codec::fromText).toList(),
                 fields,
-                options));
+                options,
+                false));
     }
 
     /** For a held push, by its id as `tarn versions` shows it. */
@@ -67,10 +77,11 @@ public final class GetDocument implements Json.Content {
             String dataset,
             Function<KeyCodec, List<byte[]>> keys,
             @Nullable List<String> fields,
-            ReadOptions options) {
+            ReadOptions options,
+            boolean quotesLongs) {
         boolean whole = fields == null || (options.heldPush() == 0 && areAll(fields, datasets.known(dataset)));
         return datasets.read(dataset, keys, fields == null || whole ? null : new View.Fields(fields), options)
-                .thenApply(result -> new GetDocument(result, fields, whole, options));
+                .thenApply(result -> new GetDocument(result, fields, whole, options, quotesLongs));
     }
 
     /** Whole values cost a server less than a projection does, and the gateway may hold them already. */
@@ -98,13 +109,13 @@ public final class GetDocument implements Json.Content {
         start(result, options, json);
         json.writeArrayFieldStart("values");
         for (byte[] value : result.values()) {
-            byte[] kept = value == null ? null : RenderedValues.SHARED.jsonOf(reader, value);
+            byte[] kept = value == null || quotesLongs ? null : RenderedValues.SHARED.jsonOf(reader, value);
             if (value == null) {
                 json.writeNull();
             } else if (kept != null) {
                 Json.writeRaw(kept, json);
             } else {
-                reader.writeJson(value, json);
+                reader.writeJson(value, quotesLongs ? new QuotedLongs(json) : json);
             }
         }
         json.writeEndArray();
@@ -136,13 +147,47 @@ public final class GetDocument implements Json.Content {
         json.writeNumberField("lag_ms", result.lagMs());
         json.writeStringField("session", token(options));
         json.writeNumberField("stream_lag_ms", result.streamLagMs());
+        if (options.trace() != null) {
+            writeTrace(options.trace(), json);
+        }
         if (result.label() != null) {
             json.writeStringField("label", result.label());
         }
     }
 
+    private static void writeTrace(ReadTrace trace, JsonGenerator json) throws IOException {
+        json.writeArrayFieldStart("trace");
+        for (ReadTrace.Call call : trace.calls()) {
+            json.writeStartObject();
+            json.writeStringField("server", call.server());
+            json.writeStringField("region", call.region());
+            json.writeNumberField("keys", call.keys());
+            json.writeStringField("outcome", call.outcome());
+            json.writeNumberField("start_micros", call.startMicros());
+            json.writeNumberField("total_micros", call.totalMicros());
+            json.writeNumberField("queue_micros", call.queueMicros());
+            json.writeNumberField("disk_micros", call.diskMicros());
+            json.writeNumberField("work_micros", call.workMicros());
+            json.writeNumberField("network_micros", call.networkMicros());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
     /** A held push is read in no session. */
     private static String token(ReadOptions options) {
         return options.session() == null ? "" : options.session().token();
+    }
+
+    /** JavaScript rounds a number beyond 2^53. */
+    private static final class QuotedLongs extends JsonGeneratorDelegate {
+        QuotedLongs(JsonGenerator json) {
+            super(json);
+        }
+
+        @Override
+        public void writeNumber(long value) throws IOException {
+            writeString(Long.toString(value));
+        }
     }
 }

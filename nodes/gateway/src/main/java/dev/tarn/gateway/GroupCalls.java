@@ -15,8 +15,8 @@ record GroupCalls(Catalog catalog, Caller caller) {
 
     CompletableFuture<Json.Content> activate(String group, JsonNode json) {
         JsonObject body = new JsonObject(json, "label", "canary", "if_version");
-        String label = body.has("label") ? body.text("label") : null;
-        String canary = body.has("canary") ? body.text("canary") : null;
+        String label = body.textOrNull("label");
+        String canary = body.textOrNull("canary");
         long seen = body.count("if_version");
         return change(group, Right.WRITE, admin -> admin.activate(label, canary, seen, LOAD_TIMEOUT));
     }
@@ -31,10 +31,6 @@ record GroupCalls(Catalog catalog, Caller caller) {
     private CompletableFuture<Json.Content> change(
             String group, Right right, Function<GroupAdmin, CompletableFuture<Long>> change) {
         GroupAdmin admin = catalog.group(group).checking(member -> caller.require(right, member));
-        return change.apply(admin).thenApply(version -> out -> {
-            out.writeStartObject();
-            out.writeNumberField("version", version);
-            out.writeEndObject();
-        });
+        return change.apply(admin).thenApply(VersionCalls::version);
     }
 }

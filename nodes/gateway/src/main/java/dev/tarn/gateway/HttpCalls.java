@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.client.ReadOptions;
+import dev.tarn.client.ReadTrace;
 import dev.tarn.client.Scores;
 import dev.tarn.client.Session;
 import dev.tarn.client.Together;
@@ -14,6 +15,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.Json;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +26,7 @@ import java.util.function.Supplier;
 /** The HTTP calls that read and write, from the body of a request to the content of its answer. */
 record HttpCalls(Datasets datasets) {
     CompletableFuture<GetDocument> get(String dataset, JsonNode json) {
-        JsonObject body = new JsonObject(json, "keys", "fields", "push", "session");
+        JsonObject body = new JsonObject(json, "keys", "fields", "longs", "timeout_ms", "trace", "push", "session");
         return prepareGet(dataset, body).apply(options(body));
     }
 
@@ -38,7 +40,8 @@ record HttpCalls(Datasets datasets) {
                 Inputs.KEYS_IN_ALL_GETS);
         Together call = datasets.together();
         List<Supplier<CompletableFuture<GetDocument>>> gets = each("gets", items, item -> {
-            JsonObject body = new JsonObject(item, "dataset", "keys", "fields", "push", "session");
+            JsonObject body = new JsonObject(
+                    item, "dataset", "keys", "fields", "longs", "timeout_ms", "trace", "push", "session");
             String dataset = body.text("dataset");
             Function<ReadOptions, CompletableFuture<GetDocument>> get = prepareGet(dataset, body);
             ReadOptions options = options(body);
@@ -51,7 +54,8 @@ record HttpCalls(Datasets datasets) {
     }
 
     CompletableFuture<Json.Content> score(String dataset, JsonNode json) {
-        JsonObject body = new JsonObject(json, "keys", "field", "query", "metric", "top_k", "push", "session");
+        JsonObject body = new JsonObject(
+                json, "keys", "field", "query", "metric", "top_k", "timeout_ms", "trace", "push", "session");
         List<JsonNode> keys = body.array("keys");
         View view =
                 Inputs.score(body.text("field"), body.has("metric") ? body.text("metric") : "dot", body.get("query"));
@@ -96,8 +100,17 @@ record HttpCalls(Datasets datasets) {
     private Function<ReadOptions, CompletableFuture<GetDocument>> prepareGet(String dataset, JsonObject body) {
         List<JsonNode> keys = body.array("keys");
         List<String> fields = body.has("fields") ? body.texts("fields") : null;
-        return options ->
-                GetDocument.read(datasets, dataset, codec -> each("keys", keys, codec::fromJson), fields, options);
+        String longs = body.has("longs") ? body.text("longs") : "number";
+        if (!longs.equals("number") && !longs.equals("string")) {
+            throw Inputs.invalid("\"longs\" must be \"number\" or \"string\"");
+        }
+        return options -> GetDocument.read(
+                datasets,
+                dataset,
+                codec -> each("keys", keys, codec::fromJson),
+                fields,
+                options,
+                longs.equals("string"));
     }
 
     private static void writeTop(List<Scores.Ranked> top, List<JsonNode> keys, JsonGenerator out) throws IOException {
@@ -116,7 +129,12 @@ record HttpCalls(Datasets datasets) {
         if (body.has("push") && body.has("session")) {
             throw Inputs.invalid("A held push is read in no session");
         }
-        return body.has("push") ? GetDocument.heldPush(body.text("push")) : ReadOptions.in(session(body));
+        ReadOptions options =
+                body.has("push") ? GetDocument.heldPush(body.text("push")) : ReadOptions.in(session(body));
+        if (body.has("timeout_ms")) {
+            options = options.withTimeout(Duration.ofMillis(body.count("timeout_ms")));
+        }
+        return body.flag("trace") ? options.withTrace(new ReadTrace()) : options;
     }
 
     private static Session session(JsonObject body) {

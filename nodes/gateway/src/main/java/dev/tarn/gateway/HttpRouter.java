@@ -30,7 +30,7 @@ import java.util.regex.Pattern;
 final class HttpRouter {
     private static final String STATUS_PATH = "/v1/status";
     private static final Pattern CALL_PATH = Pattern.compile(
-            "/v1/(?:datasets/([^/]+)(?:/(get|score|write|cut))?|get|groups/([^/]+)/(activate|rollback))");
+            "/v1/(?:datasets/([^/]+)(?:/(get|score|write|cut|versions|activate|abort|rollback))?|get|groups/([^/]+)/(activate|rollback))");
     private static final Map<HttpMethod, String> ON_A_DATASET =
             Map.of(HttpMethod.GET, "describe", HttpMethod.PUT, "define", HttpMethod.DELETE, "delete");
 
@@ -108,6 +108,10 @@ final class HttpRouter {
                             () -> catalog.overview(caller),
                             json -> new Content(HttpReply.JSON, out -> out.write(json))));
         }
+        if (path.equals("/v1/datasets") || path.equals("/v1/datasets/")) {
+            call = "datasets";
+            return onlyGet(head, () -> read(new VersionCalls(catalog, caller)::datasets, Content::json));
+        }
         Matcher match = CALL_PATH.matcher(path);
         if (!match.matches()) {
             throw new TarnException(
@@ -117,13 +121,17 @@ final class HttpRouter {
         boolean ofGroup = match.group(3) != null;
         String dataset = match.group(ofGroup ? 3 : 1);
         String action = match.group(ofGroup ? 4 : 2);
+        if ("versions".equals(action)) {
+            call = action;
+            return onlyGet(head, () -> read(() -> new VersionCalls(catalog, caller).versions(dataset), Content::json));
+        }
         if (dataset != null && action == null) {
             if (!ON_A_DATASET.containsKey(head.method())) {
                 return completedFuture(HttpReply.wrongMethod("GET, PUT, DELETE"));
             }
             call = ON_A_DATASET.get(head.method());
         } else if (head.method().equals(HttpMethod.POST)) {
-            call = action == null ? "get_several" : action;
+            call = action == null ? "get_several" : ofGroup ? action + "_group" : action;
         } else {
             return completedFuture(HttpReply.wrongMethod("POST"));
         }
@@ -145,13 +153,23 @@ final class HttpRouter {
             case "get_several" -> read(() -> calls.getSeveral(body), gets -> arrow ? arrow(gets) : several(gets));
             case "score" -> read(() -> calls.score(dataset, body), Content::json);
             case "cut" -> change(changes.cut(dataset, body));
-            case "activate" -> change(new GroupCalls(catalog, caller).activate(dataset, body));
-            case "rollback" -> change(new GroupCalls(catalog, caller).rollBack(dataset, body));
+            case "activate_group" -> change(new GroupCalls(catalog, caller).activate(dataset, body));
+            case "rollback_group" -> change(new GroupCalls(catalog, caller).rollBack(dataset, body));
+            case "activate" -> change(whileWanted(caller).activate(dataset, body));
+            case "abort" -> change(whileWanted(caller).abort(dataset, body));
+            case "rollback" -> change(whileWanted(caller).rollBack(dataset, body));
             case "describe" -> changes.describe(dataset);
             case "define" -> change(changes.define(dataset, body));
             case "delete" -> change(changes.delete(dataset, body));
             default -> change(calls.write(dataset, body, peer));
         };
+    }
+
+    private VersionCalls whileWanted(Caller caller) {
+        peer.refusalIfGone().ifPresent(gone -> {
+            throw gone;
+        });
+        return new VersionCalls(catalog, caller);
     }
 
     /** What has been saved must never be answered with a 4xx, so its reply asks for no room. */

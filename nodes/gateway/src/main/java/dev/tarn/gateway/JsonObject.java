@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
 import dev.tarn.protocol.Limits;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An object in a request's body. A member that isn't known is refused, so that a typo is never silently ignored. */
 final class JsonObject {
@@ -38,6 +39,11 @@ final class JsonObject {
 
     String text(String name) {
         return require(name, get(name).isTextual(), "a string").textValue();
+    }
+
+    @Nullable
+    String textOrNull(String name) {
+        return has(name) ? text(name) : null;
     }
 
     boolean flag(String name) {

@@ -8,6 +8,7 @@ import dev.tarn.client.OutdatedRevisionException;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
+import dev.tarn.client.VersionAdmin;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteRecords;
 import dev.tarn.proto.Change;
@@ -209,6 +210,11 @@ final class MemoryDatasets implements Datasets, Catalog {
         codec(dataset);
         atTheEnd.add(session);
         return CompletableFuture.supplyAsync(() -> known(dataset), soon());
+    }
+
+    @Override
+    public VersionAdmin versions(String dataset) {
+        throw new TarnException(ErrorCode.NOT_FOUND, dataset + " has no pushes");
     }
 
     @Override

@@ -26,7 +26,7 @@ class UsageTest {
             --json                                           | Missing required subcommand
             frobnicate --json                                | frobnicate
             --json local                                     | Missing required subcommand
-            local up --servers 0 --json                      | 1 to 128 servers
+            local up --servers 0 --json                      | 1 to 300 servers
             local up --port 65500 --json                     | The first port must be
             dataset create d --json                          | either --key COL[,COL] or --bytes
             dataset --json create d --key id --bytes         | either --key COL[,COL] or --bytes

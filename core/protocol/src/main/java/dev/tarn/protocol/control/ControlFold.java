@@ -162,6 +162,7 @@ public final class ControlFold {
             return;
         }
         Revisions.check(state, command);
+        Preconditions.checkVersion(state, command);
         switch (command.getActionCase()) {
             case CREATE_DATASET -> DatasetRules.create(state, offset, command);
             case DELETE_DATASET -> DatasetRules.delete(state, offset, command);
@@ -223,6 +224,7 @@ public final class ControlFold {
                 dataset.setLossUnmarked(
                         dataset.getLossUnmarked() && command.getLossMarked() != dataset.getLossesAccepted());
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
+            case SET_SETTINGS -> DatasetSettings.set(state, dataset, command.getSetSettings());
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
             case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());
             case SEAL_PUSH -> {

@@ -82,7 +82,7 @@ final class DatasetRules {
         }
     }
 
-    private static void checkSpec(DatasetSpec spec) {
+    static void checkSpec(DatasetSpec spec) {
         checkName(spec.getName(), "dataset");
         if (spec.getPartitions() < 1) {
             throw Rejections.invalid("A dataset needs at least one partition");
@@ -100,7 +100,7 @@ final class DatasetRules {
         }
     }
 
-    private static void checkKept(ClusterState.Builder state, DatasetSpec spec) {
+    static void checkKept(ClusterState.Builder state, DatasetSpec spec) {
         if (spec.getKeep() != 0 || spec.getRetireMs() != 0) {
             States.requireUpgraded(state, "Choosing which versions are kept");
         }
@@ -110,7 +110,7 @@ final class DatasetRules {
         }
     }
 
-    private static void checkHome(ClusterState.Builder state, String region) {
+    static void checkHome(ClusterState.Builder state, String region) {
         if (!region.isEmpty()) {
             States.requireFormat(state, 4, "A home region");
             List<String> regions = state.getMembers().getLogRegionsList();

@@ -45,6 +45,13 @@ final class Preconditions {
         return true;
     }
 
+    static void checkVersion(ClusterState.Builder state, Command command) {
+        if (command.hasIfVersion() && States.inFormat(state, 4)) {
+            States.requireVersion(
+                    States.requireDataset(state, command.getDataset(), command.getDatasetId()), command.getIfVersion());
+        }
+    }
+
     static void note(ClusterState.Builder state, Change change) {
         state.addChanges(change);
         if (state.getChangesCount() > CHANGES_KEPT) {
@@ -71,9 +78,11 @@ final class Preconditions {
                     case SET_MEMBERS -> "the members";
                     case SET_QUOTA -> "the quota of " + command.getDataset();
                     case ACCEPT_LOSS -> "the losses of " + command.getDataset();
+                    case SET_SETTINGS -> "the settings of " + command.getDataset();
                     case SET_REPLICAS -> "the replicas of " + command.getDataset();
                     case ROLL_BACK_FROM -> "the version of " + command.getDataset();
-                    default -> null;
+                    // A resend must not be refused for the version that it has made itself.
+                    default -> command.hasIfVersion() ? "the version of " + command.getDataset() : null;
                 });
     }
 }

@@ -33,6 +33,9 @@ final class PushRules {
             return;
         }
         DatasetRules.checkNewId(state, begin.getPushId());
+        if (!begin.getRun().isEmpty()) {
+            JobRuns.begin(state, dataset, offset, begin.getRun());
+        }
         checkRoom(state, dataset, begin.getExpectedBytes());
         if (States.upgraded(state)
                 && dataset.getPushesList().stream().filter(States::running).count() >= MOST_RUNNING) {
@@ -98,6 +101,7 @@ final class PushRules {
             }
         }
         dataset.addPushes(push.setId(begin.getPushId())
+                .setRun(begin.getRun())
                 .setStage(Push.Stage.WRITING)
                 .addAllCut(cut)
                 .setAsOfMs(asOfMs)

@@ -38,10 +38,7 @@ final class RollbackRules {
         Version target = upgraded && command.hasRollBackTo()
                 ? kept(dataset, command.getRollBackTo())
                 : previous(dataset, current).orElseThrow(() -> noEarlierBase(dataset, current));
-        if (current.getNumber() != from) {
-            throw Rejections.conflict(
-                    "Dataset " + name(dataset) + " is at version " + current.getNumber() + ", not " + from);
-        }
+        States.requireVersion(dataset, from);
         PushRules.abortCheckpoint(dataset, "The dataset was rolled back");
         Optional<Version> wayBack = wayBack(dataset, current, target);
         Version added = VersionRules.restore(dataset, offset, target, current);

@@ -405,4 +405,13 @@ public final class States {
         return push(dataset, pushId)
                 .flatMap(push -> push.hasOver() ? push(dataset, push.getOver()) : Optional.of(push));
     }
+
+    /** Throws CONFLICT unless this version is current. */
+    public static void requireVersion(DatasetOrBuilder dataset, long number) {
+        long current = currentVersion(dataset).getNumber();
+        if (current != number) {
+            throw Rejections.conflict(
+                    "Dataset " + dataset.getSpec().getName() + " is at version " + current + ", not " + number);
+        }
+    }
 }

@@ -114,6 +114,7 @@ public final class VersionRules {
                             .setVersion(version.getNumber())
                             .clearRows());
             Pins.release(state, dataset, push);
+            JobRuns.noteServed(dataset, push, version.getNumber());
             DeleteRules.outdate(state, dataset);
         } else {
             CanaryRules.begin(dataset, push, version);

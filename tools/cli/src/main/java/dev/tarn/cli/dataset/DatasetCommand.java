@@ -18,6 +18,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.DatasetSettings;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.status.DatasetRows;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -39,6 +41,7 @@ import picocli.CommandLine.Parameters;
             DatasetCommand.Create.class,
             DatasetCommand.ListAll.class,
             DatasetCommand.Schema.class,
+            SetCommand.class,
             DatasetCommand.SetQuota.class,
             DatasetCommand.Replicas.class,
             AcceptLossCommand.class,
@@ -109,23 +112,10 @@ public final class DatasetCommand {
         int replicas = States.FEWEST_REPLICAS;
 
         @Option(
-                names = "--rewind",
-                paramLabel = "AGE",
-                description = "The age of a push's data when it has no --as-of.")
-        @Nullable
-        Duration rewind;
-
-        @Option(
                 names = "--ttl",
                 paramLabel = "AGE",
                 description = "How long a streamed write lives. Default: for ever.")
         Duration ttl = Duration.ZERO;
-
-        @Option(
-                names = "--checkpoint",
-                paramLabel = "AGE",
-                description = "After this long without a push, fold the stream into a new version. Default: 7d.")
-        Duration checkpoint = Duration.ZERO;
 
         @Option(
                 names = "--order-by",
@@ -133,30 +123,8 @@ public final class DatasetCommand {
                 description = "A column of event time. A write that is older there than its row is ignored.")
         String orderBy = "";
 
-        @Option(
-                names = "--keep",
-                paramLabel = "N",
-                description = "How many versions are kept to roll back to, the current one included. Default: 2.")
-        @Nullable
-        Integer keep;
-
-        @Option(
-                names = "--retire-after",
-                paramLabel = "AGE",
-                description =
-                        "Give a version up this long after another replaced it. Default: once it is one too many.")
-        Duration retireAfter = Duration.ZERO;
-
-        /**
-         * It about halves a save's time from that region, and sends each write between regions 2 times in place of 2.67. It is off
-         * since writers elsewhere then always have a far leader. Turn it on where one region does most of the writing. See
-         * journal/log-windows.md.
-         */
-        @Option(
-                names = "--home",
-                paramLabel = "REGION",
-                description = "The region that does most of the writing. Its writes are saved sooner. Default: none.")
-        String home = "";
+        @Mixin
+        SettingFlags settings;
 
         @Override
         protected void run() throws IOException {
@@ -186,9 +154,7 @@ public final class DatasetCommand {
                     .setExpectedKeysPerSecond(reads)
                     .setExpectedStreamBytesPerSecond(stream)
                     .setOrderBy(orderBy)
-                    .setHomeRegion(home)
-                    .setTtlMs(ttl.toMillis())
-                    .setCheckpointMs(checkpoint.toMillis());
+                    .setTtlMs(ttl.toMillis());
             if (reads < 0) {
                 throw wrongUsage("--reads can't be negative");
             }
@@ -201,17 +167,7 @@ public final class DatasetCommand {
             if (replicas < States.FEWEST_REPLICAS || replicas > Limits.REPLICAS) {
                 throw wrongUsage("--replicas must be from " + States.FEWEST_REPLICAS + " to " + Limits.REPLICAS);
             }
-            if (keep != null) {
-                if (keep < 1 || keep > Limits.KEPT_VERSIONS) {
-                    throw wrongUsage("--keep must be from 1 to " + Limits.KEPT_VERSIONS);
-                }
-                spec.setKeep(keep);
-            }
-            spec.setRetireMs(retireAfter.toMillis());
-            if (rewind != null) {
-                spec.setRewindMs(rewind.toMillis());
-            }
-            return spec.build();
+            return DatasetSettings.apply(checkUsage(settings::given), spec).build();
         }
     }
 

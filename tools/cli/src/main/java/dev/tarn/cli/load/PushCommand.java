@@ -3,11 +3,13 @@ package dev.tarn.cli.load;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import dev.tarn.cli.DurationConverter;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
@@ -108,8 +110,18 @@ public final class PushCommand extends Subcommand {
                     "Accept an empty push, a key count far from the current version's, or a missing column or shard.")
     boolean confirm;
 
+    @Option(
+            names = "--id",
+            paramLabel = "RUN",
+            description =
+                    "Names this run of your job. A repeat of it pushes nothing, and returns the first one's result.")
+    @Nullable
+    String runId;
+
     @Mixin
     CsvFlags csv;
+
+    private boolean isRepeat;
 
     @Override
     protected void run() throws IOException {
@@ -125,26 +137,21 @@ public final class PushCommand extends Subcommand {
             throw wrongUsage("A patch can't be compressed. Leave out --compress");
         }
         String trialRegion = canary == null ? null : knownRegion(canary);
-        InputFiles files = new InputFiles(paths, csv.options(this::note));
-        if (!confirm) {
-            files.requireAllShards();
+        if (runId != null && runId.isBlank()) {
+            throw wrongUsage("--id can't be empty");
         }
-        try (files;
+        // A repeat needs no files, which may be gone by then.
+        try (InputFiles early = runId == null ? list() : null;
                 TarnClient client = connect()) {
+            Dataset dataset = await(client.admin().describe(name));
             if (trialRegion != null && !patch) {
                 Groups.requireAlone(
-                        await(client.admin().describe(name)),
+                        dataset,
                         "Push it with --hold, and then run `tarn activate GROUP --canary " + trialRegion + "`");
             }
-            PushJob job = begin(client, files, given);
-            FilePush push = newPush(client, job);
-            push.deleteIf(deleteIf);
-            if (!confirm && !given.equals(AsOf.NOW)) {
-                push.checkAdditions(client, files);
-            }
-            PushResult result = push.run(files, sealOptions());
-            if (trialRegion == null) {
-                report(result, job.dataset().getGroup());
+            PushResult result = early != null ? push(client, early, given) : pushOnce(client, given);
+            if (trialRegion == null || !result.held()) {
+                report(result, dataset.getGroup());
             } else {
                 long version =
                         await(client.admin().tryPush(name, result.pushId(), trialRegion, RunningPushCommand.TIMEOUT));
@@ -153,6 +160,44 @@ public final class PushCommand extends Subcommand {
                         RunningPushCommand.onTrial(name, trialRegion, version));
             }
         }
+    }
+
+    private InputFiles list() {
+        InputFiles files = new InputFiles(paths, csv.options(this::note));
+        if (!confirm) {
+            files.requireAllShards();
+        }
+        return files;
+    }
+
+    private PushResult pushOnce(TarnClient client, AsOf given) throws IOException {
+        Optional<PushResult> earlier = earlierResult(client);
+        if (earlier.isPresent()) {
+            return earlier.get();
+        }
+        try (InputFiles files = list()) {
+            return push(client, files, given);
+        } catch (TarnException e) {
+            // Another start of the run may have got there first.
+            return (e.code() == ErrorCode.CONFLICT ? earlierResult(client) : earlier).orElseThrow(() -> e);
+        }
+    }
+
+    private Optional<PushResult> earlierResult(TarnClient client) {
+        Optional<PushResult> result = PushJob.resultOf(
+                        client, await(client.admin().describe(name)), Strings.nullToEmpty(runId))
+                .map(TarnClient::await);
+        isRepeat = result.isPresent();
+        return result;
+    }
+
+    private PushResult push(TarnClient client, InputFiles files, AsOf given) throws IOException {
+        FilePush push = newPush(client, begin(client, files, given));
+        push.deleteIf(deleteIf);
+        if (!confirm && !given.equals(AsOf.NOW)) {
+            push.checkAdditions(client, files);
+        }
+        return push.run(files, sealOptions());
     }
 
     private PushJob begin(TarnClient client, InputFiles files, AsOf given) throws IOException {
@@ -194,7 +239,8 @@ public final class PushCommand extends Subcommand {
     }
 
     private PushJob beginAt(TarnClient client, InputFiles files, AsOf time) {
-        return await(PushJob.begin(client, name, time, files.listedBytes(), new PushOptions(patch, label)));
+        return await(PushJob.begin(
+                client, name, time, files.listedBytes(), new PushOptions(patch, label, Strings.nullToEmpty(runId))));
     }
 
     private FilePush newPush(TarnClient client, PushJob job) {
@@ -245,6 +291,9 @@ public final class PushCommand extends Subcommand {
                                         group.isEmpty() || patch
                                                 ? name + " --push " + id
                                                 : group + (label.isEmpty() ? "" : " --label " + label))
-                        : "Version %d of %s is served, with %s.".formatted(result.version(), name, keys));
+                        : isRepeat
+                                ? "Run %s has made version %d of %s already, with %s."
+                                        .formatted(runId, result.version(), name, keys)
+                                : "Version %d of %s is served, with %s.".formatted(result.version(), name, keys));
     }
 }

@@ -2,20 +2,12 @@ package dev.tarn.cli.load;
 
 import static dev.tarn.client.TarnClient.await;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.AdminCommand;
 import dev.tarn.cli.Output;
 import dev.tarn.client.Admin;
-import dev.tarn.proto.ClusterState;
-import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Push;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Groups;
-import dev.tarn.protocol.control.States;
-import dev.tarn.status.DatasetRows;
 import java.time.Duration;
-import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,25 +37,6 @@ public abstract class RunningPushCommand extends AdminCommand {
         return group;
     }
 
-    final long choosePush(Admin admin, String kind, Predicate<Push> eligible) {
-        List<Long> ids = await(admin.describe(name)).getPushesList().stream()
-                .filter(push -> States.running(push) && eligible.test(push))
-                .map(Push::getId)
-                .filter(push -> id == null || DatasetRows.pushId(push).equals(id))
-                .toList();
-        if (ids.isEmpty()) {
-            throw new TarnException(
-                    ErrorCode.NOT_FOUND, name + " has no " + kind + " push" + (id == null ? "" : " " + id));
-        }
-        if (ids.size() > 1) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    name + " has several " + kind + " pushes. Choose with --push among "
-                            + ids.stream().map(DatasetRows::pushId).toList());
-        }
-        return ids.getFirst();
-    }
-
     @Command(name = "activate", description = "Serve a push that was held, or is a canary, in all regions.")
     public static final class Activate extends RunningPushCommand {
         @Option(
@@ -91,39 +64,17 @@ public abstract class RunningPushCommand extends AdminCommand {
 
         @Override
         protected void run(Admin admin) {
-            if (namesGroup(admin)) {
-                long version = await(
-                        admin.group(name).activate(label, canary == null ? null : knownRegion(canary), null, TIMEOUT));
-                print(
-                        Output.object().put("version", version).put("canary", canary),
-                        canary == null ? name + " serves version " + version + "." : onTrial(name, canary, version));
-                return;
+            String region = canary == null ? null : knownRegion(canary);
+            long version = await(
+                    namesGroup(admin)
+                            ? admin.group(name).activate(label, region, null, TIMEOUT)
+                            : admin.versions(name, TIMEOUT).activate(id, label, region));
+            ObjectNode document = Output.object().put("version", version);
+            if (region == null) {
+                print(document, name + " serves version " + version + ".");
+            } else {
+                print(document.put("canary", region), onTrial(name, region, version));
             }
-            long pushId = choosePush(
-                    admin,
-                    label == null ? "held" : "held '" + label + "'",
-                    push -> push.getHeld() && (label == null || label.equals(push.getLabel())));
-            if (canary != null) {
-                long version = await(admin.tryPush(name, pushId, knownRegion(canary), TIMEOUT));
-                print(Output.object().put("version", version).put("canary", canary), onTrial(name, canary, version));
-                return;
-            }
-            await(admin.releasePush(name, pushId));
-            note("Waiting for the healthy regions to serve it...");
-            ClusterState state = await(admin.awaitState(seen -> !States.running(push(seen, pushId)), TIMEOUT));
-            Push push = push(state, pushId);
-            if (push.getStage() != Push.Stage.ACTIVATED) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT,
-                        "The push was aborted: " + push.getFailure().getMessage());
-            }
-            long version = push.getVersion();
-            await(admin.awaitServed(name, version, TIMEOUT));
-            print(Output.object().put("version", version), name + " serves version " + version + ".");
-        }
-
-        private Push push(ClusterState state, long pushId) {
-            return States.push(States.requireDataset(state, name, 0), pushId).orElse(Push.getDefaultInstance());
         }
     }
 
@@ -138,15 +89,7 @@ public abstract class RunningPushCommand extends AdminCommand {
                         "Ended the trial. " + name + " serves version " + version + ".");
                 return;
             }
-            long pushId = choosePush(admin, "held or running", push -> true);
-            Dataset dataset = await(admin.abortPush(name, pushId, "Stopped with tarn abort"));
-            if (States.push(dataset, pushId)
-                    .filter(push -> push.getVersion() > 0)
-                    .isPresent()) {
-                // It was a canary, and its region goes back under a new number.
-                await(admin.awaitCanaryGone(dataset, TIMEOUT));
-            }
-            String push = DatasetRows.pushId(pushId);
+            String push = await(admin.versions(name, TIMEOUT).abort(id, "Stopped with tarn abort"));
             print(Output.object().put("aborted", push), "Aborted push " + push + " of " + name + ".");
         }
     }

@@ -26,7 +26,7 @@ public final class GatewayFixture implements AutoCloseable {
 
     private static final HttpClient HTTP = HttpClient.newHttpClient();
 
-    final TestCluster cluster = TestCluster.shared();
+    final TestCluster cluster;
 
     private final List<String> created = new ArrayList<>();
 
@@ -40,6 +40,14 @@ public final class GatewayFixture implements AutoCloseable {
             assertThat(status).as(body.toString()).isEqualTo(expectedStatus);
             assertThat(body.at("/error/message").asText()).contains(message);
         }
+    }
+
+    public GatewayFixture() {
+        this(TestCluster.shared());
+    }
+
+    GatewayFixture(TestCluster cluster) {
+        this.cluster = cluster;
     }
 
     static JsonNode json(String text) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.net.UrlEscapers;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.records.Json;
@@ -54,8 +55,10 @@ public final class SchemaRegistry {
     public SchemaRegistry(String urls, Map<String, String> settings) {
         this.settings = settings;
         if (!Splitter.on(',').splitToStream(urls).allMatch(url -> url.matches("https?://[^@/]+(/.*)?"))) {
-            throw new IllegalArgumentException("--schema-registry takes URLs such as http://registry:8081. Give a login"
-                    + " as basic.auth.user.info or bearer.auth.token in --consumer-config");
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "--schema-registry takes URLs such as http://registry:8081. Give a login"
+                            + " as basic.auth.user.info or bearer.auth.token in --consumer-config");
         }
         servers = Splitter.on(',')
                 .splitToStream(urls)

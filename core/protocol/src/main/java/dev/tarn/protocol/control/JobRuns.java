@@ -1,0 +1,65 @@
+package dev.tarn.protocol.control;
+
+import com.google.common.base.Utf8;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.PushFailure;
+import dev.tarn.proto.ServedRun;
+import dev.tarn.protocol.Limits;
+import java.util.Optional;
+
+/** The rules for a scheduler's run, which may be started many times and makes at most one version. */
+public final class JobRuns {
+    /** They outlast their pushes, so that a late repeat can't bring old rows back. */
+    private static final int SERVED_KEPT = 100;
+
+    private static final int NAME_BYTES = 256;
+
+    private JobRuns() {}
+
+    public static Optional<ServedRun> served(DatasetOrBuilder dataset, String run) {
+        return dataset.getServedRunsList().stream()
+                .filter(done -> done.getRun().equals(run))
+                .findFirst();
+    }
+
+    /** The run's push, if all its rows are written and it is loading, held or on trial. */
+    public static Optional<Push> sealed(DatasetOrBuilder dataset, String run) {
+        return running(dataset, run).filter(push -> push.getStage() != Push.Stage.WRITING);
+    }
+
+    /** An earlier start that still writes is most likely dead, and would otherwise hold the run up until it timed out. */
+    static void begin(ClusterState.Builder state, Dataset.Builder dataset, long offset, String run) {
+        States.requireFormat(state, 4, "A run's id");
+        Limits.check("The size in bytes of a run's id", Utf8.encodedLength(run), NAME_BYTES);
+        if (served(dataset, run).isPresent() || sealed(dataset, run).isPresent()) {
+            throw Rejections.conflict("Run " + run + " has been pushed already");
+        }
+        PushFailure replaced =
+                PushFailure.newBuilder().setMessage("Its run was started again").build();
+        running(dataset, run).ifPresent(push -> PushRules.abort(state, dataset, offset, push.getId(), replaced));
+    }
+
+    static void noteServed(Dataset.Builder dataset, Push push, long version) {
+        if (push.getRun().isEmpty()) {
+            return;
+        }
+        dataset.addServedRuns(ServedRun.newBuilder()
+                .setRun(push.getRun())
+                .setPushId(push.getId())
+                .setVersion(version)
+                .setKeys(States.keys(push.getManifest()))
+                .setBytes(States.bytes(push.getManifest())));
+        if (dataset.getServedRunsCount() > SERVED_KEPT) {
+            dataset.removeServedRuns(0);
+        }
+    }
+
+    private static Optional<Push> running(DatasetOrBuilder dataset, String run) {
+        return dataset.getPushesList().stream()
+                .filter(push -> !run.isEmpty() && push.getRun().equals(run) && States.running(push))
+                .findFirst();
+    }
+}

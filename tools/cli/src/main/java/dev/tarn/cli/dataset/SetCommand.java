@@ -1,0 +1,46 @@
+package dev.tarn.cli.dataset;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.cli.AdminCommand;
+import dev.tarn.cli.Listing;
+import dev.tarn.client.Admin;
+import dev.tarn.proto.SetSettings;
+import dev.tarn.status.DatasetRows;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "set", description = "Change the settings that are given, and show them all.")
+final class SetCommand extends AdminCommand {
+    @Parameters(paramLabel = "NAME", description = "The dataset.")
+    String name;
+
+    @Mixin
+    SettingFlags flags;
+
+    @Option(names = "--no-rewind", description = "Remove the rewind.")
+    boolean noRewind;
+
+    @Override
+    protected void checkOptions() {
+        if (checkUsage(flags::given).hasRewindMs() && noRewind) {
+            throw wrongUsage("Give --rewind or --no-rewind, not both");
+        }
+    }
+
+    @Override
+    protected void run(Admin admin) {
+        SetSettings change = flags.given().toBuilder().setNoRewind(noRewind).build();
+        var summary = DatasetRows.summary(await(
+                change.equals(SetSettings.getDefaultInstance())
+                        ? admin.describe(name)
+                        : admin.setSettings(name, change)));
+        print(
+                summary,
+                new Listing("settings", "name", "keep", "rewind_ms", "checkpoint_ms", "retire_after_ms", "home")
+                        .addAll(List.of(summary)));
+    }
+}
