@@ -48,9 +48,19 @@ public final class FeedChunk {
     /** Checks a received chunk whole. Throws CORRUPT if anything is amiss. */
     public static FeedChunk parse(ByteString received) {
         ArrayRange range = ArrayRange.of(received);
-        byte[] bytes = range.length() == range.array().length ? range.array() : received.toByteArray();
+        return checked(
+                range.length() == range.array().length ? range.array() : received.toByteArray(), received.size());
+    }
+
+    /** The same, copying it into an array that is at least as long. The chunk lasts while that is left alone. */
+    public static FeedChunk parse(ByteString received, byte[] room) {
+        received.copyTo(room, 0);
+        return checked(room, received.size());
+    }
+
+    private static FeedChunk checked(byte[] bytes, int length) {
         Frame frame = new Frame(bytes);
-        check(frame.intact() && frame.size() == bytes.length && bytes.length >= HEADER_BYTES, "is damaged");
+        check(length >= HEADER_BYTES && frame.intact() && frame.size() == length, "is damaged");
         check(frame.format() == FORMAT, "is in an older format");
         check(0 <= frame.from() && frame.from() < frame.to(), "covers no offsets");
         FeedChunk chunk = new FeedChunk(frame);

@@ -104,6 +104,12 @@ final class FrameReader implements AutoCloseable {
         return frame;
     }
 
+    /** Once nothing refers to the last frame. */
+    void recycleArray() {
+        Recycler.ARRAYS.giveBack(bytes, bytes.length);
+        giveAwayArray();
+    }
+
     /** Leaves the last frame's array to the caller. */
     void giveAwayArray() {
         bytes = new byte[Frame.HEADER_BYTES];

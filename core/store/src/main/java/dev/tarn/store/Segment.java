@@ -116,11 +116,12 @@ final class Segment {
 
     /** Shows each chunk with its position. The chunk is valid only during the call. */
     void forEachChunk(ObjLongConsumer<FeedChunk> action) {
-        try (FrameReader reader = file.readNear(from)) {
+        try (FrameReader reader = file.readNear(from).withRecycledArrays()) {
             while (reader.hasNext()) {
                 long position = reader.position();
                 action.accept(new FeedChunk(reader.next()), position);
             }
+            reader.recycleArray();
         }
     }
 

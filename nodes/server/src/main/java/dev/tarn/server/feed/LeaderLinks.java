@@ -8,6 +8,7 @@ import dev.tarn.proto.StreamFeed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Recycler;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -35,8 +36,11 @@ public final class LeaderLinks {
     interface Follower {
         FetchStream request();
 
-        /** @param sentMs from before the request was made */
-        void answered(StreamFeed feed, long sentMs);
+        /**
+         * @param sentMs from before the request was made
+         * @param doneWithBytes may be run once, on the loop, after which the feed's chunk is overwritten
+         */
+        void answered(StreamFeed feed, long sentMs, Runnable doneWithBytes);
 
         void refused(TarnException failure);
 
@@ -55,6 +59,25 @@ public final class LeaderLinks {
         return link;
     }
 
+    /** Receives a large reply, and is recycled once each follower has run it. After any failure it is left to the collector. */
+    private static final class ReplyArray implements Runnable {
+        final byte[] array;
+        private int users;
+
+        ReplyArray(int lastBytes, int users) {
+            this.users = users;
+            array = Recycler.ARRAYS.take(
+                    lastBytes < Recycler.SMALLEST_BYTES ? 0 : lastBytes + Math.min(lastBytes, 1 << 20));
+        }
+
+        @Override
+        public void run() {
+            if (--users == 0) {
+                Recycler.ARRAYS.giveBack(array, array.length);
+            }
+        }
+    }
+
     final class Link {
         private final String address;
         private final Set<Follower> members = new LinkedHashSet<>();
@@ -63,7 +86,9 @@ public final class LeaderLinks {
         private final Set<Follower> ready = new LinkedHashSet<>();
 
         private Loop.@Nullable Timer stragglers;
-        private boolean quiet;
+
+        /** Of the chunks in the last reply, or -1 before the first. */
+        private int lastBytes = -1;
 
         /** It runs release 0.3.0. An upgrade ends its polls, and with them this link. */
         private boolean leaderIsOld;
@@ -104,6 +129,8 @@ public final class LeaderLinks {
             List<Follower> asking = List.copyOf(ready);
             ready.clear();
             long sentMs = loop.nowMs();
+            boolean quiet = lastBytes == 0;
+            ReplyArray room = new ReplyArray(lastBytes, asking.size());
             PollStreams.Builder poll =
                     PollStreams.newBuilder().setWaitMs(quiet ? Timing.QUIET_POLL_WAIT_MS : Timing.POLL_WAIT_MS);
             for (Follower follower : asking) {
@@ -113,26 +140,27 @@ public final class LeaderLinks {
                     .call(
                             address,
                             Call.newBuilder().setPollStreams(poll).build(),
-                            quiet ? Timing.QUIET_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS)
+                            quiet ? Timing.QUIET_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS,
+                            room.array)
                     .whenComplete((reply, failure) -> loop.execute(() -> {
                         if (failure == null) {
-                            answered(asking, reply.getStreamReplies().getRepliesList(), sentMs);
+                            answered(asking, reply.getStreamReplies().getRepliesList(), sentMs, room);
                         } else {
                             failed(asking, TarnException.from(failure));
                         }
                     }));
         }
 
-        private void answered(List<Follower> asking, List<Reply> replies, long sentMs) {
+        private void answered(List<Follower> asking, List<Reply> replies, long sentMs, ReplyArray room) {
             if (replies.size() != asking.size()) {
                 failed(
                         asking,
                         new TarnException(ErrorCode.UNAVAILABLE, "It answered for other streams than it was asked"));
                 return;
             }
-            quiet = true;
+            lastBytes = 0;
             for (Reply reply : replies) {
-                quiet &= reply.getStreamFeed().getChunk().isEmpty();
+                lastBytes += reply.getStreamFeed().getChunk().size();
             }
             for (int i = 0; i < asking.size(); i++) {
                 Reply reply = replies.get(i);
@@ -141,7 +169,7 @@ public final class LeaderLinks {
                             .refused(TarnException.remote(
                                     ErrorCode.UNAVAILABLE, reply.getFailure().getMessage()));
                 } else {
-                    asking.get(i).answered(reply.getStreamFeed(), sentMs);
+                    asking.get(i).answered(reply.getStreamFeed(), sentMs, room);
                 }
             }
         }

@@ -5,6 +5,7 @@ import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.StreamFeed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Recycler;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.host.Count;
 import dev.tarn.server.host.Halt;
@@ -152,16 +153,20 @@ public final class PeerReader {
         int bytes = answer.feed().getChunk().size();
         Supplier<Step> job = () -> {
             host.room().takeForStream(replica.id().datasetId(), bytes);
-            return new Step(answer, replica.writer().write(parse(answer)));
+            byte[] room = Recycler.ARRAYS.take(bytes);
+            boolean taken = replica.writer().write(parse(answer, room));
+            // Not after a failure, when the writer may keep the chunk to try again.
+            Recycler.ARRAYS.giveBack(room, room.length);
+            return new Step(answer, taken);
         };
         return bulk
                 ? replica.jobs().change(activity, host.resources().bulk().work(), job)
                 : replica.jobs().changeLive(activity, bytes, job);
     }
 
-    private static FeedChunk parse(Answer answer) {
+    private static FeedChunk parse(Answer answer, byte[] room) {
         try {
-            return FeedChunk.parse(answer.feed().getChunk());
+            return FeedChunk.parse(answer.feed().getChunk(), room);
         } catch (TarnException damaged) {
             // The fault is the peer's or the network's, so it must not pass for damage to this replica.
             throw new TarnException(
@@ -228,13 +233,15 @@ public final class PeerReader {
         }
 
         @Override
-        public void answered(StreamFeed feed, long sentMs) {
+        public void answered(StreamFeed feed, long sentMs, Runnable doneWithBytes) {
             activity.guard(() -> {
                 try {
                     CompletableFuture<Step> step = store(Answer.of(host, address(), feed, sentMs), false);
                     if (step.state() == Future.State.SUCCESS) {
+                        doneWithBytes.run();
                         stepped(step.resultNow(), false);
                     } else {
+                        step.thenRun(doneWithBytes);
                         activity.when(step, done -> stepped(done, false), PeerReader.this::failed);
                     }
                 } catch (TarnException e) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One opening of a replica's stream store. All of it is replaced together when the store proves damaged. */
 public final class HostedStream {
@@ -27,6 +28,7 @@ public final class HostedStream {
     private final NavigableMap<Long, Long> freshOnceAt = new TreeMap<>();
 
     private boolean trimming;
+    private @Nullable Sizes sizes;
 
     HostedStream(HostedReplica replica, Replica view, Activity activity) {
         this.view = view;
@@ -44,22 +46,38 @@ public final class HostedStream {
         return Stream.concat(Stream.of(store()), deltas.stores().stream()).toList();
     }
 
-    long surplusBytes() {
-        return stores().stream().mapToLong(StreamStore::surplusBytes).sum();
+    /**
+     * Of all its stores.
+     *
+     * @param memoryBytes of the indexes, which are off the heap
+     * @param keys about how many the stream has, deleted ones included
+     */
+    record Sizes(long diskBytes, long surplusBytes, long memoryBytes, long keys) {}
+
+    /** Several sweeps a second ask each replica, so it is measured only after a job that may have changed it. */
+    Sizes sizes() {
+        if (sizes == null) {
+            long disk = 0;
+            long surplus = 0;
+            long memory = writer.memoryBytes();
+            long keys = 0;
+            for (StreamStore store : stores()) {
+                disk += store.diskBytes();
+                surplus += store.surplusBytes();
+                memory += store.memoryBytes();
+                keys = Math.max(keys, store.keys());
+            }
+            sizes = new Sizes(disk, surplus, memory, keys);
+        }
+        return sizes;
     }
 
-    long diskBytes() {
-        return stores().stream().mapToLong(StreamStore::diskBytes).sum();
+    void forgetSizes() {
+        sizes = null;
     }
 
-    /** Of the indexes, which are off the heap. */
     public long memoryBytes() {
-        return stores().stream().mapToLong(StreamStore::memoryBytes).sum() + writer.memoryBytes();
-    }
-
-    /** About how many keys the stream has, deleted ones included. */
-    long keys() {
-        return stores().stream().mapToLong(StreamStore::keys).max().orElse(0);
+        return sizes().memoryBytes();
     }
 
     /** Blocks. Call it once its jobs have ended. */

@@ -39,8 +39,8 @@ final class ReplicaReports {
                 .setPosition(replica.position())
                 .setEpoch(stream.map(open -> open.store().state().epoch()).orElse(StreamState.NO_EPOCH))
                 .setLagMs(replica.lagMs())
-                .setStreamedKeys(stream.map(HostedStream::keys).orElse(0L))
-                .setDiskBytes(stream.map(HostedStream::diskBytes).orElse(0L)
+                .setStreamedKeys(stream.map(open -> open.sizes().keys()).orElse(0L))
+                .setDiskBytes(stream.map(open -> open.sizes().diskBytes()).orElse(0L)
                         + replica.bases().diskBytes())
                 .putAllPushBytes(replica.bases().pushBytes())
                 .build();

@@ -295,9 +295,13 @@ public final class Replicas {
 
     /** Whether a replica that serves is falling behind its live stream. */
     public boolean lagging() {
-        return hosted.values().stream()
-                .filter(replica -> replica.openView().filter(Replica::serving).isPresent())
-                .anyMatch(replica -> replica.lagMs() > Timing.STALE_MS && replica.lagMs() < OUTAGE_LAG_MS);
+        long nowMs = host.nowMs();
+        return hosted.values().stream().anyMatch(replica -> {
+            long lagMs = nowMs - replica.freshAsOfMs();
+            return lagMs > Timing.STALE_MS
+                    && lagMs < OUTAGE_LAG_MS
+                    && replica.view().serving();
+        });
     }
 
     /** Judges which datasets have outgrown the server. */
@@ -307,7 +311,9 @@ public final class Replicas {
                 .ifPresent(stream -> uses.merge(
                         id.datasetId(),
                         new Room.Use(
-                                stream.diskBytes(), replica.halted() ? 0 : stream.surplusBytes(), stream.memoryBytes()),
+                                stream.sizes().diskBytes(),
+                                replica.halted() ? 0 : stream.sizes().surplusBytes(),
+                                stream.memoryBytes()),
                         Room.Use::plus)));
         host.room().judge(uses);
     }
