@@ -118,7 +118,9 @@ final class Disk {
         DiskStamp next =
                 change.apply(stamp.toBuilder().putAllWitnessed(witnessed)).build();
         file.write(next);
-        inventory = Inventory.parse(next.getInventory());
+        if (!next.getInventory().equals(stamp.getInventory())) {
+            inventory = Inventory.parse(next.getInventory());
+        }
         stamp = next;
         copied = copied && next.getPhase() != DiskPhase.DISK_LOST;
     }

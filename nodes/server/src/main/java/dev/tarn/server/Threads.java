@@ -33,7 +33,7 @@ import java.util.function.UnaryOperator;
  * @param parts is given all that has to be closed
  */
 public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOperator<Transport> network, Closer parts) {
-    /** @param onFailure gets whatever a task on the loop throws */
+    /** The loop runs on the thread of the live sockets, and {@code onFailure} gets whatever its tasks throw. */
     public Resources resources(
             Consumer<Throwable> onFailure, Log log, MeterRegistry meters, Resources.Machine machine) {
         NettyTransport sockets = new NettyTransport(cluster, 1, name + "-server", ThreadRank.LIVE);

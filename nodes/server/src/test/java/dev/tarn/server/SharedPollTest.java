@@ -43,6 +43,10 @@ class SharedPollTest {
 
     @Test
     void pollsFollowPeersAndNotPartitions() {
+        assertFreshOnFewPolls();
+    }
+
+    private void assertFreshOnFewPolls() {
         leader.pollsReceived = 0;
         for (int step = 0; step < 100; step++) {
             rig.loop.runFor(100);
@@ -72,7 +76,7 @@ class SharedPollTest {
         leader.knowsNoSharedPolls = false;
         leader.start();
         rig.loop.runFor(8_000);
-        pollsFollowPeersAndNotPartitions();
+        assertFreshOnFewPolls();
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicsImage;
 
 /** Samples how a log node itself stands, all but the time of its syncs. For one thread. */
 final class Vitals {
@@ -32,6 +33,8 @@ final class Vitals {
     private long metadataOffset = -1;
     private long metadataMs;
     private long inSyncMs;
+    private TopicsImage topics = TopicsImage.EMPTY;
+    private int behind;
     private Map<TopicPartition, Seen> leads = Map.of();
     /** When a partition that it leads last saved, or else it hung up. */
     private long usefulMs;
@@ -57,10 +60,13 @@ final class Vitals {
             metadataOffset = image.offset();
             metadataMs = nowMs;
         }
-        int behind = (int) image.topics().topicsById().values().stream()
-                .flatMap(topic -> topic.partitions().values().stream())
-                .filter(state -> Ints.contains(state.replicas, id) && !Ints.contains(state.isr, id))
-                .count();
+        if (!image.topics().equals(topics)) {
+            topics = image.topics();
+            behind = (int) topics.topicsById().values().stream()
+                    .flatMap(topic -> topic.partitions().values().stream())
+                    .filter(state -> Ints.contains(state.replicas, id) && !Ints.contains(state.isr, id))
+                    .count();
+        }
         inSyncMs = behind == 0 ? nowMs : inSyncMs;
         LogVitals.Builder vitals = LogVitals.newBuilder();
         kafka.map(Supervised::mostCopies).ifPresent(vitals::setMostCopies);

@@ -37,6 +37,8 @@ public final class LeaderLinks {
         FetchStream request();
 
         /**
+         * Takes its part of a reply.
+         *
          * @param sentMs from before the request was made
          * @param doneWithBytes may be run once, on the loop, after which the feed's chunk is overwritten
          */

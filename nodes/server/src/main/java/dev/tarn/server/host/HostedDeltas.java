@@ -55,6 +55,8 @@ public final class HostedDeltas {
     private long grownBytes;
 
     /**
+     * The stores that the replica should have.
+     *
      * @param wanted by each push's seal id, the most urgent first
      * @param kept the pushes whose files stay, though their bases may not be whole yet
      */

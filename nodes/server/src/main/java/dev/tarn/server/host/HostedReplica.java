@@ -321,6 +321,7 @@ public final class HostedReplica {
 
     /** Tells all who wait for it that its stores may have moved on. */
     void advanced() {
+        owner.changed();
         wakeWaiters();
         List<Object> news = List.of(servesCurrentVersion(), halted(), bases.readyPushes());
         if (!news.equals(lastNews)) {

@@ -61,6 +61,7 @@ public final class Replicas {
     private String unpublished = "";
 
     private long confirmedMs = Freshness.NEVER;
+    private long changes;
     private boolean publishDue;
     private boolean controlKnown;
     private OptionalInt firstFormat = OptionalInt.empty();
@@ -214,6 +215,15 @@ public final class Replicas {
 
     public ReplyArrays replyArrays() {
         return replyArrays;
+    }
+
+    /** Rises whenever a replica's files may have changed. */
+    public long changes() {
+        return changes;
+    }
+
+    void changed() {
+        changes++;
     }
 
     JobBatches liveJobs() {

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class MemoryKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryKeeper.class);
     private static final long ROUND_MS = 250;
+    private static final long IDLE_ROUND_MS = 2_000;
     private static final long LOAD_STEP_BYTES = 64 << 20;
 
     /** Mapped files are checked this often, and loaded again if the kernel has taken pages. */
@@ -73,13 +74,33 @@ public final class MemoryKeeper {
         }
         indexBytes = bytes;
         long nowMs = resources.loop().nowMs();
+        long changes = replicas.changes();
         activity.when(
                 activity.call(resources.bulk().work(), () -> round(datasets.values(), nowMs)),
-                more -> activity.after(more ? 0 : ROUND_MS, this::start),
+                more -> {
+                    if (more) {
+                        activity.after(0, this::start);
+                    } else {
+                        startOnceChanged(changes, nowMs + IDLE_ROUND_MS);
+                    }
+                },
                 failure -> {
                     LOG.warn("Can't share out the memory: {}", failure.getMessage());
                     activity.after(CHECK_MS, this::start);
                 });
+    }
+
+    /** The kernel takes mapped pages back by itself, so without a cache only the files' growth needs a quick answer. */
+    private void startOnceChanged(long changes, long latestMs) {
+        activity.onBeat(ROUND_MS, () -> {
+            if (directBytes > 0
+                    || replicas.changes() != changes
+                    || resources.loop().nowMs() >= latestMs) {
+                start();
+            } else {
+                startOnceChanged(changes, latestMs);
+            }
+        });
     }
 
     private static void addFiles(HostedReplica replica, MemoryPlan.Files files) {
