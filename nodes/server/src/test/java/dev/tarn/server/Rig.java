@@ -32,6 +32,7 @@ import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.control.States;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -283,6 +284,8 @@ final class Rig implements AutoCloseable {
     @Override
     public void close() {
         servers.values().forEach(TestServer::stop);
+        // What reads keep on this thread would hold every rig, with its log, until the last test.
+        FastThreadLocal.removeAll();
     }
 
     private static List<Long> both(long offset) {
