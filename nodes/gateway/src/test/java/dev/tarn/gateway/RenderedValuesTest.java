@@ -10,8 +10,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RenderedValuesTest {
-    private static final String ROW = "{'type':'record','name':'R','fields':[{'name':'id','type':'long'},"
-            + "{'name':'v','type':{'type':'array','items':'float'}}%s]}";
+    private static final String ROW_START = "{'type':'record','name':'R','fields':[{'name':'id','type':'long'},"
+            + "{'name':'v','type':{'type':'array','items':'float'}}";
 
     @Test
     void aTextIsKeptFromItsSecondReadAndServesOnlyItsOwnBytesAndSchema() {
@@ -35,7 +35,7 @@ class RenderedValuesTest {
         Dataset.Builder dataset =
                 Dataset.newBuilder().setSpec(DatasetSpec.newBuilder().addKeyColumns("id"));
         for (String added : additions) {
-            dataset.addSchemas(ROW.formatted(added).replace('\'', '"'));
+            dataset.addSchemas((ROW_START + added + "]}").replace('\'', '"'));
         }
         return DatasetCodec.of(dataset.build()).values();
     }

@@ -19,6 +19,7 @@ import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,13 +104,17 @@ class IngestIT {
     void followsTheSchemasOfARegistryAndDeletesByBinaryKeys() throws Exception {
         String name = create("ingest-registry");
         String wider = SCHEMA.replace("}]", "}, {\"name\": \"m\", \"type\": \"int\"}]");
-        HttpServer registry = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
-            String schema = exchange.getRequestURI().getPath().equals("/schemas/ids/1") ? SCHEMA : wider;
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody()
-                    .write(Output.object().put("schema", schema).toString().getBytes(UTF_8));
-            exchange.close();
-        });
+        HttpServer registry =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    String schema = exchange.getRequestURI().getPath().equals("/schemas/ids/1") ? SCHEMA : wider;
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody()
+                            .write(Output.object()
+                                    .put("schema", schema)
+                                    .toString()
+                                    .getBytes(UTF_8));
+                    exchange.close();
+                });
         for (byte[] value : new byte[][] {{0, 0, 0, 0, 1, 2, 2}, {0, 0, 0, 0, 2, 4, 4, 14}, {0, 0, 0, 0, 1, 6, 6}}) {
             producer.send(new ProducerRecord<>(name, Longs.toByteArray(value[5] / 2), value));
         }

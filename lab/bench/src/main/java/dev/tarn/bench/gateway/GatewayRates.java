@@ -32,6 +32,8 @@ public final class GatewayRates {
     private static final int REQUESTS = 20_000;
 
     /**
+     * What one port achieved.
+     *
      * @param cpuMicros of the gateway, or of Valkey, for each request
      * @param serverCpuMicros of Tarn's server behind the gateway
      */
@@ -170,7 +172,7 @@ public final class GatewayRates {
     }
 
     private long cpuNanos(Role role) {
-        List<LocalNode> nodes = cluster.config().nodes(role).stream()
+        List<LocalNode> nodes = cluster.config().nodes(role, gateway.region()).stream()
                 .map(node -> cluster.node(node.name()))
                 .toList();
         return Cpu.nanosOf(nodes);

@@ -69,7 +69,7 @@ final class MessageKeys {
         if (readings.doubtful && learned == null) {
             learned = Arrays.equals(readings.text, rowKey) ? KeyFormat.TEXT : KeyFormat.JSON;
         }
-        boolean named = learned != null && BINARY_FORMATS.contains(learned)
+        boolean named = (learned != null && BINARY_FORMATS.contains(learned))
                 ? names(rowKey, learned, messageKey, codec)
                 : Arrays.equals(choose(readings, learned), rowKey);
         if (!named) {
