@@ -14,6 +14,9 @@ final class Pacer {
     /** With nothing queued in the log, an append may still have a far leader, and wait for the request before it. */
     private static final int UNQUEUED_SPREAD = 4;
 
+    /** On a narrow link even the first append waits in a queue. A follower that is 5 s behind falls out of sync. */
+    private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final double GAIN = 0.5;
 
     private double windowBytes = FIRST_WINDOW_BYTES;
@@ -35,7 +38,8 @@ final class Pacer {
 
     synchronized void saved(long bytes, long delayNanos) {
         lowestDelayNanos = Math.min(lowestDelayNanos, delayNanos);
-        double slack = 1 - (double) delayNanos / (UNQUEUED_SPREAD * lowestDelayNanos + TOLERATED_NANOS);
+        double slack =
+                1 - (double) delayNanos / Math.min(LONGEST_NANOS, UNQUEUED_SPREAD * lowestDelayNanos + TOLERATED_NANOS);
         // A window that isn't being used has proved nothing.
         if (slack < 0 || 2.0 * bytesInFlight >= windowBytes) {
             windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes + GAIN * Math.max(-1, slack) * bytes);

@@ -1,7 +1,7 @@
 package dev.tarn.broker;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.tarn.log.KafkaLayout;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,51 +12,65 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Decides which fetcher copies each partition from its leader. A fetcher is a thread and a connection, with one request at a
- * time, which carries about 30 MB/s over 80 ms. Streams, pushes and copies that are far behind each have a lane, so that a
- * save waits for no other bytes. A lane has as many fetchers for each leader as keep its answers small, and so just one when
- * it is idle. See journal/log-windows.md. Thread-safe, and does no I/O.
+ * time, which carries about 30 MB/s over 80 ms. To each leader, streams, pushes and copies that are far behind have a lane each,
+ * so that a save waits for no other bytes. A lane has as many fetchers as keep its answers small, and so just one when it is
+ * idle. See journal/log-windows.md. Thread-safe, and does no I/O.
  */
 final class FetchLanes {
     static final int LARGEST_ANSWER_BYTES = 8 << 20;
     static final int WIDEST = 16;
-    static final long CALM_MS = 30_000;
+    static final long CALM_MS = 10_000;
 
     /** Follows the finished pushes, and rarely asks. */
     static final int RESTING = 3 * WIDEST;
 
-    /** A lane widens at four times this, and narrows once no answer has reached half of it for a while. */
-    private static final int USUAL_ANSWER_BYTES = 256 << 10;
+    /** A lane widens at one such answer. It narrows as far as would have kept all recent ones under half of this. */
+    private static final int LARGE_ANSWER_BYTES = 1 << 20;
+
+    private static final int STEP = 4;
+    private static final long BUSY_MS = 2_000;
+    private static final List<Kind> KINDS = List.of(Kind.values());
+
+    private enum Kind {
+        STREAMS,
+        PUSHES,
+        REFILLS
+    }
 
     private static final class Lane {
-        final int firstFetcher;
-        final Multiset<Integer> leaders = HashMultiset.create();
-        final Map<Integer, Integer> lastTurns = new HashMap<>();
+        final Kind kind;
+        final int leader;
+        int partitions;
+        int turns;
         int width = 1;
-        int largestAnswer;
-        long sinceMs;
 
-        Lane(int number) {
-            firstFetcher = number * WIDEST;
+        // Since the width was last chosen.
+        long sinceMs;
+        long largestAnswer;
+
+        long busyUntilMs = Long.MIN_VALUE;
+
+        Lane(Kind kind, int leader) {
+            this.kind = kind;
+            this.leader = leader;
         }
     }
 
-    /** @param turn counts the partitions that the leader has sent through the lane */
-    private record Seat(Lane lane, int leader, int turn) {}
+    private record Seat(Lane lane, int turn) {}
 
-    private final Lane live = new Lane(0);
-    private final Lane pushes = new Lane(1);
-    private final Lane refills = new Lane(2);
-    private final List<Lane> lanes = List.of(live, pushes, refills);
+    private final Table<Kind, Integer, Lane> lanes = HashBasedTable.create();
     private final Map<TopicPartition, Seat> seats = new HashMap<>();
-    private final LongSupplier nowMs;
+    private final LongSupplier clockMs;
     private final Runnable reassign;
-    private final int fetchersPerLane;
+    private final LiveDelay delay;
+    private final int fetchersOfAKind;
 
-    /** @param reassign is told when some partition belongs to another fetcher now, and must not block */
-    FetchLanes(long heapBytes, LongSupplier nowMs, Runnable reassign) {
-        this.nowMs = nowMs;
+    /** {@code reassign} is told when some partition belongs to another fetcher now, and must not block. */
+    FetchLanes(long heapBytes, LongSupplier clockMs, Runnable reassign) {
+        this.clockMs = clockMs;
         this.reassign = reassign;
-        fetchersPerLane = Math.clamp(heapBytes / 8 / LARGEST_ANSWER_BYTES, 1, 4 * WIDEST);
+        delay = new LiveDelay(clockMs.getAsLong());
+        fetchersOfAKind = Math.clamp(heapBytes / 8 / LARGEST_ANSWER_BYTES, 1, 4 * WIDEST);
     }
 
     /** In turn and not by hash, since a push goes at the pace of the fetcher that has most of its partitions. */
@@ -64,74 +78,108 @@ final class FetchLanes {
         leaders.entrySet().stream()
                 .filter(added -> !seats.containsKey(added.getKey()))
                 .sorted(Map.Entry.comparingByKey(Comparator.comparing(TopicPartition::topic)))
-                .forEach(added -> seat(added.getKey(), usualLane(added.getKey()), added.getValue()));
+                .forEach(added -> seat(added.getKey(), usualKind(added.getKey()), added.getValue()));
     }
 
     synchronized void remove(TopicPartition partition) {
         Seat seat = seats.remove(partition);
-        if (seat != null) {
-            seat.lane.leaders.remove(seat.leader);
+        if (seat != null && --seat.lane.partitions == 0) {
+            lanes.remove(seat.lane.kind, seat.lane.leader);
         }
     }
 
     synchronized int fetcherOf(TopicPartition partition) {
-        Seat seat = seats.getOrDefault(partition, new Seat(live, 0, 0));
-        return seat.lane.width == 0 ? RESTING : seat.lane.firstFetcher + Math.floorMod(seat.turn, seat.lane.width);
+        Seat seat = seats.get(partition);
+        if (seat == null) {
+            return 0;
+        }
+        Lane lane = seat.lane;
+        return lane.width == 0 ? RESTING : KINDS.indexOf(lane.kind) * WIDEST + Math.floorMod(seat.turn, lane.width);
     }
 
-    synchronized void answered(int fetcher, int bytes) {
-        Lane lane = fetcher == RESTING ? pushes : lanes.get(fetcher / WIDEST);
+    synchronized void answered(int leader, int fetcher, int bytes, long tookMs) {
+        Lane lane = lanes.get(kindOf(fetcher), leader);
+        long nowMs = clockMs.getAsLong();
+        if (lane == null) {
+            return;
+        }
+        if (lane.kind == Kind.STREAMS) {
+            yieldToStreams(leader, tookMs, nowMs);
+        } else if (bytes >= LARGE_ANSWER_BYTES / STEP) {
+            lane.busyUntilMs = nowMs + BUSY_MS;
+        }
+        // An answer to an earlier request says nothing of the present width.
+        if (nowMs - tookMs < lane.sinceMs) {
+            return;
+        }
         lane.largestAnswer = Math.max(lane.largestAnswer, bytes);
-        boolean calmOver = nowMs.getAsLong() - lane.sinceMs >= CALM_MS;
-        if (bytes >= 4 * USUAL_ANSWER_BYTES
-                || (lane.width == 0 && bytes > 0)
-                || (calmOver && lane.largestAnswer < USUAL_ANSWER_BYTES / 2)) {
-            resize(lane, Math.ceilDiv((long) Math.max(1, lane.width) * lane.largestAnswer, USUAL_ANSWER_BYTES));
-        } else if (calmOver) {
-            resize(lane, lane.width);
+        if (lane.width < widest(lane) && bytes >= (lane.width == 0 ? 1 : LARGE_ANSWER_BYTES)) {
+            resize(lane, Math.max(1, STEP * lane.width));
+        } else if (nowMs - lane.sinceMs >= CALM_MS) {
+            long enough = Math.ceilDiv(lane.width * lane.largestAnswer, LARGE_ANSWER_BYTES / 2);
+            resize(lane, 2 * enough <= lane.width ? enough : lane.width);
+        }
+    }
+
+    private void yieldToStreams(int leader, long tookMs, long nowMs) {
+        int busyWidth = 0;
+        for (Lane lane : lanes.values()) {
+            busyWidth = Math.max(busyWidth, nowMs < lane.busyUntilMs ? lane.width : 0);
+        }
+        delay.answered(leader, tookMs, busyWidth, nowMs);
+        if (delay.widest() < busyWidth) {
+            lanes.values().stream().filter(lane -> lane.width > widest(lane)).forEach(lane -> resize(lane, lane.width));
         }
     }
 
     static boolean isRefilling(int fetcher) {
-        return fetcher / WIDEST == 2;
+        return kindOf(fetcher) == Kind.REFILLS;
     }
 
     /** For a copy that is out of sync, and for which no write waits. */
     synchronized void caughtUpBy(TopicPartition partition, int bytes) {
-        if (bytes >= 4 * USUAL_ANSWER_BYTES) {
-            move(partition, refills);
+        if (bytes >= LARGE_ANSWER_BYTES) {
+            move(partition, Kind.REFILLS);
         }
     }
 
     synchronized void refilled(TopicPartition partition) {
-        move(partition, usualLane(partition));
+        move(partition, usualKind(partition));
     }
 
-    private Lane usualLane(TopicPartition partition) {
-        return KafkaLayout.isBatch(partition.topic()) ? pushes : live;
+    private static Kind kindOf(int fetcher) {
+        return fetcher == RESTING ? Kind.PUSHES : KINDS.get(fetcher / WIDEST);
     }
 
-    private void move(TopicPartition partition, Lane to) {
+    private static Kind usualKind(TopicPartition partition) {
+        return KafkaLayout.isBatch(partition.topic()) ? Kind.PUSHES : Kind.STREAMS;
+    }
+
+    private void move(TopicPartition partition, Kind to) {
         Seat seat = seats.get(partition);
-        if (seat != null && !seat.lane.equals(to)) {
+        if (seat != null && seat.lane.kind != to) {
             remove(partition);
-            seat(partition, to, seat.leader);
+            seat(partition, to, seat.lane.leader);
             reassign.run();
         }
     }
 
-    private void seat(TopicPartition partition, Lane lane, int leader) {
-        seats.put(partition, new Seat(lane, leader, lane.lastTurns.merge(leader, 1, Integer::sum)));
-        lane.leaders.add(leader);
+    private void seat(TopicPartition partition, Kind kind, int leader) {
+        Lane lane = lanes.row(kind).computeIfAbsent(leader, _ -> new Lane(kind, leader));
+        seats.put(partition, new Seat(lane, lane.turns++));
+        lane.partitions++;
         // A resting fetcher would notice the partition only at its next request.
         resize(lane, Math.max(1, lane.width));
     }
 
+    private int widest(Lane lane) {
+        int allowed = lane.kind == Kind.STREAMS ? WIDEST : delay.widest();
+        return Math.clamp(fetchersOfAKind / lanes.row(lane.kind).size(), 1, allowed);
+    }
+
     private void resize(Lane lane, long wanted) {
-        int widest = Math.clamp(
-                fetchersPerLane / Math.max(1, lane.leaders.elementSet().size()), 1, WIDEST);
-        int width = Math.clamp(wanted, lane.equals(pushes) ? 0 : 1, widest);
-        lane.sinceMs = nowMs.getAsLong();
+        int width = Math.clamp(wanted, lane.kind == Kind.PUSHES ? 0 : 1, widest(lane));
+        lane.sinceMs = clockMs.getAsLong();
         lane.largestAnswer = 0;
         if (width != lane.width) {
             lane.width = width;

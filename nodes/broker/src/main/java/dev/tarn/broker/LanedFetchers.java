@@ -63,7 +63,11 @@ abstract class LanedFetchers extends ReplicaFetcherManager {
         return super.removeFetcherForPartitions(removed);
     }
 
-    void answered(int fetcher, java.util.Map<TopicPartition, FetchResponseData.PartitionData> answers) {
+    void answered(
+            int leader,
+            int fetcher,
+            long tookMs,
+            java.util.Map<TopicPartition, FetchResponseData.PartitionData> answers) {
         int total = 0;
         for (var answer : answers.entrySet()) {
             int bytes = FetchResponse.recordsSize(answer.getValue());
@@ -72,7 +76,7 @@ abstract class LanedFetchers extends ReplicaFetcherManager {
                 lanes.caughtUpBy(answer.getKey(), bytes);
             }
         }
-        lanes.answered(fetcher, total);
+        lanes.answered(leader, fetcher, total, tookMs);
     }
 
     /** Copies are throttled for just as long as they may be refilled: see {@link CatchUp}. */

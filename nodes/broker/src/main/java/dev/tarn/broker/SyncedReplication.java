@@ -310,9 +310,10 @@ final class SyncedReplication extends ReplicaManager {
                 fetchSessionHandler().handleError(failure);
                 throw failure;
             }
+            long askedMs = time.hiResClockMs();
             Map<TopicPartition, FetchResponseData.PartitionData> answers =
                     super.fetch(number == FetchLanes.RESTING ? resting(request) : request);
-            fetchers.answered(number, answers);
+            fetchers.answered(brokerEndPoint().id(), number, time.hiResClockMs() - askedMs, answers);
             Map<TopicPartition, Integer> dropping = new HashMap<>();
             answers.forEach((partition, answer) -> {
                 FetchRequest.PartitionData asked = next.get(partition);

@@ -24,18 +24,29 @@ class FetchLanesTest {
     void aBusyPushSpreadsEvenlyOverFetchersOfItsOwn() {
         var stream = add(STREAM, 12, 1);
         var push = add(PUSH, 48, 1);
-        answer(push, FULL);
+        pushBeside(stream, push, 80, 5_000);
         assertThat(fetchers(push).values()).hasSize(16).containsOnly(3L);
         assertThat(fetchers(stream).keySet())
                 .hasSize(1)
                 .doesNotContainAnyElementsOf(fetchers(push).keySet());
-        assertThat(reassignments).isEqualTo(1);
+    }
+
+    @Test
+    void aPushGivesUpConnectionsWhileTheStreamIsDelayedAndThenRegainsThem() {
+        var stream = add(STREAM, 12, 2);
+        var push = add(PUSH, 48, 1);
+        pushBeside(stream, push, 80, 5_000);
+        pushBeside(stream, push, 300, 3_000);
+        assertThat(fetchers(push)).hasSize(1);
+        pushBeside(stream, push, 80, 60_000);
+        assertThat(fetchers(push)).hasSize(16);
     }
 
     @Test
     void idleLanesEndUpWithOneFetcher() {
         var stream = add(STREAM, 12, 1);
         var push = add(PUSH, 48, 1);
+        answer(stream, FULL);
         answer(stream, FULL);
         answer(push, FULL);
         assertThat(fetchers(stream)).hasSize(12);
@@ -88,7 +99,14 @@ class FetchLanesTest {
     }
 
     private void answer(List<TopicPartition> partitions, int bytes) {
-        lanes.answered(lanes.fetcherOf(partitions.getFirst()), bytes);
+        lanes.answered(0, lanes.fetcherOf(partitions.getFirst()), bytes, 0);
+    }
+
+    private void pushBeside(List<TopicPartition> stream, List<TopicPartition> push, long streamTakesMs, long forMs) {
+        for (long untilMs = nowMs + forMs; nowMs < untilMs; nowMs += 100) {
+            answer(push, FULL);
+            lanes.answered(0, lanes.fetcherOf(stream.getFirst()), 1000, streamTakesMs);
+        }
     }
 
     private void idle(List<TopicPartition> partitions) {
