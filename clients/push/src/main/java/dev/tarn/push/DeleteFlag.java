@@ -8,6 +8,7 @@ import dev.tarn.protocol.batch.PushedDeletes;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteRules;
+import dev.tarn.records.Names;
 import dev.tarn.records.Row;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,9 +18,22 @@ import org.apache.avro.Schema;
 /** Has the rows of a patch that are true in some column delete their keys. The column is no field unless the dataset has it. Thread-safe. */
 public final class DeleteFlag {
     private final RowWrites writes;
+    private final String column;
     private volatile boolean sawRow;
+    private volatile boolean sawColumn;
 
-    public DeleteFlag(Dataset dataset, String column) {
+    /** Throws unless each of the inputs that declare their columns has this one. The map gives each input's name. */
+    public DeleteFlag(Dataset dataset, String given, Map<Schema, String> declared) {
+        String spelt = given;
+        for (Map.Entry<Schema, String> input : declared.entrySet()) {
+            Schema.Field field = Names.find(input.getKey(), given);
+            if (field == null) {
+                throw new TarnException(
+                        ErrorCode.INVALID, input.getValue() + " has no column '" + given + "' for --delete-if");
+            }
+            spelt = field.name();
+        }
+        column = spelt;
         if (dataset.getSpec().getKeyColumnsCount() > 0 && PushSchemas.newestShown(dataset) == 0) {
             throw new TarnException(
                     ErrorCode.INVALID,
@@ -36,6 +50,16 @@ public final class DeleteFlag {
         return rest;
     }
 
+    /** For JSON, which shows its columns only once all rows are read. */
+    public void requireSeen() {
+        if (sawRow && !sawColumn) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "No row has the column '" + column
+                            + "' of --delete-if. If the patch deletes nothing, add --confirm");
+        }
+    }
+
     /** Deletes need no other columns than the key and the order. */
     public boolean sawOnlyDeletes() {
         return !sawRow;
@@ -44,6 +68,9 @@ public final class DeleteFlag {
     /** What {@link TaskWriter#put} takes for the row, be that a delete. */
     public byte[] value(Row row) {
         StreamRecord write = writes.of(row).get(0).write().record();
+        if (!sawColumn && row.columns().keySet().stream().anyMatch(column::equalsIgnoreCase)) {
+            sawColumn = true;
+        }
         if (write.hasPut() && !sawRow) {
             sawRow = true;
         }

@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -24,7 +25,7 @@ import org.apache.avro.Schema;
 /**
  * Keeps a push from serving nulls in place of a column that its job has lost or misspelt.
  *
- * <p>A column is served if the current version's push had it. Each manifest lists the columns that its push lacked, so
+ * <p>A column is served if the current version's push or one of its patches had it. Each manifest lists the columns that its push lacked, so
  * a column that was dropped with a confirmation holds up no later push, unless the stream has filled it since.
  */
 public final class PushColumns {
@@ -112,13 +113,17 @@ public final class PushColumns {
         if (paths.isEmpty()) {
             return paths;
         }
-        long pushId = States.currentVersion(before).getPushId();
+        Version current = States.currentVersion(before);
+        List<Long> pushes = new ArrayList<>(current.getPatchesList());
         // A first push serves what it likes. But a new column in place of a declared one is a misspelling.
-        if (States.pushBeneath(before, pushId).isEmpty() && !before.getStreamed() && !hasNewColumns) {
-            return List.of();
+        if (States.pushBeneath(before, current.getPushId()).isPresent() || before.getStreamed() || hasNewColumns) {
+            pushes.add(current.getPushId());
         }
-        Set<String> unserved = unserved(before, pushId);
-        return paths.stream().filter(path -> !isWithin(path, unserved)).toList();
+        List<Set<String>> lacked =
+                pushes.stream().map(push -> unserved(before, push)).toList();
+        return paths.stream()
+                .filter(path -> lacked.stream().anyMatch(unserved -> !isWithin(path, unserved)))
+                .toList();
     }
 
     /** The columns that the push beneath a version lacked, by their names of today. */

@@ -211,6 +211,10 @@ public final class PushJob {
             Groups.requireAlone(
                     dataset, "Push it with --hold, or in Spark the option hold, and then run `tarn activate GROUP`");
         }
+        if (!List.of(options).contains(Option.CONFIRM)) {
+            States.requireLabelKept(
+                    dataset, States.push(dataset, target.pushId()).orElseThrow());
+        }
         PushColumns checked = new PushColumns(
                 dataset, plan.dataset(), new StreamedColumns(client, dataset, target.pushId())::requireEmpty);
         checked.check(inputs, List.of(options).contains(Option.CONFIRM));

@@ -112,6 +112,12 @@ public final class StreamRecords {
         Limits.check("A write id's size in bytes", record.getIdBytes().size(), Limits.WRITE_ID_BYTES);
         Limits.check("A label's size in bytes", record.getLabelBytes().size(), Limits.LABEL_BYTES);
         Limits.check("A value's size in bytes", record.getPut().size(), Limits.VALUE_BYTES);
+        if (!record.getLabelBytes().isEmpty() && codec.isOrdered() && !record.hasAdd() && !record.hasAppend()) {
+            // A push takes over the served version's ordered deletes, which is right only if all versions order the
+            // same writes.
+            throw new Misfit(
+                    "In a dataset with --order-by, a put, set or delete can't have a label. Leave the label out, or use a dataset without an order column");
+        }
         if (record.hasEventMs() && !record.hasAdd() && !record.hasAppend()) {
             throw new Misfit("Only an add or an append has an event time");
         }

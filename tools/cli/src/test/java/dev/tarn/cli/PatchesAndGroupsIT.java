@@ -99,6 +99,56 @@ class PatchesAndGroupsIT {
     }
 
     @Test
+    void anOrderedDatasetRefusesLabelledDeletes() throws Exception {
+        cluster.tarn("dataset", "create", "ordered-labels", "--key=id", "--partitions=1", "--order-by=t");
+        cluster.tarn("push", "ordered-labels", file("{'id':1,'t':1}"), "--label=a");
+        assertThat(send("datasets/ordered-labels/write", "{'writes':[{'key':1,'delete':true,'at':9,'label':'a'}]}")
+                        .body())
+                .contains("can't have a label");
+    }
+
+    @Test
+    void aMisspeltDeleteFlagIsRefused() throws Exception {
+        cluster.tarn("dataset", "create", "flagged", "--key=id", "--partitions=1");
+        cluster.tarn("push", "flagged", file("{'id':1,'n':1}"));
+        String csv = Files.writeString(dir.resolve("gone.csv"), "id,n,Gone\n1,,true\n")
+                .toString();
+        for (String input : List.of(csv, file("{'id':1,'n':null,'Gone':true}"))) {
+            assertThat(cluster.run("push", "flagged", input, "--patch", "--delete-if=deleted")
+                            .stderr())
+                    .contains("--delete-if");
+            String patch = cluster.tarn("push", "flagged", input, "--patch", "--delete-if=gone")
+                    .get("push")
+                    .asText();
+            assertThat(cluster.run(
+                                    "export",
+                                    "flagged",
+                                    dir.resolve(patch + ".jsonl").toString(),
+                                    "--batch",
+                                    patch)
+                            .stderr())
+                    .contains("1 delete");
+        }
+        cluster.tarn("push", "flagged", file("{'id':2,'n':2}"), "--patch");
+        assertThat(cluster.tarn("get", "flagged", "1", "2").get("values")).hasToString("[null,{\"n\":2}]");
+    }
+
+    @Test
+    void aPushDropsNeitherAPatchsColumnNorTheLabelUnasked() throws Exception {
+        cluster.tarn("dataset", "create", "guarded", "--key=id", "--partitions=1");
+        String narrow = file("{'id':1,'n':1}");
+        String wide = file("{'id':1,'n':1,'z':1}");
+        cluster.tarn("push", "guarded", narrow, "--label=m");
+        cluster.tarn("push", "guarded", wide, "--patch");
+        assertThat(cluster.run("push", "guarded", narrow, "--patch").stderr()).contains("lacks column 'z'");
+        assertThat(cluster.run("push", "guarded", wide).stderr()).contains("serves the label 'm'");
+        String backup = dir.resolve("guarded.backup").toString();
+        cluster.tarn("export", "guarded", backup);
+        cluster.tarn("push", "guarded", backup);
+        assertThat(cluster.tarn("get", "guarded", "1").path("label").asText()).isEqualTo("m");
+    }
+
+    @Test
     void noCallMixesTwoModelsWhileNodesAreKilled() throws Exception {
         for (String name : List.of("left", "right")) {
             cluster.tarn("dataset", "create", name, "--key=id", "--partitions=2");

@@ -1,6 +1,7 @@
 package dev.tarn.protocol.control;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
@@ -50,9 +51,13 @@ final class PushRules {
         if (begin.getPatch()) {
             Patches.checkBegin(state, dataset, begin.getLabel());
         }
-        if (!begin.getLabel().isEmpty()) {
+        String label = begin.getLabel().isEmpty() && States.inFormat(state, 4)
+                ? begin.getExported().getLabel()
+                : begin.getLabel();
+        if (!label.isEmpty()) {
             States.requireFormat(state, 4, "A label");
-            Limits.check("A label's size in bytes", begin.getLabelBytes().size(), Limits.LABEL_BYTES);
+            Limits.check(
+                    "A label's size in bytes", ByteString.copyFromUtf8(label).size(), Limits.LABEL_BYTES);
         }
         boolean exported = States.inFormat(state, 3) && begin.hasExported();
         boolean restores = exported && !dataset.getStreamed() && !begin.hasNow() && !begin.hasTimeMs();
@@ -69,8 +74,8 @@ final class PushRules {
         }
         // Data that is no older than the current version's reflects all that lies below that version's cut.
         List<Long> cut = VersionRules.highest(begin.getCutList(), before.getCutList());
-        Push.Builder push = Push.newBuilder()
-                .setLabel(begin.getPatch() || begin.hasCheckpointOf() ? before.getLabel() : begin.getLabel());
+        Push.Builder push =
+                Push.newBuilder().setLabel(begin.getPatch() || begin.hasCheckpointOf() ? before.getLabel() : label);
         if (begin.hasCheckpointOf()) {
             checkCheckpoint(dataset, before, begin.getCheckpointOf());
             Pins.checkCheckpoint(state, dataset, cut);
@@ -255,6 +260,7 @@ final class PushRules {
             States.requireNotStreamed(dataset);
         }
         if (!seal.getConfirmed()) {
+            States.requireLabelKept(dataset, push);
             checkKeyCount(dataset, push.getPatch(), States.keys(seal.getManifest()));
         }
         Push.Builder sealed = push.toBuilder()

@@ -198,6 +198,16 @@ public final class States {
         PushRules.checkKeyCount(dataset, patch, keys(manifest));
     }
 
+    /** Refuses a push without a label over a version with one, since every labelled write would stop counting. */
+    public static void requireLabelKept(DatasetOrBuilder dataset, Push push) {
+        String served = currentVersion(dataset).getLabel();
+        if (push.getLabel().isEmpty() && !served.isEmpty()) {
+            throw Rejections.conflict(
+                    "Dataset " + dataset.getSpec().getName() + " serves the label '" + served
+                            + "', and the push has none, so no write with a label would count. Give --label, or if that is intended, --confirm");
+        }
+    }
+
     public static Version currentVersion(DatasetOrBuilder dataset) {
         return dataset.getVersions(dataset.getVersionsCount() - 1);
     }

@@ -85,7 +85,7 @@ public final class CheckpointRows implements AutoCloseable {
         return parts.isEmpty() && entries.isEmpty();
     }
 
-    /** How many more keys there are with the checkpoint than without. */
+    /** How many more keys there are with the checkpoint than without. A version's count leaves its patches out. */
     public long addedKeys() {
         return addedKeys;
     }
@@ -98,7 +98,7 @@ public final class CheckpointRows implements AutoCloseable {
         if (entry.kind() == Kind.PUT
                 && entry.offset() < cut
                 && !(owner.patch() && Coding.mayBeCompressed(entry.value()))) {
-            addedKeys += pushed ? 0 : 1;
+            addedKeys += pushed || owner.patch() ? 0 : 1;
             output.accept(
                     key, entry.offset() < 0 ? entry.value() : owner.coding().encodeStreamed(entry.value()));
             return;
@@ -119,7 +119,7 @@ public final class CheckpointRows implements AutoCloseable {
         }
         boolean holdsData = delta.hasRow() || delta.getChangesCount() > 0;
         boolean hidesRow = pushed && delta.getHidesBase();
-        addedKeys += holdsData ? (pushed ? 0 : 1) : (hidesRow ? -1 : 0);
+        addedKeys += owner.patch() ? 0 : holdsData ? (pushed ? 0 : 1) : (hidesRow ? -1 : 0);
         // Even an empty delta must stay if the stream has writes of the key from the cut on, be they only late ones.
         if (holdsData || hidesRow || found.hasOrder() || found.getOffset() >= cut) {
             output.accept(

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** Exports the rows that were pushed. They come from the log, which has a held push's too. */
@@ -24,6 +25,7 @@ public final class BatchScan {
     private final Dataset dataset;
     private final DatasetCodec codec;
     private final ExportFile out;
+    private final LongAdder deletes = new LongAdder();
 
     public BatchScan(TarnClient client, Dataset dataset, ExportFile out) {
         this.client = client;
@@ -32,12 +34,13 @@ public final class BatchScan {
         this.out = out;
     }
 
-    /** For a checkpoint, those of the push beneath it. */
-    public void run(Push push) {
+    /** For a checkpoint, those of the push beneath it. Returns how many deletes it passed over. */
+    public long run(Push push) {
         Optional<Push> pushed = States.pushBeneath(dataset, push.getId());
         pushed.ifPresent(rows -> IntStream.range(0, dataset.getSpec().getPartitions())
                 .parallel()
                 .forEach(partition -> scan(rows, partition)));
+        return deletes.sum();
     }
 
     private void scan(Push push, int partition) {
@@ -55,6 +58,8 @@ public final class BatchScan {
                         block.forEach((key, value) -> {
                             if (!codec.updates().isUnfinished(value, 0, value.length)) {
                                 out.add(codec, key, known.decode(value));
+                            } else {
+                                deletes.increment();
                             }
                         });
                     }

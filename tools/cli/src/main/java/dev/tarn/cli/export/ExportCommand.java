@@ -111,9 +111,14 @@ public final class ExportCommand extends Subcommand {
         Exported age = age(client.admin().state(), dataset, push.getId(), push.getAsOfMs())
                 .build();
         try (ExportFile out = new ExportFile(file, dataset, age)) {
-            new BatchScan(client, dataset, out).run(push);
+            long deletes = new BatchScan(client, dataset, out).run(push);
             long rows = out.finish(age);
             print(Output.object().put("rows", rows), saved(rows) + ".");
+            if (push.getPatch() && deletes > 0 && !confirm) {
+                note("The patch also has " + Output.count(deletes, "delete")
+                        + ", which no export holds. To accept the file, add --confirm");
+                markFailed();
+            }
         }
     }
 
@@ -233,6 +238,7 @@ public final class ExportCommand extends Subcommand {
     private static Exported.Builder age(ClusterState state, Dataset dataset, long pushId, long asOfMs) {
         return AsOf.eventsOf(state, dataset, pushId)
                 .setAsOfMs(asOfMs)
+                .setLabel(States.push(dataset, pushId).map(Push::getLabel).orElse(""))
                 .addAllUnservedColumns(PushColumns.unserved(dataset, pushId));
     }
 

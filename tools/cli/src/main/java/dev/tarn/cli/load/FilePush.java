@@ -139,8 +139,8 @@ public final class FilePush {
     }
 
     private PushResult push(Input input, InputFiles files, PushJob.Option... options) throws IOException {
-        SchemaPlan schemas = new SchemaPlan(job.dataset(), withoutFlag(input.schemas()));
-        PushColumns columns = job.checkColumns(schemas, withoutFlag(input.declaredColumns()), options);
+        SchemaPlan schemas = new SchemaPlan(job.dataset(), withoutFlag(input, input.schemas()));
+        PushColumns columns = job.checkColumns(schemas, withoutFlag(input, input.declaredColumns()), options);
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
         FilledColumns unserved = unservedIn(files, codec);
         boolean confirmed = List.of(options).contains(PushJob.Option.CONFIRM);
@@ -152,11 +152,15 @@ public final class FilePush {
             await(job.compress(sample(input, codec)));
         }
         DatasetCodec encoding = codec;
-        DeleteFlag flag = deleteIf == null ? null : new DeleteFlag(schemas.dataset(), deleteIf);
+        DeleteFlag flag =
+                deleteIf == null ? null : new DeleteFlag(schemas.dataset(), deleteIf, input.declaredColumns());
         Function<Row, byte[]> value = flag == null ? row -> unserved.noteRow(row.value(encoding)) : flag::value;
         List<TaskResult> results = write(input, files.bytes(), codec, value);
         files.requireUnchanged();
         columns.leaveUnserved(unserved.empty());
+        if (flag != null && !confirmed) {
+            flag.requireSeen();
+        }
         columns.checkJson(
                 input.notInJson(), input.withinJsonNulls(), confirmed || (flag != null && flag.sawOnlyDeletes()));
         job.checkKeyCount(results, options);
@@ -169,12 +173,14 @@ public final class FilePush {
         }
     }
 
-    private Map<Schema, String> withoutFlag(Map<Schema, String> inputs) {
-        return deleteIf == null ? inputs : new DeleteFlag(job.dataset(), deleteIf).hideIn(inputs);
+    private Map<Schema, String> withoutFlag(Input input, Map<Schema, String> inputs) {
+        return deleteIf == null
+                ? inputs
+                : new DeleteFlag(job.dataset(), deleteIf, input.declaredColumns()).hideIn(inputs);
     }
 
     private PushResult restore(BackupRows rows, InputFiles files, PushJob.Option... options) {
-        PushColumns columns = job.checkColumns(new SchemaPlan(job.dataset(), Map.of()), Map.of());
+        PushColumns columns = job.checkColumns(new SchemaPlan(job.dataset(), Map.of()), Map.of(), options);
         FilledColumns unserved = unservedIn(files, DatasetCodec.of(job.dataset()));
         if (compress) {
             await(job.compress(rows.sample()));
