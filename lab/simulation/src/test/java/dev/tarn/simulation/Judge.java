@@ -18,9 +18,16 @@ final class Judge {
      * One read of all keys.
      *
      * @param session whether the reader's answers must never go backward
+     * @param label null if the answer names none, as a replica's doesn't
      * @param freshAsOfMs by its lag, it has every write that was saved before this time
      */
-    record Answer(String reader, boolean session, long version, List<Map<String, Object>> rows, long freshAsOfMs) {}
+    record Answer(
+            String reader,
+            boolean session,
+            long version,
+            String label,
+            List<Map<String, Object>> rows,
+            long freshAsOfMs) {}
 
     /** It shows at least and at most so many of the user's writes. */
     private record Seen(Answer answer, int atLeast, int atMost) {}
@@ -70,6 +77,10 @@ final class Judge {
                 throw new AssertionError(answer + " came after version " + floor.version());
             }
             List<Version> versions = numbers.floorEntry(answer.version()).getValue();
+            if (answer.label() != null
+                    && versions.stream().noneMatch(version -> version.label().equals(answer.label()))) {
+                throw new AssertionError(answer + " lacks the label of " + versions);
+            }
             int[] writes = versions.stream()
                     .map(version -> explain(next, version, floor))
                     .filter(counts -> IntStream.of(counts).allMatch(count -> count >= 0))
@@ -95,7 +106,7 @@ final class Judge {
     }
 
     private static IntStream counts(Seen seen, Version version, Floor floor, int key) {
-        int fewest = Math.max(Math.max(seen.atLeast(), version.cut()), floor.writes()[key]);
+        int fewest = Math.max(Math.max(seen.atLeast(), version.owner(key).cut().writes()), floor.writes()[key]);
         return IntStream.rangeClosed(fewest, seen.atMost());
     }
 

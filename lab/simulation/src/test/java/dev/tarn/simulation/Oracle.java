@@ -32,15 +32,59 @@ final class Oracle {
     }
 
     /** A put, set or delete has an order among its fields. An addition has a sum, and an append a list. */
-    record Write(int key, Change change, Map<String, Object> fields) {}
+    record Write(int key, Change change, Map<String, Object> fields, String label) {
+        Write(int key, Change change, Map<String, Object> fields) {
+            this(key, change, fields, "");
+        }
+    }
 
-    /** A push's rows, served in place of an earlier version. A rollback serves that earlier version again. */
-    record Version(String name, Map<Integer, Map<String, Object>> rows, int cut, Version replaced) {
-        static final Version EMPTY = new Version("no push", Map.of(), 0, null);
+    /** @param rank rises with each cut that is taken */
+    record Cut(int writes, int rank) {}
+
+    /** A patch's row deletes its key if it has nothing but an order. */
+    record Push(String name, boolean patch, String label, Cut cut, Map<Integer, Map<String, Object>> rows) {}
+
+    /**
+     * A full push and the patches on top of it. A rollback serves an earlier version again.
+     *
+     * @param replaced what was served before the full push
+     */
+    record Version(List<Push> pushes, Version replaced) {
+        static final Version EMPTY =
+                new Version(List.of(new Push("no push", false, "", new Cut(0, 0), Map.of())), null);
+
+        /** A full push keeps the patches that have its label and more recent data. */
+        Version after(Push next) {
+            if (next.patch) {
+                return new Version(
+                        Stream.concat(pushes.stream(), Stream.of(next)).toList(), replaced);
+            }
+            Stream<Push> kept = pushes.stream()
+                    .filter(push -> push.patch && push.label.equals(next.label) && push.cut.rank > next.cut.rank);
+            return new Version(Stream.concat(Stream.of(next), kept).toList(), this);
+        }
+
+        boolean takes(Push next) {
+            return next.patch
+                    ? next.label.equals(label()) && next.cut.writes >= pushes.getLast().cut.writes
+                    : next.cut.writes >= pushes.getFirst().cut.writes;
+        }
+
+        Push owner(int key) {
+            return pushes.stream()
+                    .reduce((older, newer) -> newer.rows.containsKey(key) ? newer : older)
+                    .orElseThrow();
+        }
+
+        String label() {
+            return pushes.getFirst().label;
+        }
 
         @Override
         public String toString() {
-            return name + " from write " + cut;
+            return pushes.stream()
+                            .map(push -> push.name + " from write " + push.cut.writes)
+                            .toList() + " " + label();
         }
     }
 
@@ -75,21 +119,24 @@ final class Oracle {
 
     private State state(Version version, int key, int upTo) {
         State state = pushed(version, key);
-        for (int next = version.cut(); next < upTo; next++) {
-            state = writes.get(next).key() == key ? apply(state, writes.get(next)) : state;
+        for (int next = version.owner(key).cut.writes; next < upTo; next++) {
+            Write write = writes.get(next);
+            if (write.key == key && (write.label.isEmpty() || write.label.equals(version.label()))) {
+                state = apply(state, write);
+            }
         }
         return state;
     }
 
     /** An ordered delete is remembered until a push has the key. */
     private State pushed(Version version, int key) {
-        Map<String, Object> row = version.rows().get(key);
+        Push owner = version.owner(key);
+        Map<String, Object> row = owner.rows.get(key);
         if (row != null) {
-            return new State(with(DEFAULTS, row), (long) row.get("order"), NEVER);
+            long order = (long) row.get("order");
+            return row.size() == 1 ? new State(null, order, order) : new State(with(DEFAULTS, row), order, NEVER);
         }
-        long deleted = version.replaced() == null
-                ? NEVER
-                : state(version.replaced(), key, version.cut()).deleted();
+        long deleted = version.replaced == null ? NEVER : state(version.replaced, key, owner.cut.writes).deleted;
         return new State(null, deleted, deleted);
     }
 

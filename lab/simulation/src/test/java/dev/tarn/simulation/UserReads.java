@@ -55,7 +55,8 @@ final class UserReads {
                 result -> {
                     var rows = result.values().stream().map(UserReads::fields).toList();
                     judge.add(
-                            new Judge.Answer(reader, true, result.version(), rows, startMs - result.lagMs()),
+                            new Judge.Answer(
+                                    reader, true, result.version(), result.label(), rows, startMs - result.lagMs()),
                             ownWrites);
                     answered.complete(true);
                 },
@@ -94,7 +95,9 @@ final class UserReads {
                                 .map(UserReads::fields)
                                 .toList();
                         judge.add(
-                                new Judge.Answer(server.toString(), false, version, rows, startMs - reply.lagMs()), 0);
+                                new Judge.Answer(
+                                        server.toString(), false, version, null, rows, startMs - reply.lagMs()),
+                                0);
                     }
                 },
                 _ -> {});

@@ -10,6 +10,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
+import dev.tarn.push.PushOptions;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
@@ -31,19 +32,19 @@ import java.util.concurrent.CompletableFuture;
 final class UserVersions {
     private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.CONFLICT, ErrorCode.INVALID, ErrorCode.NOT_FOUND);
 
-    /** @param rank rises with each cut that is taken */
-    private record Moment(AsOf asOf, int writes, int rank) {}
+    private record Moment(AsOf asOf, Oracle.Cut cut) {}
 
     private static final class Job {
         final PushJob push;
-        final Moment moment;
-        final Map<Integer, Map<String, Object>> rows = new TreeMap<>();
+        final Oracle.Push data;
         TaskResult written;
         boolean held;
+        /** A version has come that this patch doesn't fit, so it may have been aborted. */
+        boolean misfit;
 
-        Job(PushJob push, Moment moment) {
+        Job(PushJob push, Oracle.Push data) {
             this.push = push;
-            this.moment = moment;
+            this.data = data;
         }
     }
 
@@ -60,11 +61,13 @@ final class UserVersions {
     private final TreeMap<Long, Version> wayBack = new TreeMap<>(told);
 
     private final boolean keepsPrevious;
+    private final boolean patches;
     private Version current = Version.EMPTY;
     private Job canary;
     private long canaryNumber;
     private int ranks;
     private int highestRankServed;
+    private int highestRankOfFullPush;
     private int rowsPushed;
     private boolean inDoubt;
 
@@ -75,6 +78,7 @@ final class UserVersions {
         this.judge = judge;
         this.writes = writes;
         this.done = done;
+        patches = !world.oneIn(3);
         keepsPrevious = spec.getKeep() > 1 && spec.getRetireMs() == 0 && spec.getCheckpointMs() == 0;
     }
 
@@ -113,34 +117,56 @@ final class UserVersions {
     }
 
     private Moment moment(AsOf asOf) {
-        return new Moment(asOf, oracle.writes().size(), ++ranks);
+        return new Moment(asOf, new Oracle.Cut(oracle.writes().size(), ++ranks));
     }
 
     private void begin() {
         Moment moment = cuts.isEmpty() || world.oneIn(2)
                 ? moment(AsOf.NOW)
                 : world.oneIn(2) ? cuts.getLast() : world.pick(cuts);
-        attempt("begin", PushJob.begin(client.tarn(), RandomUser.DATASET, moment.asOf(), 0), isNewest(moment))
-                .ifPresent(push -> write(new Job(push, moment)));
+        boolean patch = patches && !current.equals(Version.EMPTY) && world.oneIn(2);
+        String label = patch || world.oneIn(2) ? current.label() : writes.someLabel();
+        var data =
+                new Oracle.Push((patch ? "patch " : "push ") + rowsPushed, patch, label, moment.cut(), someRows(patch));
+        PushOptions options = (patch ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT).withLabel(label);
+        var begun = PushJob.begin(client.tarn(), RandomUser.DATASET, moment.asOf(), 0, options);
+        attempt(patch ? "patch" : "begin", begun, isNewest(data) && (!patch || canary == null))
+                .ifPresent(push -> write(new Job(push, data)));
     }
 
-    /** Nothing may outdate such a cut, as it is still pinned or its push is running. */
-    private boolean isNewest(Moment moment) {
-        return moment.rank() > highestRankServed;
+    /** Nothing may outdate its cut, as that is still pinned or its push is running. */
+    private boolean isNewest(Oracle.Push data) {
+        return data.cut().rank() > (data.patch() ? highestRankServed : highestRankOfFullPush);
+    }
+
+    private Map<Integer, Map<String, Object>> someRows(boolean patch) {
+        Map<Integer, Map<String, Object>> rows = new TreeMap<>();
+        // No read asks for the last key. It keeps two pushes from having the same rows, which would make them repeats.
+        for (int key = 0; key <= Oracle.KEYS; key++) {
+            if (key == Oracle.KEYS || world.oneIn(patch ? 4 : 2)) {
+                rowsPushed++;
+                rows.put(key, Map.of("required", -(long) rowsPushed, "order", writes.someOrder()));
+            } else if (patch && world.oneIn(4)) {
+                rows.put(key, Map.of("order", writes.someOrder()));
+            }
+        }
+        return rows;
     }
 
     private void write(Job job) {
-        // No read asks for the last key. It keeps two pushes from having the same rows, which would make them repeats.
-        for (int key = 0; key <= Oracle.KEYS; key++) {
-            if (key == Oracle.KEYS || world.oneIn(2)) {
-                job.rows.put(key, Map.of("required", (long) - ++rowsPushed, "order", writes.someOrder()));
-            }
-        }
-        world.scheduler.note(() -> "user: " + versionOf(job) + " has " + job.rows);
+        world.scheduler.note(() -> "user: writes " + job.data);
         DatasetCodec codec = DatasetCodec.of(job.push.dataset());
         TaskWriter writer = job.push.newTask(1 << 20);
-        job.rows.forEach((key, row) ->
-                writer.put(key.toString().getBytes(UTF_8), codec.values().fromJava(row)));
+        job.data.rows().forEach((number, row) -> {
+            byte[] key = number.toString().getBytes(UTF_8);
+            if (row.size() > 1) {
+                writer.put(key, codec.values().fromJava(row));
+            } else if (oracle.ordered()) {
+                writer.delete(key, (long) row.get("order"));
+            } else {
+                writer.delete(key);
+            }
+        });
         attempt("write", writer.finish(), false).ifPresent(written -> {
             job.written = written;
             jobs.add(job);
@@ -149,13 +175,16 @@ final class UserVersions {
 
     private void hold(Job job) {
         var loaded = job.push.commit(List.of(job.written), PushJob.Option.CONFIRM, PushJob.Option.HOLD);
-        job.held = attempt("hold", loaded, isNewest(job.moment)).isPresent();
+        job.held = attempt("hold", loaded, isNewest(job.data) && !job.misfit).isPresent();
         if (!job.held) {
             jobs.remove(job);
         }
     }
 
     private void tryOut(Job job) {
+        if (waitsForCanary(job)) {
+            return;
+        }
         var tried = client.admin()
                 .tryPush(RandomUser.DATASET, idOf(job), world.pick(World.REGIONS), Duration.ofSeconds(60));
         serve("canary", job, tried).ifPresent(number -> {
@@ -166,6 +195,9 @@ final class UserVersions {
     }
 
     private void activate(Job job) {
+        if (waitsForCanary(job)) {
+            return;
+        }
         CompletableFuture<PushResult> served = job.held
                 ? client.admin().releasePush(RandomUser.DATASET, idOf(job)).thenCompose(_ -> job.push.awaitDone())
                 : job.push.commit(List.of(job.written), PushJob.Option.CONFIRM);
@@ -178,12 +210,24 @@ final class UserVersions {
         if (canary != null && canary != job) {
             mayEndCanary();
         }
-        Optional<Long> number = change(what, command, versionOf(job), isNewest(job.moment));
+        Optional<Long> number = change(what, command, versionOf(job), isNewest(job.data) && !job.misfit);
         if (number.isPresent()) {
-            world.scheduler.check(job.moment.writes() >= current.cut(), () -> versionOf(job) + " replaced " + current);
-            highestRankServed = Math.max(highestRankServed, job.moment.rank());
+            world.scheduler.check(current.takes(job.data), () -> job.data + " was served over " + current);
+            int rank = job.data.cut().rank();
+            highestRankServed = Math.max(highestRankServed, rank);
+            highestRankOfFullPush = Math.max(highestRankOfFullPush, job.data.patch() ? 0 : rank);
+            noteMisfits(versionOf(job));
         }
         return number;
+    }
+
+    private void noteMisfits(Version version) {
+        jobs.forEach(job -> job.misfit |= job.data.patch() && !version.takes(job.data));
+    }
+
+    /** Such a command would wait for the trial's end. */
+    private boolean waitsForCanary(Job job) {
+        return job.data.patch() && canary != null && canary != job;
     }
 
     /** Its end gives the old base the next number, unless a newer push takes that. */
@@ -227,6 +271,7 @@ final class UserVersions {
         told.put(number, version);
         current = version;
         canary = null;
+        noteMisfits(version);
         wayBack.tailMap(firstNumberOf(version)).clear();
         wayBack.put(firstNumberOf(version), version);
         writes.putLateWhereAbsent(version);
@@ -268,7 +313,7 @@ final class UserVersions {
     }
 
     private Version versionOf(Job job) {
-        return new Version("push " + Long.toHexString(idOf(job)), job.rows, job.moment.writes(), current);
+        return current.after(job.data);
     }
 
     private static long idOf(Job job) {

@@ -18,6 +18,7 @@ final class UserWrites {
     private final List<SimClient> clients;
     private final Oracle oracle;
     private final Judge judge;
+    private final List<String> labels;
     /** With ids the stream is kept for longer than any schedule lasts, so only schedules without them trim it. */
     private final boolean ids;
 
@@ -28,11 +29,18 @@ final class UserWrites {
         clients = ids ? simulation.traffic.clients() : List.of(world.pick(simulation.traffic.clients()));
         this.oracle = oracle;
         this.judge = judge;
+        labels = world.oneIn(2) ? List.of("", "a", "b") : List.of("");
     }
 
     /** @param calm whether its first outcome is sure to be known */
     void write(boolean calm) {
-        send(draw(ids || calm));
+        Write write = draw(ids || calm);
+        boolean mayBeLabelled = !oracle.ordered() || !write.fields().containsKey("order");
+        send(new Write(write.key(), write.change(), write.fields(), mayBeLabelled ? someLabel() : ""));
+    }
+
+    String someLabel() {
+        return world.pick(labels);
     }
 
     /** Only a late write shows whether an absent key's delete is remembered. */
@@ -95,7 +103,8 @@ final class UserWrites {
             case APPEND ->
                 RecordWrite.append(write.key(), Map.of("list", (List<?>) fields.get("list")), Oracle.KEEP_LAST);
         };
-        List<RecordWrite> batch = List.of(ids ? plain.withId("write " + index) : plain);
+        RecordWrite labelled = write.label().isEmpty() ? plain : plain.withLabel(write.label());
+        List<RecordWrite> batch = List.of(ids ? labelled.withId("write " + index) : labelled);
         world.scheduler.await(RandomUser.PATIENCE_MS, () -> {
             var sent = world.pick(clients).tarn().records(RandomUser.DATASET).writeAsync(batch, session);
             return Optional.ofNullable(world.scheduler
