@@ -89,8 +89,10 @@ final class FileAppender {
             finish();
         } else if (end - cachedFrom >= KEPT_BYTES * 3 / 2) {
             long kept = (end - KEPT_BYTES) & -PIECE_BYTES;
-            Libc.dropPages(path, cachedFrom, kept);
+            long dropped = cachedFrom;
+            // First, or a read would look for those pages, and wait for the disk on a network thread.
             cachedFrom = kept;
+            Libc.dropPages(path, dropped, kept);
         }
     }
 
@@ -102,10 +104,10 @@ final class FileAppender {
 
     /** For a file that is all on the disk. */
     synchronized void finish() {
+        cachedFrom = Long.MAX_VALUE;
         if (isDirect()) {
             Libc.dropPages(path, 0, written);
         }
-        cachedFrom = Long.MAX_VALUE;
     }
 
     /** Does nothing while other files hold all the memory that the process has for this. */
