@@ -262,11 +262,15 @@ final class IndexTable implements AutoCloseable {
     @Override
     public void close() {
         address = 0;
-        Pins.awaitReaders();
+        try {
+            Pins.awaitReaders();
+        } finally {
+            // The collector frees a small table.
+            Reference.reachabilityFence(memory);
+        }
         if (arena != null) {
             arena.close();
         }
-        Reference.reachabilityFence(memory);
     }
 
     private void insert(long hash, long tag, long offsetWord, long placeWord) {

@@ -80,6 +80,11 @@ public final class ReadService implements GetService {
         return meters.p99Micros();
     }
 
+    /** Only right after a flush. */
+    void forgetThisThread() {
+        groups.remove();
+    }
+
     long keysRead() {
         return meters.keysRead();
     }

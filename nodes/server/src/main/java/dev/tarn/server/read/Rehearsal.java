@@ -23,6 +23,7 @@ import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.Replica;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
@@ -36,6 +37,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
@@ -54,7 +56,7 @@ public final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
     private static final int[] BATCH_KEYS = {1, 1, 1, 1, 2, 3, 10, 100};
     private static final int REQUESTS_PER_ROUND = 100;
-    private static final int WRITES_PER_ROUND = 4;
+    private static final int FLUSHES_PER_FRESH_START = 100;
     private static final int BURST = 2;
     private static final int ROUNDS_PER_BACKLOG = 10;
     /** Their replies are more than a socket and its channel hold. */
@@ -136,7 +138,8 @@ public final class Rehearsal {
                 ExecutorService aside =
                         Executors.newSingleThreadExecutor(new DefaultThreadFactory("tarn-rehearsal", true))) {
             data.createIn(stage.dir);
-            GetService reads = stage.wrapping.apply(new ReadService(data.catalog, stage.loop, aside, meters));
+            GetService reads =
+                    stage.wrapping.apply(startingAfresh(new ReadService(data.catalog, stage.loop, aside, meters)));
             RpcServer.Services services =
                     new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null, stage.lender);
             try (RpcServer server = RpcServer.start(
@@ -145,12 +148,31 @@ public final class Rehearsal {
                 String address =
                         HostAndPort.fromParts(stage.host, server.port()).toString();
                 for (int round = 0; goesOn.test(round); round++) {
-                    data.write(WRITES_PER_ROUND);
+                    data.moveOn();
                     read(caller, address, round % ROUNDS_PER_BACKLOG == 1);
                 }
             }
         }
         return meters;
+    }
+
+    /** A real thread's first reads make its buffers grow, so that must not be a branch that was never taken. */
+    private static GetService startingAfresh(ReadService reads) {
+        AtomicInteger flushes = new AtomicInteger();
+        return new GetService() {
+            @Override
+            public void serve(ByteBuf request, Exchange exchange) {
+                reads.serve(request, exchange);
+            }
+
+            @Override
+            public void flush() {
+                reads.flush();
+                if (flushes.incrementAndGet() % FLUSHES_PER_FRESH_START == 0) {
+                    reads.forgetThisThread();
+                }
+            }
+        };
     }
 
     private void read(NettyTransport caller, String address, boolean withBacklog) {

@@ -48,6 +48,8 @@ final class RehearsalData implements Closeable {
     private static final KeyPlacement PLACEMENT = new KeyPlacement(4, 0);
     private static final long CUT = 20;
     private static final int FIRST_WRITES = KEYS / 2;
+    private static final int LATER_WRITES = 4;
+    private static final long MOVE_MS = 3_000;
     private static final int LARGE_VALUE_BYTES = 40_000;
     /** Smaller than the data, so that reads both hit and miss. */
     private static final long CACHE_BYTES = 8 << 20;
@@ -59,6 +61,7 @@ final class RehearsalData implements Closeable {
     private final EntryCache cache = new EntryCache();
     private final Closer stores = Closer.create();
     private final boolean direct;
+    private long clockMs;
 
     /** @param direct whether half of it is read as data that is larger than memory */
     RehearsalData(boolean direct) {
@@ -84,7 +87,14 @@ final class RehearsalData implements Closeable {
                 replicas);
     }
 
-    void write(int writes) {
+    /** What a server's loop would do in a few seconds. */
+    void moveOn() {
+        write(LATER_WRITES);
+        clockMs += MOVE_MS;
+        var _ = catalog.traffic(clockMs);
+    }
+
+    private void write(int writes) {
         for (int i = 0; i < writes; i++) {
             byte[] key = key(random.nextInt(KEYS / 2) * 2);
             StreamStore stream = replicas.get(PLACEMENT.partition(key)).stream();
@@ -102,8 +112,8 @@ final class RehearsalData implements Closeable {
     }
 
     private Replica createReplica(Path dir, int partition) {
-        StreamStore stream = StreamStore.open(dir.resolve("stream"), StreamStore.DEFAULT_SEGMENT_BYTES);
-        stores.register(stream::close);
+        StreamStore stream = openStream(dir.resolve("stream"));
+        StreamStore deltas = partition % 2 == 0 ? null : openStream(dir.resolve("deltas"));
         Base closed = Base.open(dir.resolve("base"));
         try (closed) {
             fill(closed, partition);
@@ -116,10 +126,16 @@ final class RehearsalData implements Closeable {
         }
         Replica replica = new Replica(new ReplicaId(DATASET, partition), stream, _ -> {});
         replica.hold(List.of(
-                new HeldVersion(CLOSED_VERSION, new Layers(stream, null, Layers.Beneath.of(closed, CUT)), CUT),
-                new HeldVersion(VERSION, new Layers(stream, null, Layers.Beneath.of(base, CUT)), CUT)));
+                new HeldVersion(CLOSED_VERSION, new Layers(stream, deltas, Layers.Beneath.of(closed, CUT)), CUT),
+                new HeldVersion(VERSION, new Layers(stream, deltas, Layers.Beneath.of(base, CUT)), CUT)));
         replica.markCaughtUp();
         return replica;
+    }
+
+    private StreamStore openStream(Path dir) {
+        StreamStore stream = StreamStore.open(dir, StreamStore.DEFAULT_SEGMENT_BYTES);
+        stores.register(stream::close);
+        return stream;
     }
 
     private void fill(Base base, int partition) {
