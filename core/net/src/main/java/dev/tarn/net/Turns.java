@@ -18,7 +18,9 @@ public final class Turns {
         }
     };
 
+    @SuppressWarnings("UnnecessaryLambda") // A method reference would be made anew in each turn.
     private final Runnable end = () -> end(System.nanoTime());
+
     private int gets;
     private int lastGets;
     private long startNanos;
