@@ -5,7 +5,8 @@ import dev.tarn.proto.Horizon;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 
-/** Stands in for a session during one read whose answer may yet be discarded. The real session sees nothing until it is accepted. */
+/** Stands in for a session during one read whose answer may yet be discarded. The real session sees nothing until it is accepted. It has no
+ * state of its own, and so overrides every method. */
 final class TentativeSession extends Session {
     private final Session real;
     private final long exactVersion;
@@ -53,6 +54,36 @@ final class TentativeSession extends Session {
     @Override
     public synchronized void offer(Dataset dataset, Horizon usable) {
         real.offer(dataset, usable);
+    }
+
+    @Override
+    public synchronized String token() {
+        return real.token();
+    }
+
+    @Override
+    public synchronized long datasetId() {
+        return real.datasetId();
+    }
+
+    @Override
+    public synchronized long position(int partition) {
+        return real.position(partition);
+    }
+
+    @Override
+    public boolean awaitsHandover() {
+        return real.awaitsHandover();
+    }
+
+    @Override
+    public synchronized void observe(long version, int partition, long position) {
+        real.observe(version, partition, position);
+    }
+
+    @Override
+    public synchronized void bind(Dataset dataset) {
+        real.bind(dataset);
     }
 
     @Override

@@ -166,6 +166,13 @@ class GroupsTest {
                         ? judge(reads.stream().map(CompletableFuture::resultNow).toList(), floor)
                         : floor;
                 done.add(failure == null ? "answer" : "failed read");
+                if (failure == null
+                        && sent.stream()
+                                .anyMatch(options -> sessions.values().stream()
+                                        .noneMatch(real -> real.token()
+                                                .equals(options.session().token())))) {
+                    wrong.add("a read's options gave another token than its session's");
+                }
                 done.add("second read", sent.size() - MEMBERS.size());
                 if (reading) {
                     world.scheduler.after(world.random.nextLong(40), () -> read(client, sessions, version));

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.embedded.EmbeddedOptions;
 import dev.tarn.embedded.EmbeddedReader;
@@ -201,6 +202,7 @@ class PatchesAndGroupsIT {
                     .hasSize(6)
                     .containsOnly(label);
             assertThat(Set.copyOf(results.findValuesAsText("version"))).hasSize(1);
+            assertThat(results.findValuesAsText("session")).doesNotContain(new Session().token());
             seen.add(label);
         }
         return seen;

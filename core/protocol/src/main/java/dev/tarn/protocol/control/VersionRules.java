@@ -1,6 +1,5 @@
 package dev.tarn.protocol.control;
 
-import com.google.common.collect.Iterables;
 import dev.tarn.proto.Activate;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ClusterStateOrBuilder;
@@ -175,7 +174,7 @@ public final class VersionRules {
             }
             Version version = Patches.floor(dataset, served, push.getPatch());
             long top = push.getPatch() && served.getPatchesCount() > 0
-                    ? Iterables.getLast(served.getPatchesList())
+                    ? served.getPatches(served.getPatchesCount() - 1)
                     : served.getPushId();
             boolean beganEarlier = !ids.contains(top) ? !push.getPatch() : ids.indexOf(push.getId()) < ids.indexOf(top);
             boolean onTrial = served.getPatchesList().contains(push.getId());
