@@ -41,6 +41,10 @@ Each was one edit to the product, run from seed 1.
 | Of two writes with equal order, the earlier wins | 1 |
 | Write ids are forgotten after 2 s | 1 |
 | A push drops the ordered deletes | 4 |
+| A full push drops every patch | 5 |
+| A patch stays over a full push with another label | 24 |
+| A checkpoint takes over patches that are later than its cut | 45 |
+| A labelled put is stored as a plain one | 8 |
 | A held push keeps the deletes of a version that has since been replaced | None of 100 at first; then 3 |
 
 The last plant needed three changes, of which the first alone caught nothing: a late put to every absent key after each swap, keys that are seldom written, and a step that holds two pushes before it activates either.
