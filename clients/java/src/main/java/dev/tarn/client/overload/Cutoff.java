@@ -33,7 +33,7 @@ public final class Cutoff {
         this.common = common;
     }
 
-    /** @param prefix a hash of the read's prefix, or 0 if its dataset isn't placed by one */
+    /** The prefix is a hash of the read's prefix, or 0 if its dataset isn't placed by one */
     public int at(long prefix, long nowMs) {
         Belief own = general;
         Belief hot = ofPrefix;
@@ -47,7 +47,7 @@ public final class Cutoff {
         return nowMs < general.untilMs || common.at(nowMs) > 0;
     }
 
-    /** @param tookMs how long the reply took. The next news will take as long */
+    /** A cutoff whose reply took long is remembered for as much longer, since the next news will be late too. */
     public void learn(ServerLoad load, long prefix, long tookMs, long nowMs) {
         if (!load.isBusy() && !common.anyKnown(nowMs)) {
             return;

@@ -102,12 +102,12 @@ final class Read implements Runnable, FlowWindow.Applicant {
         Route latest = reader.router.find(request.dataset());
         if (request.result().isDone()) {
             // Cancelled, or the client is closed.
-            end(nowMs);
+            end();
             dismissFollowers(nowMs);
             return;
         }
         if (latest == null || latest.dataset.getId() != get.route().dataset.getId()) {
-            end(nowMs);
+            end();
             dismissFollowers(nowMs);
             reader.restart(request);
             return;
@@ -197,12 +197,12 @@ final class Read implements Runnable, FlowWindow.Applicant {
     }
 
     private void finish(long nowMs) {
-        end(nowMs);
+        end();
         Answers answers = get.finish(reader.router, nowMs);
         // Each is let go once it has its copy, or the copies of a large value would all be on the heap at once.
         Queue<Read> followers = takeFollowers(nowMs);
         for (Read follower = followers.poll(); follower != null; follower = followers.poll()) {
-            follower.end(nowMs);
+            follower.end();
             try {
                 reader.delivery.deliver(follower.request, get.route(), follower.get.batch, answers.detached());
             } catch (RuntimeException | Error e) {
@@ -213,12 +213,12 @@ final class Read implements Runnable, FlowWindow.Applicant {
     }
 
     private void fail(Throwable failure, long nowMs) {
-        end(nowMs);
+        end();
         dismissFollowers(nowMs);
         request.fail(failure);
     }
 
-    private void end(long nowMs) {
+    private void end() {
         if (ended) {
             return;
         }

@@ -16,7 +16,7 @@ public final class Priority {
 
     private Priority() {}
 
-    /** @param random evenly distributed bits */
+    /** From evenly distributed bits. */
     public static int draw(int random) {
         double share = (Integer.toUnsignedLong(random) + 1.0) / (1L << Integer.SIZE);
         return Math.min(CLOSED - 1, (int) (-Math.log(share) / Math.log(2) * HALVING));

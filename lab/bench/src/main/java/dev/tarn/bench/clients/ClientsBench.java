@@ -1,5 +1,7 @@
 package dev.tarn.bench.clients;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Futures;
@@ -54,7 +56,7 @@ public final class ClientsBench {
         firstRate = 2000 * serverCores;
     }
 
-    /** @param crowds the numbers of clients for the overload */
+    /** The crowds are the numbers of clients for the overload. */
     public static void run(
             Path dir, Layout layout, int serverCores, Set<Part> parts, List<Integer> crowds, Consumer<String> out)
             throws IOException, GeneralSecurityException {
@@ -201,7 +203,7 @@ public final class ClientsBench {
                 .p99Ms();
         print(
                 "Small reads' p99: %.2f ms alone, %.2f beside reads of 5,000 keys (whose p50 is %.1f)",
-                alone, shared, Futures.getUnchecked(beside).p50Ms());
+                alone, shared, requireNonNull(Futures.getUnchecked(beside)).p50Ms());
     }
 
     /** Reads stay unchecked here, since a check costs more than the client does. */
