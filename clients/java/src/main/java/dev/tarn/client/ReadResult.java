@@ -1,9 +1,6 @@
 package dev.tarn.client;
 
-import com.google.common.base.Strings;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Version;
-import dev.tarn.protocol.control.States;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,22 +13,26 @@ import org.jspecify.annotations.Nullable;
  * @param streamLagMs the same for streamed writes alone. It stays small while only the controllers are away, and
  *     nobody can say whether a newer version is current
  * @param dataset the dataset that was read; it has every schema that the values name
+ * @param label the one that the version was pushed with, or null
  */
-public record ReadResult<V>(List<@Nullable V> values, long version, long lagMs, long streamLagMs, Dataset dataset) {
+public record ReadResult<V>(
+        List<@Nullable V> values,
+        long version,
+        long lagMs,
+        long streamLagMs,
+        Dataset dataset,
+        @Nullable String label) {
+
+    public ReadResult(List<@Nullable V> values, long version, long lagMs, long streamLagMs, Dataset dataset) {
+        this(values, version, lagMs, streamLagMs, dataset, null);
+    }
+
     public ReadResult(List<@Nullable V> values, long version, long lagMs, Dataset dataset) {
         this(values, version, lagMs, lagMs, dataset);
     }
 
-    /** The label that the version was pushed with. Null if it has none, and for a held push. */
-    public @Nullable String label() {
-        Version read = dataset.hasCanary() && dataset.getCanary().getNumber() == version
-                ? dataset.getCanary()
-                : States.version(dataset, version).orElse(Version.getDefaultInstance());
-        return Strings.emptyToNull(read.getLabel());
-    }
-
     <T> ReadResult<T> withValues(List<@Nullable T> replacement) {
-        return new ReadResult<>(replacement, version, lagMs, streamLagMs, dataset);
+        return new ReadResult<>(replacement, version, lagMs, streamLagMs, dataset, label);
     }
 
     ValueResult<V> only() {

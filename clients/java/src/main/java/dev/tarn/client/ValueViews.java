@@ -79,7 +79,13 @@ public final class ValueViews implements AutoCloseable {
             answers.arrays[key] = value;
             answers.lengths[key] = value == null ? 0 : value.length;
         }
+        answers.label = result.label();
         return new ValueViews(answers, null, Coding.PLAIN, result.lagMs(), result.streamLagMs(), result.dataset());
+    }
+
+    /** As {@link ReadResult#label}. */
+    public @Nullable String label() {
+        return answers.label;
     }
 
     /** The number of keys that were asked for. */
@@ -166,7 +172,7 @@ public final class ValueViews implements AutoCloseable {
         List<byte @Nullable []> values = frames == null
                 ? Collections.unmodifiableList(Arrays.asList(copies))
                 : new LazyValues<>(copies.length, decoder(copies, frames, order, coding));
-        return new ReadResult<>(values, version(), lagMs, streamLagMs, dataset);
+        return new ReadResult<>(values, version(), lagMs, streamLagMs, dataset, label());
     }
 
     /** Static, so that it doesn't keep the replies' bodies on the heap. */

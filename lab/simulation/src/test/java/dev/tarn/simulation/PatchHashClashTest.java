@@ -50,6 +50,7 @@ class PatchHashClashTest {
             push(PushOptions.DEFAULT.asPatch(), keys[1], 2);
             write(keys[0], after);
             var rows = await(user.tarn().records(NAME).getAllAsync(List.of(keys[0], keys[1]), ReadOptions.in(session)));
+            assertThat(rows.label()).isNull();
             assertThat(rows.values())
                     .map(row -> row == null ? null : row.get("required"))
                     .containsExactly(expected, 2L);

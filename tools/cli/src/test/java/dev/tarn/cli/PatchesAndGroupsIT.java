@@ -147,6 +147,11 @@ class PatchesAndGroupsIT {
         cluster.tarn("export", "guarded", backup);
         cluster.tarn("push", "guarded", backup);
         assertThat(cluster.tarn("get", "guarded", "1").path("label").asText()).isEqualTo("m");
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east");
+                EmbeddedReader reader =
+                        EmbeddedReader.open(client, EmbeddedOptions.of("guarded", dir.resolve("embedded")), PATIENCE)) {
+            assertThat(reader.records().getAll(List.of(1)).label()).isEqualTo("m");
+        }
     }
 
     @Test

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Answers {
     public final long version;
+    /** Null if no reply has given one. */
+    public @Nullable String label;
+
     /** Null for an absent key. */
     public final byte[] @Nullable [] arrays;
 

@@ -194,6 +194,9 @@ final class BatchGet {
                             + " doesn't have: its token is forged, or the log has lost data. Start a new session");
         }
         origin.judgeReplica(part, reply, nowMs);
+        if (reply.label() != null) {
+            route.versions.noteLabel(origin.version(), reply.label());
+        }
         version.onReply(route, reply, part.replica.remote(), origin == read, deadlineMs - nowMs, nowMs);
         followVersion(nowMs);
         if (origin == read && Part.isStale(reply) && mayFindFresher(part, nowMs)) {

@@ -70,6 +70,7 @@ public final class Delivery {
             if (session != null && route.dataset.hasHorizon()) {
                 session.offer(route.dataset, route.horizons.usable(route.dataset.getHorizon(), loop.nowMs()));
             }
+            answers.label = route.versions.labelOf(answers.version);
             // A server decodes what it makes a view of.
             int compressed = request.view() == null ? answers.firstCompressed() : -1;
             if (compressed < 0) {
@@ -123,11 +124,10 @@ public final class Delivery {
                 () -> complete(request, showing(ours.apply(control.state()), named), batch, answers, base.coding()));
     }
 
-    /** A version that the state lacks may have shown a schema, or have another label. */
+    /** A version that the state lacks may have shown a schema. */
     private static boolean canRead(Dataset dataset, int schemas, long version) {
         return schemas <= dataset.getSchemasCount()
-                && ((dataset.getUnshownSchemasCount() == 0
-                                && States.currentVersion(dataset).getLabel().isEmpty())
+                && (dataset.getUnshownSchemasCount() == 0
                         || version <= States.newestVersion(dataset).getNumber());
     }
 

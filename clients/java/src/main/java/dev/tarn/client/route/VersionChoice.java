@@ -1,6 +1,9 @@
 package dev.tarn.client.route;
 
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The version of a dataset that a client's reads ask for. Servers hear of a new one some milliseconds apart, and at a high
@@ -25,6 +28,11 @@ public final class VersionChoice {
     private static final double SPREAD_FROM_BYTES_PER_MS = 10_000;
     private static final double FULL_SPREAD_BYTES_PER_MS = 40_000;
     private static final long RATE_MS = 250;
+
+    private static final int LABELS_KEPT = 64;
+
+    /** As replies gave them. The control state may lack a version that is read. */
+    private final ConcurrentNavigableMap<Long, String> labels = new ConcurrentSkipListMap<>();
 
     private final SplittableRandom random;
 
@@ -76,6 +84,16 @@ public final class VersionChoice {
 
     public boolean isPutOff(long version) {
         return version > named && named < newest;
+    }
+
+    public void noteLabel(long version, String label) {
+        if (labels.putIfAbsent(version, label) == null && labels.size() > LABELS_KEPT) {
+            labels.headMap(version).pollFirstEntry();
+        }
+    }
+
+    public @Nullable String labelOf(long version) {
+        return labels.isEmpty() ? null : labels.get(version);
     }
 
     public long newest() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param positions the position that a replica needs to show this answer or a later one; 0 if the base gave it
  * @param pool where the body came from
  * @param trial set if the answer depends on where the caller is. Use {@link #seenFrom} then
+ * @param label that of the version which was read
  */
 public record GetReply(
         long currentVersion,
@@ -26,7 +27,8 @@ public record GetReply(
         long[] positions,
         ArrayPool pool,
         @Nullable Trial trial,
-        ServerLoad load) {
+        ServerLoad load,
+        @Nullable String label) {
 
     /** Reported when a server has no bound on its lag. */
     public static final long UNKNOWN_LAG_MS = Integer.MAX_VALUE;
@@ -80,7 +82,8 @@ public record GetReply(
                 positions,
                 ArrayPool.NONE,
                 null,
-                ServerLoad.IDLE);
+                ServerLoad.IDLE,
+                null);
     }
 
     /** The same answer, with the current version and the lag that hold for a caller in this region. */
@@ -91,7 +94,8 @@ public record GetReply(
         boolean tries = trial.region().equals(region);
         long current = tries ? Math.max(currentVersion, trial.version()) : currentVersion;
         long lag = tries ? lagMs : trial.lagElsewhereMs();
-        return new GetReply(current, lag, streamLagMs, outcomes, body, starts, lengths, positions, pool, null, load);
+        return new GetReply(
+                current, lag, streamLagMs, outcomes, body, starts, lengths, positions, pool, null, load, label);
     }
 
     /** A copy of each value that was FOUND, and null for the other keys. */

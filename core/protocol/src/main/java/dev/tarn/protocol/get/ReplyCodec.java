@@ -5,6 +5,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.nio.BufferUnderflowException;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * The wire form of a {@link GetReply}, big-endian:
  *
  * <pre>
- * reply  = currentVersion:8 lagMs:4 count:4 entryBytes:4 entry* answer* [streamLagMs:4 [load] [trial]]
+ * reply  = currentVersion:8 lagMs:4 count:4 entryBytes:4 entry* answer* [streamLagMs:4 [load] [label] [trial]]
  * answer = head:4 [position:8] value           head is length * 16, plus 8 if a position follows, plus the outcome
  * load   = cutoff:2 ofPrefix:1 queueMicros:4 diskMicros:4 workMicros:4    if the top bit of streamLagMs is set
+ * label  = 255:1 length:1 text                 if the version has one, and the request a priority
  * trial  = version:8 lagElsewhereMs:4 length:4 region
  * </pre>
  *
@@ -33,6 +35,7 @@ public final class ReplyCodec {
     static final int HAS_POSITION = 8;
     static final int LENGTH_SHIFT = 4;
     static final int HAS_LOAD = Integer.MIN_VALUE;
+    static final byte LABEL_MARK = -1;
 
     private ReplyCodec() {}
 
@@ -53,6 +56,13 @@ public final class ReplyCodec {
     }
 
     /** After the trailer. */
+    public static void writeLabel(ByteBuf out, String label) {
+        out.writeByte(LABEL_MARK)
+                .writeByte(ByteBufUtil.utf8Bytes(label))
+                .writeCharSequence(label, StandardCharsets.UTF_8);
+    }
+
+    /** Last of all. */
     public static void writeTrial(ByteBuf out, GetReply.Trial trial) {
         byte[] region = trial.region().getBytes(StandardCharsets.UTF_8);
         out.writeLong(trial.version()).writeInt((int) Math.min(trial.lagElsewhereMs(), GetReply.UNKNOWN_LAG_MS));

@@ -70,6 +70,7 @@ final class ReplyReader {
         ServerLoad load = (streamLagMs & ReplyCodec.HAS_LOAD) == 0
                 ? ServerLoad.IDLE
                 : new ServerLoad(in.getShort(), in.get() != 0, in.getInt(), in.getInt(), in.getInt());
+        String label = in.hasRemaining() && in.get(in.position()) == ReplyCodec.LABEL_MARK ? readLabel() : null;
         GetReply.Trial trial = in.hasRemaining() ? readTrial() : null;
         return new GetReply(
                 currentVersion,
@@ -82,7 +83,14 @@ final class ReplyReader {
                 positions,
                 pool,
                 trial,
-                load);
+                load,
+                label);
+    }
+
+    private String readLabel() {
+        byte[] text = new byte[in.getShort() & 0xFF];
+        in.get(text);
+        return new String(text, StandardCharsets.UTF_8);
     }
 
     private GetReply.Trial readTrial() {

@@ -11,6 +11,7 @@ import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.GetService.Exchange;
+import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
@@ -60,6 +61,7 @@ final class BatchRead {
     private int first;
     private int end;
     private int replyBytes;
+    private String label = "";
     private long controlFreshAsOfMs;
     private long streamFreshAsOfMs;
     /** Of the control state, and of the replicas that lack what the request asks for. */
@@ -134,6 +136,7 @@ final class BatchRead {
             slots[key] = admit(key, nowMs);
         }
         end = lookups.count();
+        label = partitions.label();
     }
 
     private int admit(int key, long nowMs) {
@@ -249,6 +252,9 @@ final class BatchRead {
                     out,
                     first == end ? lagMs(nowMs) : Math.max(0, nowMs + 1 - streamFreshAsOfMs),
                     load == null ? null : load.worked());
+            if (!label.isEmpty() && request.priority() != Priority.NONE) {
+                ReplyCodec.writeLabel(out, label);
+            }
             long lagMs = lagMs(nowMs);
             CanaryAbroad canary = callersPossibleCanary();
             if (canary != null) {

@@ -67,6 +67,11 @@ final class PartitionReads {
         return false;
     }
 
+    /** Of the version that is read. Empty if it has none, or no replica has been found. */
+    String label() {
+        return held.isEmpty() ? "" : held.getFirst().version.label();
+    }
+
     Outcome refusal() {
         return refusal;
     }

@@ -14,6 +14,7 @@ public final class HeldVersion {
     private final long number;
     private final Layers layers;
     private final long minPosition;
+    private final String label;
 
     /** Newest first, each as a version of the keys that it names. */
     private final HeldVersion[] patches;
@@ -26,6 +27,7 @@ public final class HeldVersion {
         this.number = number;
         this.layers = layers;
         this.minPosition = minPosition;
+        label = layers.beneath().label();
         patches = layers.patches().stream()
                 .map(patch -> new HeldVersion(number, patch, minPosition))
                 .toArray(HeldVersion[]::new);
@@ -36,6 +38,10 @@ public final class HeldVersion {
 
     public long number() {
         return number;
+    }
+
+    public String label() {
+        return label;
     }
 
     public Layers layers() {
