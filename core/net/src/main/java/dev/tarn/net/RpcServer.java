@@ -63,8 +63,7 @@ public final class RpcServer implements AutoCloseable {
             ClusterConfig cluster, String listen, int port, Services services, int threads, Capacity capacity) {
         Tls tls = Tls.of(cluster);
         boolean answersGets = !services.gets().equals(NO_GETS);
-        EventLoopGroup eventLoops =
-                Sockets.eventLoops("tarn-listener", threads, answersGets ? ThreadRank.READS : ThreadRank.INHERITED);
+        EventLoopGroup eventLoops = new ListenerLoops(threads, answersGets ? ThreadRank.READS : ThreadRank.INHERITED);
         CallLoops callLoops = answersGets ? new CallLoops(Math.max(1, threads / READ_THREADS_PER_CALL_THREAD)) : null;
         ChannelFuture bound = Sockets.listener(eventLoops)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)

@@ -154,6 +154,11 @@ final class ServedConnection extends Frames.Reader {
     }
 
     @Override
+    public void channelUnregistered(ChannelHandlerContext context) {
+        ListenerLoops.left(context.channel());
+    }
+
+    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         boolean writable = context.channel().isWritable();
         context.channel().config().setAutoRead(writable);

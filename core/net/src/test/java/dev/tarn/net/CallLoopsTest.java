@@ -14,7 +14,9 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Transport;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 /** Every answer here names the thread that took the request. */
 class CallLoopsTest {
     private static final ClusterConfig CLUSTER = new ClusterConfig("one", List.of());
+    private static final int LISTENERS = 4;
     private static final long TIMEOUT_MS = 60_000;
     private static final Call FEED =
             Call.newBuilder().setFetchStream(FetchStream.newBuilder()).build();
@@ -43,7 +46,9 @@ class CallLoopsTest {
                     },
                     (request, exchange) -> exchange.fail(new TarnException(
                             ErrorCode.NOT_FOUND, Thread.currentThread().getName())),
-                    id -> null));
+                    id -> null),
+            LISTENERS,
+            Capacity.forThisProcess(2));
     private final NettyTransport transport = new NettyTransport(CLUSTER, 1);
     private final String address = "127.0.0.1:" + server.port();
 
@@ -68,6 +73,21 @@ class CallLoopsTest {
         for (int connection = 0; connection < 100; connection++) {
             assertThat(threadAfterABurstOf(FEED)).startsWith("tarn-serve-live");
         }
+    }
+
+    @Test
+    void clientsThatEachCallBeforeTheyReadAreSpreadOverAllReadThreads() {
+        GetRequest get = new GetRequest(1, 1, new byte[][] {{1}}, new long[1], 0, null);
+        Set<String> threads = new HashSet<>();
+        for (int client = 0; client < LISTENERS; client++) {
+            threadAfterABurstOf(FEED);
+            threads.add(transport
+                    .sibling()
+                    .get(address, get, TIMEOUT_MS)
+                    .handle((reply, failure) -> failure.getMessage())
+                    .join());
+        }
+        assertThat(threads).hasSize(LISTENERS);
     }
 
     private String threadAfterABurstOf(Call call) {

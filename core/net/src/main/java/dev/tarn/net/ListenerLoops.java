@@ -1,0 +1,53 @@
+package dev.tarn.net;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tarn.protocol.runtime.ThreadRank;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.EventExecutor;
+
+/**
+ * Gives each new connection to the loop that has the fewest. Taking turns would not do: a client opens one connection for
+ * calls and then one for gets, so every second loop would get all the reads.
+ */
+final class ListenerLoops extends MultiThreadIoEventLoopGroup {
+    private static final AttributeKey<Runnable> UNCOUNT = AttributeKey.valueOf(ListenerLoops.class, "uncount");
+
+    private final Multiset<EventExecutor> connections = ConcurrentHashMultiset.create();
+
+    ListenerLoops(int threads, ThreadRank rank) {
+        super(threads, rank.of(new DaemonThreads("tarn-listener")), Sockets.ioHandlers());
+    }
+
+    /** For a connection that has closed, or has moved to one of the {@link CallLoops}. */
+    static void left(Channel channel) {
+        Runnable uncount = channel.attr(UNCOUNT).getAndSet(null);
+        if (uncount != null) {
+            uncount.run();
+        }
+    }
+
+    @Override
+    public ChannelFuture register(Channel channel) {
+        EventLoop loop = emptiest();
+        if (channel.parent() != null) {
+            connections.add(loop);
+            channel.attr(UNCOUNT).set(() -> connections.remove(loop));
+        }
+        return loop.register(channel);
+    }
+
+    private EventLoop emptiest() {
+        EventLoop best = next();
+        for (EventExecutor loop : this) {
+            if (connections.count(loop) < connections.count(best)) {
+                best = (EventLoop) loop;
+            }
+        }
+        return best;
+    }
+}
