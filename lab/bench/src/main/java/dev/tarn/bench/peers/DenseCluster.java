@@ -19,13 +19,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
-/** One region: the measured server on the disk, and in memory a log node, a controller and a server to rebuild. */
+/** One region: the measured server on the disk, and in memory a log node, a controller and two servers to rebuild. */
 final class DenseCluster implements AutoCloseable {
     static final String REGION = Layout.REGIONS.getFirst();
 
     private static final String SERVER = REGION + "-server-1";
-    private static final String PEER = REGION + "-server-2";
-    private static final Set<String> NODES = Set.of(SERVER, PEER, REGION + "-log-1", REGION + "-controller-1");
+    private static final List<String> PEERS = List.of(REGION + "-server-2", REGION + "-server-3");
+    private static final Set<String> NODES = Set.of(SERVER, REGION + "-log-1", REGION + "-controller-1");
     private static final Duration START = Duration.ofMinutes(5);
 
     private final Path onDisk;
@@ -37,11 +37,11 @@ final class DenseCluster implements AutoCloseable {
         inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "tarn-dense-");
         cluster = LocalCluster.create(
                 onDisk,
-                Layout.onFreePorts(2),
+                Layout.onFreePorts(3),
                 full -> new ClusterConfig(
                         full.id(),
                         full.nodes().stream()
-                                .filter(node -> NODES.contains(node.name()))
+                                .filter(node -> NODES.contains(node.name()) || PEERS.contains(node.name()))
                                 .toList()));
         cluster.tieToThisProcess();
         for (LocalNode other : cluster.nodes(node -> !node.name().equals(SERVER))) {
@@ -69,20 +69,20 @@ final class DenseCluster implements AutoCloseable {
     }
 
     /** Doesn't wait for it. */
-    void launch(LocalNode node) {
-        cluster.start(List.of(node), Duration.ZERO);
+    void launch(List<LocalNode> nodes) {
+        cluster.start(nodes, Duration.ZERO);
     }
 
-    void kill(LocalNode node) {
-        cluster.kill(List.of(node));
+    void kill(List<LocalNode> nodes) {
+        cluster.kill(nodes);
     }
 
     LocalNode server() {
         return cluster.node(SERVER);
     }
 
-    LocalNode peer() {
-        return cluster.node(PEER);
+    List<LocalNode> peers() {
+        return PEERS.stream().map(cluster::node).toList();
     }
 
     Path dirOf(LocalNode node) {

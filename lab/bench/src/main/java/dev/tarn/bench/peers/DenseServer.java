@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ final class DenseServer {
     private static final int PARTITIONS = 12;
     private static final int SWAP_SECONDS = 10;
     private static final int RETIRE_SECONDS = 15;
+    private static final int REBUILD_SECONDS = 30;
     private static final int INDEX_BYTES_PER_KEY = 32;
 
     private final DenseCluster cluster;
@@ -121,15 +123,17 @@ final class DenseServer {
         DoubleSupplier pauses = growthOf("jvm_gc_pause_seconds_count");
         DoubleSupplier pauseSeconds = growthOf("jvm_gc_pause_seconds_sum");
         DoubleSupplier garbage = growthOf("jvm_gc_memory_allocated_bytes_total");
+        double stolenBefore = Linux.stolenSeconds(Cores.allowed());
         return run.get()
                 .noting(String.format(
                         Locale.ROOT,
-                        "Cache %,.0f MB, %.0f%% from disk; %.1f GB of garbage, %.0f pauses of %.0f ms in all.",
+                        "Cache %,.0f MB, %.0f%% from disk; %.1f GB of garbage, %.0f pauses of %.0f ms in all; %.1f s stolen.",
                         Meters.sum(server, "tarn_server_cache_bytes") / 1e6,
                         100 * cold.getAsDouble() / read.getAsDouble(),
                         garbage.getAsDouble() / 1e9,
                         pauses.getAsDouble(),
-                        1000 * pauseSeconds.getAsDouble()));
+                        1000 * pauseSeconds.getAsDouble(),
+                        Linux.stolenSeconds(Cores.allowed()) - stolenBefore));
     }
 
     private DoubleSupplier growthOf(String metric) {
@@ -174,9 +178,9 @@ final class DenseServer {
 
     /** The reads start as soon as it is ready, on an empty cache. It can serve sooner, but warms up first. */
     private DenseStep afterCrash(String name, String note) {
-        cluster.kill(server);
+        cluster.kill(List.of(server));
         Stopwatch watch = Stopwatch.createStarted();
-        cluster.launch(server);
+        cluster.launch(List.of(server));
         String serving =
                 Poll.until(Duration.ofMinutes(5), this::allReplicasServe) ? "Serving after " + watch : "Not serving";
         cluster.awaitReady(List.of(server));
@@ -204,26 +208,41 @@ final class DenseServer {
         return step("peak", (int) best.worst().keysPerSecond(), Load.WINDOW_SECONDS, () -> "");
     }
 
-    /** A second server starts during the reads, and copies every replica. It takes its share of them once it has. */
+    /**
+     * Two more servers start during the reads, and copy every replica. The log has a turn for one of them, so the other
+     * copies from this server. They take a share of the reads once they can.
+     */
     private DenseStep rebuild() {
-        Supplier<Double> copied = () -> Meters.sum(cluster.peer(), "tarn_server_disk_used_bytes");
-        DenseStep step = step("rebuild", shape.rebuildKeysPerSecond(), 40, () -> {
-            cluster.launch(cluster.peer());
-            Poll.until(Duration.ofSeconds(20), () -> cluster.peer().metrics().isPresent() && copied.get() > 0);
-            double bytes = -copied.get();
+        DenseStep step = step("rebuild", shape.rebuildKeysPerSecond(), REBUILD_SECONDS, () -> {
             Stopwatch watch = Stopwatch.createStarted();
-            double whole = Meters.sum(server, "tarn_server_disk_used_bytes");
-            Poll.until(Duration.ofSeconds(25), () -> copied.get() > 0.9 * whole);
-            bytes += copied.get();
+            cluster.launch(cluster.peers());
+            Flow fromLog = new Flow();
+            Flow fromPeers = new Flow();
+            Poll.until(
+                    Duration.ofSeconds(20),
+                    () -> cluster.peers().stream()
+                            .allMatch(peer -> peer.metrics().isPresent()));
+            while (watch.elapsed().toSeconds() < REBUILD_SECONDS - 2) {
+                fromLog.sample(ofPeers("tarn_server_base_bytes_total", "source=\"log_turn\""));
+                fromPeers.sample(ofPeers("tarn_server_base_bytes_total", "source=\"peer\"")
+                        + ofPeers("tarn_server_stream_bytes_total"));
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+            }
             return String.format(
                     Locale.ROOT,
-                    "Copied %,.0f MB/s for %s; the copy answered %,.0f keys",
-                    bytes / 1000 / (double) watch.elapsed().toMillis(),
-                    watch,
-                    Meters.sum(cluster.peer(), "tarn_read_keys_total"));
+                    "MB/s each 2 s from the log %s, from servers %s; the copies answered %,.0f keys",
+                    fromLog,
+                    fromPeers,
+                    ofPeers("tarn_read_keys_total"));
         });
-        cluster.kill(cluster.peer());
+        cluster.kill(cluster.peers());
         return step;
+    }
+
+    private double ofPeers(String metric, String... labels) {
+        return cluster.peers().stream()
+                .mapToDouble(peer -> Meters.sum(peer, metric, labels))
+                .sum();
     }
 
     private DenseStep manyKeys(int count) {
@@ -262,5 +281,27 @@ final class DenseServer {
         saved.forEach(TarnClient::await);
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
         Poll.until(Duration.ofMinutes(5), () -> Meters.sum(server, "tarn_server_lag_ms") < 2_000);
+    }
+
+    /** The megabytes a second between the samples of a counter. */
+    private static final class Flow {
+        private final StringJoiner rates = new StringJoiner("/");
+        private final Stopwatch sinceLast = Stopwatch.createUnstarted();
+        private double lastBytes;
+
+        void sample(double bytes) {
+            if (sinceLast.isRunning()) {
+                rates.add(Long.toString(Math.round((bytes - lastBytes)
+                        * 1000
+                        / (double) sinceLast.elapsed().toNanos())));
+            }
+            lastBytes = bytes;
+            sinceLast.reset().start();
+        }
+
+        @Override
+        public String toString() {
+            return rates.toString();
+        }
     }
 }

@@ -87,7 +87,7 @@ public record DenseStep(
     String line() {
         return String.format(
                 Locale.ROOT,
-                "%s %,d keys/s, %,d ns a key; p50 %.2f, p99 %s ms, sent %.1f late, lag %d; %d failed, %d wrong%s. %s",
+                "%s %,d keys/s, %,d ns a key; p50 %.2f, p99 %s ms, sent %.1f late, lag %d, save p99 %.0f; %d failed, %d wrong%s. %s",
                 name,
                 keysPerSecond(),
                 mean(WindowReport::serverNanosPerKey),
@@ -97,6 +97,7 @@ public record DenseStep(
                         .collect(Collectors.joining("/")),
                 windows.stream().mapToDouble(WindowReport::lateP99Ms).max().orElse(0),
                 windows.stream().mapToLong(WindowReport::maxLagMs).max().orElse(0),
+                windows.stream().mapToDouble(WindowReport::saveP99Ms).max().orElse(0),
                 windows.stream()
                         .mapToLong(one -> one.failedReads() + one.failedWrites())
                         .sum(),

@@ -12,8 +12,8 @@ final class Meters {
 
     private Meters() {}
 
-    /** Over all of a metric's labels. */
-    static double sum(LocalNode node, String name) {
+    /** Over a metric's series that have these labels. */
+    static double sum(LocalNode node, String name, String... labels) {
         // A node on a crowded core may miss the probe's short timeout.
         return Stream.generate(node::metrics)
                 .limit(TRIES)
@@ -21,7 +21,7 @@ final class Meters {
                 .findFirst()
                 .orElseThrow(() -> new TarnException(ErrorCode.UNAVAILABLE, node.name() + " gives no metrics"))
                 .lines()
-                .filter(line -> line.startsWith(name))
+                .filter(line -> line.startsWith(name) && Stream.of(labels).allMatch(line::contains))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                 .sum();
     }
