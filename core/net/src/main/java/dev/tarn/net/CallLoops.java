@@ -31,7 +31,9 @@ final class CallLoops implements AutoCloseable {
         /** Until then only the accepting thread may write, as others would not know to which thread to hand their bytes. */
         final CompletableFuture<Void> done = new CompletableFuture<>();
 
-        private final @Nullable CallLoops loops;
+        /** Null once the connection's place is decided. */
+        private @Nullable CallLoops loops;
+
         private @Nullable EventLoopGroup target;
 
         /** @param loops null on a node that answers no gets, where every connection stays */
@@ -43,14 +45,15 @@ final class CallLoops implements AutoCloseable {
         }
 
         void onGet() {
-            if (!done.isDone()) {
+            if (loops != null) {
+                loops = null;
                 target = null;
                 done.complete(null);
             }
         }
 
         void onCall(Call call) {
-            if (loops != null && !done.isDone()) {
+            if (loops != null) {
                 target = call.hasFetchBase() || call.getFetchStream().getRebuild() ? loops.bulk : loops.live;
             }
         }
@@ -60,6 +63,7 @@ final class CallLoops implements AutoCloseable {
             EventLoopGroup group = target;
             target = null;
             if (group != null) {
+                loops = null;
                 channel.deregister()
                         .addListener(left -> group.register(channel).addListener(arrived -> {
                             // The new thread doesn't know that the old one was waiting for room in the socket.

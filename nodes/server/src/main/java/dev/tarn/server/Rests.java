@@ -44,7 +44,7 @@ final class Rests {
         FastThreadLocal<Rests> ofThread = new FastThreadLocal<>() {
             @Override
             protected Rests initialValue() {
-                return new Rests(threads, System.nanoTime());
+                return new Rests(threads, Turns.ofThisThread().nowNanos());
             }
         };
         return new GetService() {

@@ -19,6 +19,7 @@ import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.Replica;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -36,7 +37,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -136,7 +136,7 @@ public final class Rehearsal {
         MeterRegistry meters = new SimpleMeterRegistry();
         try (RehearsalData data = new RehearsalData(direct);
                 ExecutorService aside =
-                        Executors.newSingleThreadExecutor(new DefaultThreadFactory("tarn-rehearsal", true))) {
+                        ThreadRank.INHERITED.pool(1, new DefaultThreadFactory("tarn-rehearsal", true))) {
             data.createIn(stage.dir);
             GetService reads =
                     stage.wrapping.apply(startingAfresh(new ReadService(data.catalog, stage.loop, aside, meters)));
