@@ -192,12 +192,13 @@ def test_late_copies_of_definitions_and_deletions_change_nothing(gateway: str, m
         assert late() == [412, 404, 412]
 
 
+def run(*arguments: str, rows: str = "") -> Any:
+    command = [os.environ["TARN_COMMAND"], "--json", *arguments]
+    return json.loads(subprocess.run(command, input=rows, text=True, stdout=subprocess.PIPE, check=True).stdout)
+
+
 def test_a_held_push_is_read_by_its_id_and_a_canary_in_its_region(client: tarn.Client, create: Create) -> None:
     name = create(id="long", v={"type": "array", "items": "float"})
-
-    def run(*arguments: str, rows: str = "") -> Any:
-        command = [os.environ["TARN_COMMAND"], "--json", *arguments]
-        return json.loads(subprocess.run(command, input=rows, text=True, stdout=subprocess.PIPE, check=True).stdout)
 
     rows = client.records(name)
     run("push", name, "-", rows='{"id": 1, "v": [1]}')
@@ -232,3 +233,19 @@ def test_a_held_push_is_read_by_its_id_and_a_canary_in_its_region(client: tarn.C
     with pytest.raises(tarn.TarnError, match="is at version"):
         rows.rollback(if_version=second)
     assert rows.get(1).value == {"v": [1]}
+
+
+def test_a_group_changes_its_model_in_one_step(client: tarn.Client) -> None:
+    names = ["python-left", "python-right"]
+    for name in names:
+        run("dataset", "create", name, "--key=id", "--partitions=1")
+    first = run("group", "create", "python-towers", *names)["version"]
+    for name in names:
+        run("push", name, "-", "--hold", "--label=m1", rows='{"id": 1, "v": 1}')
+    left, right = (client.records(name).session() for name in names)
+
+    assert client.activate_group("python-towers", if_version=first, label="m1") == first + 1
+    left.write([tarn.Put(1, {"v": 2}, label="m1"), tarn.Put(1, {"v": 3}, label="m2")])
+    batches = client.get_many([(left, [1], None), (right, [1], None)])
+    assert [(batch.values, batch.label) for batch in batches] == [([{"v": 2}], "m1"), ([{"v": 1}], "m1")]
+    assert client.rollback_group("python-towers", if_version=first + 1) == first + 2

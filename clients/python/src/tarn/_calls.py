@@ -46,6 +46,7 @@ class Call(Generic[T]):
     parse: Callable[[Document], T]
     read_arrow: Callable[[bytes], list[Document]] | None = None
     revision: str | None = None
+    collection: str = "datasets"
 
     @property
     def needs_revision(self) -> bool:
@@ -85,7 +86,9 @@ class Request:
         if first.action == "datasets":
             return "/v1/datasets"
         action = "" if first.action in _ON_THE_DATASET else f"/{first.action}"
-        return "/v1/get" if len(self.calls) > 1 else f"/v1/datasets/{quote(first.dataset, safe='')}{action}"
+        if len(self.calls) > 1:
+            return "/v1/get"
+        return f"/v1/{first.collection}/{quote(first.dataset, safe='')}{action}"
 
     def _content(self) -> bytes:
         bodies = [

@@ -11,7 +11,7 @@ import httpx
 
 from ._calls import Calls, Document, raw_calls, record_calls
 from ._credentials import Credentials
-from ._datasets import AsyncDataset, Dataset, Exchange, Read, gets, list_datasets
+from ._datasets import AsyncDataset, Dataset, Exchange, Read, change_group, gets, list_datasets
 from ._gateways import Gateways
 from ._http import Address, AsyncConnections, Connections, Message, Response
 from ._httpx import AsyncHttpxConnections, HttpxConnections, source
@@ -52,6 +52,18 @@ class Client:
     def raw(self, name: str) -> Dataset[bytes]:
         """A dataset of opaque bytes."""
         return Dataset(self, raw_calls(name))
+
+    def activate_group(
+        self, group: str, *, if_version: int, label: str | None = None, canary: str | None = None
+    ) -> int:
+        """Serves the held pushes of a group's datasets in one version, and returns its number."""
+        calls = change_group(group, "activate", if_version=if_version, label=label, canary=canary)
+        return int(self._run(calls)[0])
+
+    def rollback_group(self, group: str, *, if_version: int, to: int | None = None) -> int:
+        """Serves a group's previous version, or a kept one, under a new number."""
+        calls = change_group(group, "rollback", if_version=if_version, to=to)
+        return int(self._run(calls)[0])
 
     def datasets(self) -> list[Document]:
         """The datasets that this user may read, each with its `name`, `version` and settings."""
@@ -120,6 +132,16 @@ class AsyncClient:
 
     def raw(self, name: str) -> AsyncDataset[bytes]:
         return AsyncDataset(self, raw_calls(name))
+
+    async def activate_group(
+        self, group: str, *, if_version: int, label: str | None = None, canary: str | None = None
+    ) -> int:
+        calls = change_group(group, "activate", if_version=if_version, label=label, canary=canary)
+        return int((await self._run(calls))[0])
+
+    async def rollback_group(self, group: str, *, if_version: int, to: int | None = None) -> int:
+        calls = change_group(group, "rollback", if_version=if_version, to=to)
+        return int((await self._run(calls))[0])
 
     async def datasets(self) -> list[Document]:
         return list((await self._run(list_datasets()))[0])

@@ -76,6 +76,10 @@ def gets(reads: Iterable[Read[D]], make: Callable[..., Call[Any]]) -> Exchange[D
     return Exchange(parts)
 
 
+def change_group(group: str, action: str, **body: Any) -> Exchange[Any]:
+    return Exchange([(None, Call(group, action, body, lambda reply: reply["version"], collection="groups"))])
+
+
 def list_datasets() -> Exchange[Any]:
     return Exchange([(None, Call("", "datasets", {}, lambda reply: reply["datasets"]))])
 

@@ -125,7 +125,7 @@ final class ChangeFeed implements Runnable {
     }
 
     private static Expiries pastExpired(Layers layers, long ttlMs) {
-        Expiries expiries = new Expiries(layers.cut(), ttlMs);
+        Expiries expiries = new Expiries(layers.lowestCut(), ttlMs);
         while (!expiries.peek(layers.stream()).isEmpty()) {
             expiries.drop();
         }

@@ -132,6 +132,21 @@ class SparkWriteIT {
     }
 
     @Test
+    void aPatchReplacesOnlyItsKeys() throws IOException {
+        create("patched-by-spark");
+        writer(spark.range(2).selectExpr("id", "'old' text"), "patched-by-spark")
+                .option("label", "m1")
+                .save();
+        writer(spark.range(1).selectExpr("id", "'new' text"), "patched-by-spark")
+                .option("patch", true)
+                .save();
+        assertThat(export("patched-by-spark"))
+                .containsExactlyInAnyOrder("{\"id\":0,\"text\":\"new\"}", "{\"id\":1,\"text\":\"old\"}");
+        assertThat(cluster.tarn("get", "patched-by-spark", "0").path("label").asText())
+                .isEqualTo("m1");
+    }
+
+    @Test
     void aCompressedWriteIsSmallerAndReadsTheSame() throws IOException {
         create("packed");
         Dataset<Row> rows = spark.range(0, 600, 1, 6).selectExpr("id", "repeat(concat('row ', id), 100) text");

@@ -2,6 +2,7 @@ package dev.tarn.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.proto.DatasetResult;
 import dev.tarn.proto.DatasetTraffic;
 import dev.tarn.proto.HotKey;
 import dev.tarn.proto.ReplicaReport;
@@ -18,6 +19,17 @@ class RedactionTest {
     private static ServerReport shown(List<String> read, List<String> write) {
         return new Redaction(new Caller("user", false, new Rights(read, write, List.of())), id -> "people")
                 .apply(REPORT);
+    }
+
+    @Test
+    void aResultShowsAPushsFailureOnlyToThoseWithARightOnItsDataset() {
+        DatasetResult.Builder result = DatasetResult.newBuilder().setDataset("people");
+        result.getValuesBuilder().addPushesBuilder().getFailureBuilder().setMessage("a secret row");
+        for (String readable : List.of("people", "others")) {
+            Caller caller = new Caller("user", false, new Rights(List.of(readable), List.of(), List.of()));
+            assertThat(new Redaction(caller, id -> null).apply(result.build()).equals(result.build()))
+                    .isEqualTo(readable.equals("people"));
+        }
     }
 
     @Test

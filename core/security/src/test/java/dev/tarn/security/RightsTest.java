@@ -8,6 +8,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.ReleaseGroup;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +54,19 @@ class RightsTest {
     void clusterCommandsAndCheckpointsIgnoreTheDatasetsRights() {
         assertRefused(Command.newBuilder().setRemoveServer("east-1"), "the whole cluster");
         assertRefused(Command.newBuilder().setBeginPush(BeginPush.newBuilder().setCheckpointOf(1)), "Only a node");
+    }
+
+    @Test
+    void aGroupsCommandNeedsTheRightOnEveryMember() {
+        assertRefused(
+                Command.newBuilder().addMembers("own").addMembers("ads").setRollBackFrom(1),
+                "admin right on dataset ads");
+        assertRefused(
+                Command.newBuilder()
+                        .addMembers("own")
+                        .addMembers("ads")
+                        .setReleaseGroup(ReleaseGroup.getDefaultInstance()),
+                "write right on dataset ads");
     }
 
     @Test

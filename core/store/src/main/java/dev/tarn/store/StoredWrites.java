@@ -71,7 +71,7 @@ public final class StoredWrites {
      */
     public static void add(FeedChunkBuilder chunk, ByteString key, StoredWrite write, boolean ordered, long run) {
         Delta delta = write.getDelta();
-        if (ordered || write.getMerges() || delta.getHidesBase() || delta.hasExpiresAtMs()) {
+        if (ordered || write.getMerges() || delta.hasExpiresAtMs()) {
             chunk.add(key, delta.getOffset(), Kind.UPDATE, write.toByteString());
         } else {
             chunk.add(key, delta.getOffset(), Kind.SET, numbered(shape(write, run), write.toByteString()));
@@ -79,6 +79,10 @@ public final class StoredWrites {
     }
 
     private static long shape(StoredWrite set, long run) {
+        if (set.getDelta().getHidesBase()) {
+            // A labelled put or delete replaces that label's last one, in any run.
+            return KeyHash.of(("whole " + set.getLabel()).getBytes(UTF_8));
+        }
         StringBuilder shape = new StringBuilder().append(run).append(set.getIfPresent() ? '?' : ':');
         if (!set.getLabel().isEmpty()) {
             shape.append('#').append(set.getLabel().length()).append(' ').append(set.getLabel());

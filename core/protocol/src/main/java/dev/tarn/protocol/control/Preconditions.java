@@ -75,6 +75,7 @@ final class Preconditions {
                     case DRAIN_REGION -> "region " + command.getDrainRegion().getName();
                     case DRAIN_SERVER -> "server " + command.getDrainServer().getName();
                     case REMOVE_SERVER -> "server " + command.getRemoveServer();
+                    case CREATE_GROUP, DELETE_GROUP -> "group " + command.getDataset();
                     case SET_MEMBERS -> "the members";
                     case SET_QUOTA -> "the quota of " + command.getDataset();
                     case ACCEPT_LOSS -> "the losses of " + command.getDataset();

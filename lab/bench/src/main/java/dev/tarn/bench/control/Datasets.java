@@ -1,20 +1,26 @@
 package dev.tarn.bench.control;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
+import dev.tarn.proto.ControlRecord;
 import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PartitionManifest;
+import dev.tarn.proto.Result;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Ruling;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,9 +51,29 @@ final class Datasets {
 
     /** Returns the offset from which on the state holds the commands, as the other methods do. */
     long append(Stream<Command.Builder> commands) {
-        Ruling ruling = new Ruling(state.get());
-        commands.forEach(command -> ruling.add(ControlFold.record(command.build())));
-        return TarnClient.await(log.append(Topic.CONTROL, 0, ruling.record().toByteArray())) + 1;
+        List<ControlRecord> requests =
+                commands.map(command -> ControlFold.record(command.build())).toList();
+        while (true) {
+            Ruling ruling = new Ruling(state.get());
+            requests.forEach(ruling::add);
+            ControlRecord record = ruling.record();
+            long end = TarnClient.await(log.append(Topic.CONTROL, 0, record.toByteArray())) + 1;
+            while (state.get().getNextOffset() < end) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+            }
+            if (mayHaveCounted(record.getResult(), end)) {
+                return end;
+            }
+        }
+    }
+
+    /** False if the last change of what it rests on came between its base and itself, as a controller's audit may. */
+    private boolean mayHaveCounted(Result result, long end) {
+        ClusterState now = state.get();
+        long changed = result.hasClusterEdit()
+                ? now.getUnchangedFrom()
+                : now.getDatasetsOrDefault(LARGE, Dataset.getDefaultInstance()).getUnchangedFrom();
+        return changed >= end || changed <= result.getBase().getNextOffset();
     }
 
     long createLarge() {
