@@ -1,5 +1,7 @@
 package dev.tarn.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tarn.client.FakeCluster.keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -153,8 +155,22 @@ class OverloadTest {
         reads.forEach(cluster::await);
     }
 
-    @Test
-    void aBurstOfMoreThanASecondsWorkLosesNothing() {
+    @ParameterizedTest
+@ValueSource(ints = {30, 300, 1500})
+void aJobThatKeepsManyReadsUnderWayGetsTheCapacityAndNoRefusal(int underWay) {
+limitServers();
+AtomicInteger answered = new AtomicInteger();
+long endMs = loop.nowMs() + 20_000;
+Stream.generate(() -> readUntil(endMs, answered)).limit(underWay).toList().forEach(cluster::await);
+assertThat(answered).hasValueGreaterThan(20 * CAPACITY * 85 / 100);
+}
+
+private CompletableFuture<?> readUntil(long endMs, AtomicInteger answered) {
+return read(clients.get(0)).thenCompose(result -> {
+answered.incrementAndGet();
+return loop.nowMs() < endMs ? readUntil(endMs, answered).thenRun(() -> {}) : CompletableFuture.completedFuture(null); }); }
+
+@Test void aBurstOfMoreThanASecondsWorkLosesNothing() {
         limitServers();
         Stream.generate(() -> read(clients.get(0))).limit(2 * CAPACITY).toList().forEach(cluster::await);
     }

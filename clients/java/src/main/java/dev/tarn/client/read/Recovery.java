@@ -22,7 +22,9 @@ final class Recovery {
     private static final long MAX_PAUSE_MS = 256;
     private static final long MAX_GRACE_MS = 50;
     /** What a read gains by waiting out its patience, so that none waits for ever while the servers keep up. */
-    private static final int AGEING = Priority.HALVING;
+    private static final int AGEING = 8 * Priority.HALVING;
+
+private static final long SHORTEST_AGEING_MS = 2500;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -51,10 +53,10 @@ final class Recovery {
     }
 
     int priority(long nowMs) {
-        long gained = keptBackSinceMs == NEVER
-                ? 0
-                : AGEING * (nowMs - keptBackSinceMs) / Math.max(request.patienceMs(), 1000);
-        return (int) Math.min(Priority.CLOSED - 1, drawnPriority + gained);
+        if (keptBackSinceMs == NEVER) { return drawnPriority; }
+// Mostly towards the end, or a client would get all its reads in by waiting, and never learn that the overload lasts.
+double waited = (double) (nowMs - keptBackSinceMs) / Math.max(request.patienceMs(), SHORTEST_AGEING_MS);
+return (int) Math.min(Priority.CLOSED - 1, drawnPriority + AGEING * Math.pow(waited, 4));
     }
 
     long graceMs() {

@@ -47,16 +47,17 @@ final class Replicas {
         for (String server : States.placement(dataset, region, partition).getReplicasList()) {
             Peer peer = peers.named(server);
             if (peer != null && line.size() < Route.MAX_REPLICAS) {
-                line.add(byServer.compute(
-                        server,
-                        (name, known) -> known != null && known.peer().equals(peer)
-                                ? known
-                                : new Replica(peer, new Cutoff(load.common), standing(region), standing(home))));
+                Replica known = byServer.get(server);
+line.add(known != null && known.peer().equals(peer) ? known : replace(peer));
             }
         }
     }
 
-    private Standing standing(String region) {
+    private Replica replace(Peer peer) {
+Replica made = new Replica(peer, new Cutoff(load.common), standing(peer.region), standing(home));
+return byServer.merge(peer.name, made, (known, unused) -> known.peer().equals(peer) ? known : made); }
+
+private Standing standing(String region) {
         return regions.computeIfAbsent(region, unused -> new Standing());
     }
 }

@@ -17,11 +17,13 @@ public final class Shedder {
     private static final long NANOS_PER_MS = 1_000_000;
     private static final long INTERVAL_NANOS = 20 * NANOS_PER_MS;
     /** The time in which the cutoff makes up for an error. */
-    private static final double RISE_NANOS = 200 * NANOS_PER_MS;
-    /** Longer, since a rise acts at once, while clients that keep reads back are slow to hear of a fall. */
-    private static final double FALL_NANOS = 500 * NANOS_PER_MS;
+    private static final double RESPONSE_NANOS = 400 * NANOS_PER_MS;
+// The same after so many halvings, which only a backlog calls for.
+private static final double QUICK_RESPONSE_NANOS = 150 * NANOS_PER_MS;
+
+private static final int NEARLY_CLOSED = 6;
     /** The time in which a queue beyond the target is to be worked off. */
-    private static final double DRAIN_NANOS = 200 * NANOS_PER_MS;
+    private static final double DRAIN_NANOS = 400 * NANOS_PER_MS;
 
     private static final double COST_GROWTH = 1.01;
 
@@ -108,12 +110,15 @@ public final class Shedder {
         if (!isOverloaded(waitNanos, growth, nanos, nowNanos)) {
             return;
         }
-        double load = passed * nanosPerGet / nanos / constrainToRange(1 - growth, 0.1, 2);
-        double wanted = Math.max(0.3, 1 - (waitNanos - TARGET_NANOS) / DRAIN_NANOS);
-        double error = log2(constrainToRange(load / (begins ? 1 : wanted), 0.25, 16));
-        // A long interval without work was idle, and one with work may have been a pause.
-        double weight = error < 0 ? nanos / FALL_NANOS : begins ? 1 : Math.min(0.5, nanos / RISE_NANOS);
-        halvings = constrainToRange(halvings + weight * error, 0, (double) Priority.CLOSED / Priority.HALVING);
+        double load = passed * nanosPerGet / nanos;
+double wanted = Math.max(0.3, 1 - (waitNanos - TARGET_NANOS) / DRAIN_NANOS);
+if (begins) { halvings = log2(constrainToRange(load / Math.max(0.1, 1 - growth), 1, 16)); } else {
+// Growth counts in proportion here, so that a hiccup's rise and fall cancel.
+double error = log2(constrainToRange(load / wanted, 0.2, 16)) + growth / Math.log(2);
+double pace = nanos / ( halvings > NEARLY_CLOSED ? QUICK_RESPONSE_NANOS : RESPONSE_NANOS);
+// A long interval without work was idle, and one with work may have been a pause.
+double weight = error < 0 ? pace : Math.min(0.5, pace);
+halvings = constrainToRange(halvings + weight * error, 0, (double) Priority.CLOSED / Priority.HALVING); }
         // The part that works off the queue goes with the queue, which damps the swings that late news would cause.
         cutoff = Priority.cutoff(halvings - log2(wanted));
     }
