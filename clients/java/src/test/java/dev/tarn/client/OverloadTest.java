@@ -1,7 +1,5 @@
 package dev.tarn.client;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tarn.client.FakeCluster.keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +19,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are simulated. A read takes two of a region's four servers. */
 class OverloadTest {
@@ -156,21 +156,29 @@ class OverloadTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {30, 300, 1500})
-void aJobThatKeepsManyReadsUnderWayGetsTheCapacityAndNoRefusal(int underWay) {
-limitServers();
-AtomicInteger answered = new AtomicInteger();
-long endMs = loop.nowMs() + 20_000;
-Stream.generate(() -> readUntil(endMs, answered)).limit(underWay).toList().forEach(cluster::await);
-assertThat(answered).hasValueGreaterThan(20 * CAPACITY * 85 / 100);
-}
+    @ValueSource(ints = {30, 300, 1500})
+    void aJobThatKeepsManyReadsUnderWayGetsTheCapacityAndNoRefusal(int underWay) {
+        limitServers();
+        AtomicInteger answered = new AtomicInteger();
+        long endMs = loop.nowMs() + 20_000;
+        Stream.generate(() -> readUntil(endMs, answered))
+                .limit(underWay)
+                .toList()
+                .forEach(cluster::await);
+        assertThat(answered).hasValueGreaterThan(20 * CAPACITY * 85 / 100);
+    }
 
-private CompletableFuture<?> readUntil(long endMs, AtomicInteger answered) {
-return read(clients.get(0)).thenCompose(result -> {
-answered.incrementAndGet();
-return loop.nowMs() < endMs ? readUntil(endMs, answered).thenRun(() -> {}) : CompletableFuture.completedFuture(null); }); }
+    private CompletableFuture<?> readUntil(long endMs, AtomicInteger answered) {
+        return read(clients.get(0)).thenCompose(result -> {
+            answered.incrementAndGet();
+            return loop.nowMs() < endMs
+                    ? readUntil(endMs, answered).thenRun(() -> {})
+                    : CompletableFuture.completedFuture(null);
+        });
+    }
 
-@Test void aBurstOfMoreThanASecondsWorkLosesNothing() {
+    @Test
+    void aBurstOfMoreThanASecondsWorkLosesNothing() {
         limitServers();
         Stream.generate(() -> read(clients.get(0))).limit(2 * CAPACITY).toList().forEach(cluster::await);
     }

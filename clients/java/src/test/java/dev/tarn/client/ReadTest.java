@@ -147,7 +147,10 @@ class ReadTest {
     void followsDrainsAndStillReadsADrainedRegionWhenCutOff() {
         cluster.await(client.admin().setServerDrained("east-0", true));
         latencies(50);
-        assertThat(cluster.gets("east-0")).isZero();
+        set("east", node -> node.delayMs = 40);
+        read();
+        set("east", node -> node.delayMs = 0);
+        assertThat(cluster.gets("east-0")).as("hedges included").isZero();
 
         cluster.await(client.admin().setRegionDrained("east", true));
         int local = cluster.gets("east");

@@ -1,14 +1,15 @@
 package dev.tarn.net;
 
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.Shedder;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@link Shedder} on the estimates of {@link Turns}, in simulated time. Clients hear of its cutoff 40 ms late. */
 class ShedTurnsTest {

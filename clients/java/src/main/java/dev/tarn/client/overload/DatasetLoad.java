@@ -47,7 +47,7 @@ public final class DatasetLoad {
     /** Follows the values' size roughly, so that threads seldom write to what they share. */
     public void onAnswered(int keys, long bytes) {
         patience.onAnswered();
-long known = valueBytes;
+        long known = valueBytes;
         long seen = bytes / Math.max(1, keys);
         if (Math.abs(seen - known) > (known + KEY_BYTES) / 4) {
             valueBytes = known + (seen - known) / 8;

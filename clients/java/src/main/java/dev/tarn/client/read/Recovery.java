@@ -24,7 +24,7 @@ final class Recovery {
     /** What a read gains by waiting out its patience, so that none waits for ever while the servers keep up. */
     private static final int AGEING = 8 * Priority.HALVING;
 
-private static final long SHORTEST_AGEING_MS = 2500;
+    private static final long SHORTEST_AGEING_MS = 2500;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -53,10 +53,13 @@ private static final long SHORTEST_AGEING_MS = 2500;
     }
 
     int priority(long nowMs) {
-        if (keptBackSinceMs == NEVER) { return drawnPriority; }
-// Mostly towards the end, or a client would get all its reads in by waiting, and never learn that the overload lasts.
-double waited = (double) (nowMs - keptBackSinceMs) / Math.max(request.patienceMs(), SHORTEST_AGEING_MS);
-return (int) Math.min(Priority.CLOSED - 1, drawnPriority + AGEING * Math.pow(waited, 4));
+        if (keptBackSinceMs == NEVER) {
+            return drawnPriority;
+        }
+        // Mostly towards the end, or a client would get all its reads in by waiting, and never learn that the overload
+        // lasts.
+        double waited = (double) (nowMs - keptBackSinceMs) / Math.max(request.patienceMs(), SHORTEST_AGEING_MS);
+        return (int) Math.min(Priority.CLOSED - 1, drawnPriority + AGEING * Math.pow(waited, 4));
     }
 
     long graceMs() {

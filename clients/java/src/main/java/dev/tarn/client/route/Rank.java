@@ -11,17 +11,16 @@ public final class Rank {
     /** Its cutoff is above the read's priority. A read with no better choice waits. */
     private static final int REFUSING = 8;
 
-    static final int DRAINED = 10;
-    static final int STALE = 12;
-    static final int SILENT = 14;
-    static final int DOWN = 16;
+    static final int STALE = 10;
+    static final int SILENT = 12;
+    static final int DOWN = 14;
 
     private static final int GRADES = 32;
 
     // Places.
     static final int HOME = 0;
     public static final int ABROAD = GRADES;
-    /** Our region is drained, or the replica lags and the control state blames our region. */
+    /** The server or our region is drained, or the replica lags and the control state blames our region. */
     static final int HOME_AVOIDED = 2 * GRADES;
 
     static final int ABROAD_AVOIDED = 3 * GRADES;

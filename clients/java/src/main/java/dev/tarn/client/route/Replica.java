@@ -42,7 +42,7 @@ public final class Replica {
     /** See {@link Rank}. */
     public int rank(int partition, long nowMs) {
         Health health = peer.health();
-        int grade = Math.max(Rank.grade(health), peer.drained ? Rank.DRAINED : peer.warming ? Rank.WARMING : 0);
+        int grade = Math.max(Rank.grade(health), peer.warming ? Rank.WARMING : 0);
         Trouble trouble = troubleOf(partition);
         boolean troubled = trouble != null && nowMs < trouble.untilMs;
         if (!peer.up || health == Health.DOWN || (trouble != null && troubled && trouble.unserved)) {
@@ -50,11 +50,12 @@ public final class Replica {
         }
         if (!peer.remote) {
             // With the log down all regions lag, so lag alone is no reason to leave.
-            return (home.drained || (troubled && !home.keepsUp) ? Rank.HOME_AVOIDED : Rank.HOME) + grade;
+            return (home.drained || peer.drained || (troubled && !home.keepsUp) ? Rank.HOME_AVOIDED : Rank.HOME)
+                    + grade;
         }
         // A whole region's reads would be too many for the nearest alone.
         int distance = peer.latency.far && !home.drained ? Rank.FAR : 0;
-        return (region.keepsUp && !troubled ? Rank.ABROAD : Rank.ABROAD_AVOIDED) + grade + distance;
+        return (region.keepsUp && !troubled && !peer.drained ? Rank.ABROAD : Rank.ABROAD_AVOIDED) + grade + distance;
     }
 
     /** Whether it is worth asking after another replica's answer was stale. */

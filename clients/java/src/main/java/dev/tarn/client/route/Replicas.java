@@ -48,16 +48,17 @@ final class Replicas {
             Peer peer = peers.named(server);
             if (peer != null && line.size() < Route.MAX_REPLICAS) {
                 Replica known = byServer.get(server);
-line.add(known != null && known.peer().equals(peer) ? known : replace(peer));
+                line.add(known != null && known.peer().equals(peer) ? known : replace(peer));
             }
         }
     }
 
     private Replica replace(Peer peer) {
-Replica made = new Replica(peer, new Cutoff(load.common), standing(peer.region), standing(home));
-return byServer.merge(peer.name, made, (known, unused) -> known.peer().equals(peer) ? known : made); }
+        Replica made = new Replica(peer, new Cutoff(load.common), standing(peer.region), standing(home));
+        return byServer.merge(peer.name, made, (known, unused) -> known.peer().equals(peer) ? known : made);
+    }
 
-private Standing standing(String region) {
+    private Standing standing(String region) {
         return regions.computeIfAbsent(region, unused -> new Standing());
     }
 }

@@ -18,10 +18,10 @@ public final class Shedder {
     private static final long INTERVAL_NANOS = 20 * NANOS_PER_MS;
     /** The time in which the cutoff makes up for an error. */
     private static final double RESPONSE_NANOS = 400 * NANOS_PER_MS;
-// The same after so many halvings, which only a backlog calls for.
-private static final double QUICK_RESPONSE_NANOS = 150 * NANOS_PER_MS;
+    // The same after so many halvings, which only a backlog calls for.
+    private static final double QUICK_RESPONSE_NANOS = 150 * NANOS_PER_MS;
 
-private static final int NEARLY_CLOSED = 6;
+    private static final int NEARLY_CLOSED = 6;
     /** The time in which a queue beyond the target is to be worked off. */
     private static final double DRAIN_NANOS = 400 * NANOS_PER_MS;
 
@@ -111,14 +111,17 @@ private static final int NEARLY_CLOSED = 6;
             return;
         }
         double load = passed * nanosPerGet / nanos;
-double wanted = Math.max(0.3, 1 - (waitNanos - TARGET_NANOS) / DRAIN_NANOS);
-if (begins) { halvings = log2(constrainToRange(load / Math.max(0.1, 1 - growth), 1, 16)); } else {
-// Growth counts in proportion here, so that a hiccup's rise and fall cancel.
-double error = log2(constrainToRange(load / wanted, 0.2, 16)) + growth / Math.log(2);
-double pace = nanos / ( halvings > NEARLY_CLOSED ? QUICK_RESPONSE_NANOS : RESPONSE_NANOS);
-// A long interval without work was idle, and one with work may have been a pause.
-double weight = error < 0 ? pace : Math.min(0.5, pace);
-halvings = constrainToRange(halvings + weight * error, 0, (double) Priority.CLOSED / Priority.HALVING); }
+        double wanted = Math.max(0.3, 1 - (waitNanos - TARGET_NANOS) / DRAIN_NANOS);
+        if (begins) {
+            halvings = log2(constrainToRange(load / Math.max(0.1, 1 - growth), 1, 16));
+        } else {
+            // Growth counts in proportion here, so that a hiccup's rise and fall cancel.
+            double error = log2(constrainToRange(load / wanted, 0.2, 16)) + growth / Math.log(2);
+            double pace = nanos / (halvings > NEARLY_CLOSED ? QUICK_RESPONSE_NANOS : RESPONSE_NANOS);
+            // A long interval without work was idle, and one with work may have been a pause.
+            double weight = error < 0 ? pace : Math.min(0.5, pace);
+            halvings = constrainToRange(halvings + weight * error, 0, (double) Priority.CLOSED / Priority.HALVING);
+        }
         // The part that works off the queue goes with the queue, which damps the swings that late news would cause.
         cutoff = Priority.cutoff(halvings - log2(wanted));
     }
