@@ -71,6 +71,30 @@ at 4 to 13 MB/s, to protect the latency of other datasets' reads. The fault scen
 | A higher floor | Not tried. Any floor is too low for some backlog, and it would hurt reads in every rebuild |
 | **Don't pace a replica that reads the log because no peer can serve** | Chosen, for streams and bases. The partition then answered after 17 s, most of it the log starting. Copies from peers stay paced, so the others follow slowly once one serves |
 
+## A budget that swung
+
+A tester, a model, saw the rate go between 8 and 525 MiB/s within one rebuild, and guessed that the baseline learned pauses as normal. The cause was plainer. The
+budget was adjusted twice a second by the p99 of the last one to two seconds, so one pause halved it up to four times. On a quiet 32-core virtual machine a push's
+budget fell from 198 to 33 MB/s between two samples 2 s apart, and the push of 40 s took 45.
+
+| Option | Result |
+|---|---|
+| Ignore the signal for 2 s after each cut | Not built. A rate that really does harm would last that long |
+| **Judge each period by its own reads. Cut by a quarter first, halve only if the harm lasts, and creep near the rate that did it** | Chosen. In `BudgetTest`, one bad period in eight leaves the rate above 550 of 800 MiB/s |
+
+## Bases from the log
+
+Busy peers give a rebuild only what their reads can spare. A prototype got 125 MB/s from them, and 550 from the log with no budget at the target.
+
+| Question | Options | Choice |
+|---|---|---|
+| How the cap is shared | An equal part for every rebuild; or turns | Turns, one for each log node at 512 MiB/s. Among hundreds of rebuilds an equal part is less than the peers give, and the log would seek among all of them |
+| Where turns are kept | In the control log; or in the controller's memory, given in the answer to a report | In memory. A turn lapses after 5 s, so a change of controller can double the cap for that long, and no more |
+| When a peer is busy | When its budget has fallen; or by its rate of reads | From 1,000 keys a second. A budget starts low beside any reads at all, so it says nothing before the copy has run |
+
+The cap holds for a region's log nodes on average. A base's partitions are spread over all of them, so two rebuilds can read from one node at the same moment.
+None of the alternatives was measured.
+
 ## Other runs for release 0.1.0
 
 The manual's mass rebuild is of commit `0fb2bc4`.

@@ -203,7 +203,6 @@ class BaseTest {
         for (int i = 0; i < blocks.length; i++) {
             append(source, blocks[i]);
             if (i % 10 == 9) {
-                System.gc(); // The source forgets its recent blocks.
                 copy.close();
                 copy = Base.open(dir.resolve("copy"));
             }

@@ -13,6 +13,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +45,8 @@ final class DenseCluster implements AutoCloseable {
                                 .filter(node -> NODES.contains(node.name()) || PEERS.contains(node.name()))
                                 .toList()));
         cluster.tieToThisProcess();
+        // A run that is interrupted would leave gigabytes in memory.
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         for (LocalNode other : cluster.nodes(node -> !node.name().equals(SERVER))) {
             other.setOptions(new NodeOptions(List.of("-Xmx2g"), List.of("env", "-u", "TARN_CROWDED"))
                     .pinnedTo(Cores.list(cores.others())));
@@ -90,9 +93,16 @@ final class DenseCluster implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() {
+        if (!Files.exists(onDisk)) {
+            return;
+        }
         cluster.kill(cluster.nodes());
-        MoreFiles.deleteRecursively(onDisk, RecursiveDeleteOption.ALLOW_INSECURE);
-        MoreFiles.deleteRecursively(inMemory, RecursiveDeleteOption.ALLOW_INSECURE);
+        try {
+            MoreFiles.deleteRecursively(inMemory, RecursiveDeleteOption.ALLOW_INSECURE);
+            MoreFiles.deleteRecursively(onDisk, RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

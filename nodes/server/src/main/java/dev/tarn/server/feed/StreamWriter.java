@@ -129,7 +129,7 @@ public final class StreamWriter {
         return store.state();
     }
 
-    /** The rows of a version as they are now. Writing waits only while the indexes are copied. */
+    /** The rows of a version as they are now. */
     public synchronized RowCursor snapshot(Layers version) {
         show();
         return new RowCursor(version, DatasetCodec.of(dataset.get()));

@@ -100,7 +100,7 @@ final class Rebuilds {
         run.mark("Rebuilt " + size);
         run.demand().that("All is rebuilt", true, size);
         long reread = (long) (rereadBytes(run) - rereadBefore);
-        run.demand().none("No byte of a base is read from the log again", figures -> reread);
+        run.demand().none("No byte of a base is read from the log again without a turn", figures -> reread);
         double fromLog = baseBytesFromLog(run) - fromLogBefore;
         double due = pushes * bytesPerPush;
         String measured = format("%.0f MB, of which the pushes are %.0f MB", fromLog / 1e6, due / 1e6);
