@@ -45,10 +45,10 @@ final class ClientsBenchCommand extends Subcommand {
     @Override
     protected void run() throws IOException {
         if (serverCores < 1
-                || serverCores > Math.min(SERVERS, Cores.allowed().size() - 2)
+                || serverCores > Math.min(SERVERS, Cores.allowed().size() - 1)
                 || Collections.min(clients) < 1) {
             throw wrongUsage(
-                    "--server-cores must be from 1 to 3 and leave two cores free, and --clients must be at least 1");
+                    "--server-cores must be from 1 to 3 and leave a core free, and --clients must be at least 1");
         }
         Path dir = Files.createTempDirectory("tarn-bench-clients");
         List<String> lines = new ArrayList<>();

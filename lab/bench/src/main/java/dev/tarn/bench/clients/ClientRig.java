@@ -52,6 +52,7 @@ final class ClientRig implements AutoCloseable {
     ClientRig(Path dir, Layout layout, int serverCores) {
         List<Integer> all = Cores.allowed();
         int supportEnd = serverCores + Math.max(1, all.size() / 8);
+List<Integer> own = all.subList(Math.min(supportEnd, all.size() - 1), all.size());
         List<Integer> rest = all.subList(serverCores, all.size());
         cluster = LocalCluster.create(dir, layout, ClientRig::withoutSpares);
         cluster.tieToThisProcess();
@@ -69,8 +70,8 @@ final class ClientRig implements AutoCloseable {
         for (LocalNode node : cluster.nodes(node -> !isMeasured(node))) {
             node.process().ifPresent(process -> Cores.pin(process, all.subList(serverCores, supportEnd)));
         }
-        Cores.pin(ProcessHandle.current(), all.subList(supportEnd, all.size()));
-        drivers = Math.max(1, (all.size() - supportEnd) / 2);
+        Cores.pin(ProcessHandle.current(), own);
+        drivers = Math.max(1, own.size() / 2);
     }
 
     private static boolean isMeasured(NodeConfig node) {

@@ -1,5 +1,6 @@
 package dev.tarn.bench.clients;
 
+import dev.tarn.bench.peers.Cores;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -53,7 +54,7 @@ public final class ClientsBench {
     private ClientsBench(ClientRig rig, int serverCores, Consumer<String> out) {
         this.rig = rig;
         this.out = out;
-        firstRate = 2000 * serverCores;
+        firstRate = 2000 * Math.min(serverCores, Cores.allowed().size() - serverCores);
     }
 
     /** The crowds are the numbers of clients for the overload. */
@@ -193,10 +194,10 @@ public final class ClientsBench {
 
     private void largeBesideSmall() {
         ClientCrowd one = rig.crowd(1, ReadOptions.DEFAULT.timeout());
-        String small = "batch_keys = 2\nreads_per_second = 3000\nwarmup_seconds = 3\nseconds = 6";
+        String small = "batch_keys = 2\nreads_per_second = 3000\nwarmup_seconds = 10\nseconds = 6";
         double alone = ClientRig.run(rig.load(one.readers(1), small)).p99Ms();
         Load large = rig.load(
-                one.readers(1), "batch_keys = 5000", "skew = 0", rate(5), "writes_per_second = 0", "seconds = 9");
+                one.readers(1), "batch_keys = 5000", "skew = 0", rate(5), "writes_per_second = 0", "warmup_seconds = 10", "seconds = 6");
         FutureTask<WindowReport> beside = new FutureTask<>(() -> ClientRig.run(large));
         double shared = ClientRig.run(rig.load(one.readers(1), small), List.of(beside))
                 .getFirst()
