@@ -1,13 +1,86 @@
-# Overload is refused in the client
+# Servers control overload
 
 ## The problem
+
+Until 0.3.0 each client limited itself by its own latency ([below](#the-first-design-a-limit-in-each-client)). That works for one busy client. But every client
+was allowed a least load, and a crowd's least load is an overload: 100 clients had a tenth of one client's reads answered ([H118](bugs/H118-crowd-collapses-under-overload.md)).
+And latency can't tell a queue from a longer route ([O11](bugs/O11-reads-beside-heavy-work.md)).
+
+The roofline is the servers' capacity. A refusal costs a server about as much as a small read, so at ten times the peak no rule in the server alone comes near that. The excess must stay in the clients,
+and all servers must turn down the same reads.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Drop only what has expired, and keep the clients' limit | Built as a first step. 100 real clients had 106% of the peak answered, but 3,243 and 5,087 reads still failed from 2 s after the end |
+| Report the queue's length, and let each read draw the queue that it tolerates | Not built. By calculation one busy client swings between a full and an empty queue, since the report is as late as the queue is long |
+| A window in each client that follows the reported queue, and may be below one | Not built. One hot server would throttle a whole dataset, and parts would still be shed independently |
+| **A random priority for each read, and a cutoff that each server sets and reports** | Chosen. Quotas, hot prefixes and the disk's queue use the same cutoff, so `ReadWindow`, `Throttle`, the limits by prefix and the guessing of routes all went |
+
+A fixed window of 32 MiB for each thread remains in the client, because a server can't see that the client's own thread or link is the limit.
+
+A server of 0.3.0 reads the priority as a held value of the first key, at a position that no stream reaches. So nothing is negotiated.
+
+## What each step gained
+
+These are real clients and the real `Shedder` before a simulated queue ([the program](trials/CutoffExploration.java)). A refusal costs half a get, and the timeout is 100 ms unless
+said. Figures are the share of the capacity that was answered in time, by half second, from one run each.
+
+| Step | Case | Before | After |
+|---|---|---|---|
+| Listen for a reply for 3 s, whatever the timeout. Behind a long queue every refusal had come too late to be read, so no client ever learned the cutoff. Together with not judging a get's cost while a backlog is dropped | 100 clients, 3 times | 0%, even after the overload | 90 to 98% |
+| Set the first cutoff in one step, lower it slowly, refuse nothing while the queue is short, and send nothing to replicas that are all silent. Tried only together | 1,000 clients, 10 times | Mostly 0% | 65 to 90% |
+| Take the part that drains the queue out of the integral | 200 clients, 30 servers, 10 times, the third half second | 57% | 95% |
+| Count the queue's growth in proportion, with one gain up and down. [The loser](trials/cutoff-quick-to-rise.patch) rose at each pause by more than it fell | `ShedTurnsTest`, a pause of 20 or 40 ms four times a second | 76%, 70% | 98%, 92% |
+| Drain over 400 ms, not 200 | One client, 60 ms away, at twice the capacity | 80 to 93%, p99 250 to 600 ms | 97%, p99 150 to 190 ms |
+| Stop waiting once reads have outrun answers for 1.5 s | 100 clients, 10 times, a timeout of 10 s | 13 times the capacity was sent in one half second | At most 2.3 times |
+
+With all of them, from the fourth second on:
+
+| Servers | Clients | Answered reads a second for each client | 3 times | 10 times |
+|--:|--:|--:|--:|--:|
+| 6 | 100 | 40 | 94 to 101% | 95 to 99% |
+| 30 | 200 | 20 | 92 to 99% | 91 to 100% |
+| 6 | 1,000 | 8 | 88 to 98% | 85 to 97% |
+| 6 | 1,000 | 4 | Not run | 51 to 94% |
+
+## Wrong guesses
+
+- **That a cutoff should rise faster than it falls.** It did well against a smooth queue, and gave 79% on real processes with 1,000 clients. Pauses were the suspect, and a simulation with pauses showed the same loss.
+- **That a faster gain behind a long queue would help.** It made the swings with long timeouts last longer.
+- **That waiting reads should gain priority steadily.** With four halvings the backlog flooded the servers. With one, a job that keeps 1.5 s of work under way had reads starve.
+  With five, a few clients got all their reads in by waiting 2.3 s, at the others' cost. Now the gain comes late, and a client tells a job from an overload by whether reads outrun answers.
+
+## Left
+
+- The first 1 to 2.5 s of a tenfold overload lose most reads, as clients hear nothing until their first late reply. With timeouts of 10 s it takes 4 to 7 s to settle.
+- With 1,000 such patient clients on 6 servers at ten times the load, 2,454 calls went abroad as it began. Those clients had heard nothing from any server for a second.
+- A retry that is answered is refunded, so that a burst which is shed whole loses nothing. A job with 1.5 s of work under way made 1.45 times the usual calls.
+- The queue is estimated from turns. Receive timestamps from the kernel would be exact.
+
+## On real processes
+
+`tarn bench clients overload` on a quiet 32-core virtual machine: three servers of one core, 100 keys of 1 KB, a timeout of 100 ms, one run each. The peak is the most that was answered in steps of 2 s.
+
+| Code | Clients | Peak, reads a second | Answered at 3 times | At 10 times | From 2 s after |
+|---|--:|--:|--:|--:|---|
+| The clients' limit, and servers that drop what has expired | 100 | 26,544 | 106% | 106% | 3,243 and 5,087 reads failed |
+| The cutoff that was quick to rise | 100 | 22,419 | 117% | 110% | p99 1.2 and 1.3 ms, none failed |
+| The same | 1,000 | 28,330 | 79% | 80%, but the generator reached only 7 times | p99 1.1 ms; 419 failed after the second |
+
+So at 100 clients the old limit answered more reads, 28,100 a second against 26,200. Each of those clients had 265 reads a second, which is above its least allowance, so that case doesn't show H118.
+
+## The first design: a limit in each client
+
+### The problem
 
 At 3 × 200 servers, goodput under overload fell to nothing. Each server shed its parts by itself, so at a fan-out of 55 a
 small share shed failed nearly every batch-get, and all its other parts were wasted. On one machine goodput was 78%, and
 a dataset beside one that was over its quota had a p99 of 233 ms: the loud one got 9,000 of its 92,000 keys a second,
 and the servers spent their core on refusals and on parts of reads that failed anyway.
 
-## Options
+### Options
 
 | Option | Result |
 |---|---|
@@ -20,7 +93,7 @@ and the servers spent their core on refusals and on parts of reads that failed a
 The queue is first in, first out. Newest first would answer sooner, but starves a caller that keeps thousands of reads
 outstanding and is not overloading anything.
 
-## What went wrong on the way
+### What went wrong on the way
 
 The simulated figures are from `OverloadTest`: 50 clients offer 3,000 reads a second to servers that can answer 1,000.
 

@@ -75,4 +75,6 @@ cluster get no shares of their own either.
 
 **Test.** Three cases of `OverloadTest`, one for each row of the first table, and the two of `aRouteThatHasJustGrownLonger`, which all failed before.
 So did `aRouteThatHasGrownALittleLongerCostsABusyClientNoRead` and `aRouteThatGrowsFirstOnTheWayBackCostsNoRead`.
-`aRouteThatHasBarelyGrownCostsABusyClientNoRead` shows what is left, and is expected to fail.
+`aRouteThatHasBarelyGrownCostsABusyClientNoRead` showed what was left.
+
+**In 0.4.0** [servers control overload](../overload.md), and the client no longer judges it by latency. So the guessing of routes and the limits by prefix, described above, are gone, and that last test passes.

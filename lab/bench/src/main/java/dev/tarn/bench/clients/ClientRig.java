@@ -52,7 +52,7 @@ final class ClientRig implements AutoCloseable {
     ClientRig(Path dir, Layout layout, int serverCores) {
         List<Integer> all = Cores.allowed();
         int supportEnd = serverCores + Math.max(1, all.size() / 8);
-List<Integer> own = all.subList(Math.min(supportEnd, all.size() - 1), all.size());
+        List<Integer> own = all.subList(Math.min(supportEnd, all.size() - 1), all.size());
         List<Integer> rest = all.subList(serverCores, all.size());
         cluster = LocalCluster.create(dir, layout, ClientRig::withoutSpares);
         cluster.tieToThisProcess();

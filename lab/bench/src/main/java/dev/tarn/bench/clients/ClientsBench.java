@@ -1,6 +1,5 @@
 package dev.tarn.bench.clients;
 
-import dev.tarn.bench.peers.Cores;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -12,6 +11,7 @@ import dev.tarn.bench.Load;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
 import dev.tarn.bench.clients.ClientCrowd.Calls;
+import dev.tarn.bench.peers.Cores;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.local.Layout;
@@ -197,7 +197,13 @@ public final class ClientsBench {
         String small = "batch_keys = 2\nreads_per_second = 3000\nwarmup_seconds = 10\nseconds = 6";
         double alone = ClientRig.run(rig.load(one.readers(1), small)).p99Ms();
         Load large = rig.load(
-                one.readers(1), "batch_keys = 5000", "skew = 0", rate(5), "writes_per_second = 0", "warmup_seconds = 10", "seconds = 6");
+                one.readers(1),
+                "batch_keys = 5000",
+                "skew = 0",
+                rate(5),
+                "writes_per_second = 0",
+                "warmup_seconds = 10",
+                "seconds = 6");
         FutureTask<WindowReport> beside = new FutureTask<>(() -> ClientRig.run(large));
         double shared = ClientRig.run(rig.load(one.readers(1), small), List.of(beside))
                 .getFirst()
