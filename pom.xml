@@ -301,7 +301,7 @@
                   <!-- Kafka's own would find a log node's old address in the JVM's cache. -->
                   <relocation>
                     <pattern>org.apache.kafka.clients.DefaultHostResolver</pattern>
-                    <shadedPattern>dev.tarn.client.write.LogNodeNames</shadedPattern>
+                    <shadedPattern>dev.tarn.log.LogNodeNames</shadedPattern>
                   </relocation>
                   <relocation>
                     <pattern>org.apache.kafka</pattern>

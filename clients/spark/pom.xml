@@ -89,7 +89,7 @@
                 <!-- Kafka's own would find a log node's old address in the JVM's cache. -->
                 <relocation>
                   <pattern>org.apache.kafka.clients.DefaultHostResolver</pattern>
-                  <shadedPattern>dev.tarn.spark.shaded.dev.tarn.client.write.LogNodeNames</shadedPattern>
+                  <shadedPattern>dev.tarn.spark.shaded.dev.tarn.log.LogNodeNames</shadedPattern>
                 </relocation>
                 <relocation>
                   <pattern>dev.tarn</pattern>

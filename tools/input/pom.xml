@@ -20,7 +20,8 @@
     <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
-      <version>1.1.0.Final</version>
+      <!-- Release 1.1 refuses fastparquet's pages. See journal/encoding.md. -->
+      <version>1.0.1.Final</version>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

@@ -85,6 +85,30 @@ mixed = pd.DataFrame({"id": [1, 2, 3], "s": ["a", None, ""], "c": pd.Categorical
 mixed.to_parquet(OUT / "padded.parquet", engine="fastparquet", index=False, row_group_offsets=2)
 mixed[["id"]][:0].to_parquet(OUT / "padded-empty.parquet", engine="fastparquet", index=False)
 
+nested = [
+    {"id": i, "l": None if i % 7 == 0 else [[None if j == 1 else {"n": i} for j in range(k)] for k in range(i % 5)]}
+    for i in range(2500)
+]
+pq.write_table(
+    pa.Table.from_pylist(nested),
+    OUT / "small-pages.parquet",
+    compression="zstd",
+    data_page_size=1000,
+    write_batch_size=50,
+    row_group_size=900,
+)
+
+# One row group of 100 million items, without a page index.
+zeros = pa.FixedSizeListArray.from_arrays(pa.repeat(pa.scalar(0, pa.int8()), 100_000_000), 10_000)
+pq.write_table(
+    pa.table({"id": list(range(10_000)), "v": zeros}),
+    OUT / "large-group.parquet",
+    compression="zstd",
+    use_dictionary=False,
+    column_encoding={"id": "DELTA_BINARY_PACKED"},
+    store_schema=False,
+)
+
 SUMMARIZED = Path(__file__).parent / "summarized"
 SUMMARIZED.mkdir(exist_ok=True)
 footers: list[pq.FileMetaData] = []

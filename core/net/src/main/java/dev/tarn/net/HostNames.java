@@ -1,6 +1,7 @@
 package dev.tarn.net;
 
 import com.google.common.net.InetAddresses;
+import dev.tarn.protocol.runtime.FreshNames;
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;
 import io.netty.resolver.InetNameResolver;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import dev.tarn.input.s3.S3Files;
 import dev.tarn.proto.Dataset;
 import dev.tarn.records.AvroTypes;
 import dev.tarn.records.DatasetCodec;
@@ -51,7 +52,8 @@ public final class Input {
         Interner<Schema> distinct = Interners.newStrongInterner();
         List<InputFile> typed =
                 files.list().stream().filter(file -> !file.format().isText()).toList();
-        Iterator<Schema> declared = files.lookAtEach(typed, file -> distinct.intern(file.schema(known, folderTypes)))
+        Iterator<Schema> declared = S3Files.lookAtEach(
+                        typed, InputFile::path, file -> distinct.intern(file.schema(known, folderTypes)))
                 .iterator();
         for (InputFile file : files.list()) {
             if (file.format() == Format.JSON_LINES) {

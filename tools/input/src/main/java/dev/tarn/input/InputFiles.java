@@ -23,9 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +33,6 @@ public final class InputFiles implements AutoCloseable {
     private static final Path STANDARD_INPUT = Path.of("-");
     /** A path keeps only one of a URL's slashes. */
     private static final Pattern URL = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]+):/(.*)");
-
-    private static final int REQUESTS_AT_ONCE = 16;
 
     private final S3Files s3 = new S3Files();
     private final List<Path> given;
@@ -74,7 +70,7 @@ public final class InputFiles implements AutoCloseable {
         open = true;
         String name = "";
         try {
-            for (Optional<InputFile> file : lookAtEach(found, this::examine)) {
+            for (Optional<InputFile> file : S3Files.lookAtEach(found, Found::path, this::examine)) {
                 add(file);
             }
             for (Path pipe : paths.stream().filter(InputFiles::isPipe).toList()) {
@@ -124,8 +120,9 @@ public final class InputFiles implements AutoCloseable {
 
     /** If files of {@code tarn export} are among those that are open, how recent the latest one's rows are. */
     public Optional<Exported> exported() {
-        List<Exported> marks =
-                files.stream().flatMap(file -> ExportMark.read(file).stream()).toList();
+        List<Exported> marks = S3Files.lookAtEach(files, InputFile::path, ExportMark::read).stream()
+                .flatMap(Optional::stream)
+                .toList();
         if (marks.stream().anyMatch(Exported::hasPart)) {
             Exported whole = ExportParts.join(marks);
             return Optional.of(
@@ -214,15 +211,6 @@ public final class InputFiles implements AutoCloseable {
 
     List<InputFile> list() {
         return files;
-    }
-
-    /** In order. A look at an object is mostly waiting, so several are taken at once. */
-    <T, R> List<R> lookAtEach(List<T> all, Function<T, R> look) {
-        return paths.stream().anyMatch(S3Files::isRemote)
-                ? all.stream()
-                        .gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, look))
-                        .toList()
-                : all.stream().map(look).toList();
     }
 
     private List<Path> resolve() {

@@ -7,9 +7,8 @@ import dev.hardwood.metadata.LogicalType.TimeType;
 import dev.hardwood.metadata.LogicalType.TimeUnit;
 import dev.hardwood.metadata.LogicalType.TimestampType;
 import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.reader.BinaryValues;
-import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
+import dev.tarn.input.ColumnBatch.Depth;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.math.BigInteger;
@@ -17,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Function;
@@ -32,33 +32,29 @@ final class ParquetLeaves {
     private static final int UNSIGNED_LONG_DIGITS = 20;
 
     private final PrimitiveNode node;
+    private final Depth depth;
     private final Origin origin;
 
-    private ParquetLeaves(PrimitiveNode node, Origin origin) {
+    private ParquetLeaves(PrimitiveNode node, Depth depth, Origin origin) {
         this.origin = origin;
         this.node = node;
+        this.depth = depth;
     }
 
     /** @param duration the unit, if the column holds durations */
-    static ParquetField of(PrimitiveNode node, Origin origin, @Nullable ChronoUnit duration) {
-        ParquetLeaves leaf = new ParquetLeaves(node, origin);
+    static ParquetField of(PrimitiveNode node, Depth depth, Origin origin, @Nullable ChronoUnit duration) {
+        ParquetLeaves leaf = new ParquetLeaves(node, depth, origin);
         if (duration != null) {
             return leaf.duration(duration);
         }
         return node.type() == PhysicalType.INT96 ? leaf.int96() : leaf.annotated();
     }
 
-    /** The column's array, if it holds numbers that are values of the type as they are. */
-    static @Nullable Object plainNumbers(PrimitiveNode node, Schema type, ColumnReader column) {
-        if (type.hasProps()) {
-            return null;
-        }
+    /** Whether the column's numbers are values of the type as they are. */
+    private boolean isPlainNumber(Schema type) {
         return switch (type.getType()) {
-            case INT -> node.type() == PhysicalType.INT32 ? column.getInts() : null;
-            case LONG -> node.type() == PhysicalType.INT64 ? column.getLongs() : null;
-            case FLOAT -> node.type() == PhysicalType.FLOAT ? column.getFloats() : null;
-            case DOUBLE -> column.getDoubles();
-            default -> null;
+            case INT, LONG, FLOAT, DOUBLE -> type.equals(physicalSchema());
+            default -> false;
         };
     }
 
@@ -179,9 +175,12 @@ final class ParquetLeaves {
     }
 
     private ParquetField field(Schema schema, Function<Object, Object> convert) {
+        boolean plain = isPlainNumber(schema);
         return new ParquetField(schema, batch -> {
-            IntFunction<Object> values = physicalValues(batch.getColumnReader(node.columnIndex()));
-            return item -> convert.apply(values.apply(item));
+            Object array = batch.get(node.columnIndex()).values(depth);
+            IntFunction<Object> values = physicalValues(array);
+            IntFunction<@Nullable Object> boxed = item -> convert.apply(values.apply(item));
+            return plain ? new ParquetField.Numbers(List.of(array), false, boxed) : boxed;
         });
     }
 
@@ -197,32 +196,14 @@ final class ParquetLeaves {
                 });
     }
 
-    private IntFunction<Object> physicalValues(ColumnReader column) {
-        return switch (node.type()) {
-            case BOOLEAN -> {
-                boolean[] values = column.getBooleans();
-                yield item -> values[item];
-            }
-            case INT32 -> {
-                int[] values = column.getInts();
-                yield item -> values[item];
-            }
-            case INT64 -> {
-                long[] values = column.getLongs();
-                yield item -> values[item];
-            }
-            case FLOAT -> {
-                float[] values = column.getFloats();
-                yield item -> values[item];
-            }
-            case DOUBLE -> {
-                double[] values = column.getDoubles();
-                yield item -> values[item];
-            }
-            case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
-                BinaryValues values = column.getBinaryValues();
-                yield item -> ByteBuffer.wrap(values.getBinary(item));
-            }
+    private static IntFunction<Object> physicalValues(Object array) {
+        return switch (array) {
+            case boolean[] values -> item -> values[item];
+            case int[] values -> item -> values[item];
+            case long[] values -> item -> values[item];
+            case float[] values -> item -> values[item];
+            case double[] values -> item -> values[item];
+            default -> item -> ByteBuffer.wrap(((byte[][]) array)[item]);
         };
     }
 

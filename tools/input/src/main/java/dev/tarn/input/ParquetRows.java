@@ -2,30 +2,30 @@ package dev.tarn.input;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.ParquetReadException;
-import dev.hardwood.schema.ColumnProjection;
 import dev.tarn.input.s3.S3Files;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a Parquet file in batches of columns. */
+/**
+ * Reads a Parquet file in batches of columns. The library decodes the pages. Its own assembly of them takes most of a push's
+ * CPU, or in a later release a whole row group's memory: see journal/encoding.md.
+ */
 final class ParquetRows implements ChunkReader<GenericRecord> {
     /** Logging forgets the level of a logger that nothing refers to. */
     private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
@@ -34,9 +34,11 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
         LIBRARY_LOG.setLevel(Level.SEVERE);
     }
 
-    /** The pool of daemon threads that decodes pages. Each keeps a buffer the size of a page. */
-    private static final HardwoodContext DECODERS = HardwoodContext.create(Input.threads());
+    /** What a file reads ahead is shared among its columns. */
+    private static final int PAGES_AHEAD = 6;
 
+    private static final long REMOTE_BYTES_AHEAD =
+            Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 16);
     private static final int MAX_BATCH_ROWS = 2048;
 
     private final String name;
@@ -45,52 +47,45 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     private final ParquetField root;
     private final PandasIndex index;
     private final long rows;
-    private final @Nullable ColumnReaders columns;
+    private final List<ColumnRows> columns;
+    private final int batchRows;
     private long rowsRead;
 
     ParquetRows(String name, Path path, Columns known) throws IOException {
         this.name = name;
         fileBytes = Files.size(path);
         InputFile content = S3Files.parquet(path);
-        file = withoutPadding(open(name, path, content), content);
+        file = open(name, content);
         root = ParquetField.root(file);
         rows = rows(file);
         index = index(file, root, known);
-        columns = rows == 0
-                ? null
-                : file.buildColumnReaders(ColumnProjection.all())
-                        .batchSize(batchRows(file))
-                        .build();
+        batchRows = batchRows(file);
+        int count = file.getFileSchema().getColumnCount();
+        ColumnPages.Lead lead = new ColumnPages.Lead(
+                Math.max(1, PAGES_AHEAD / Math.max(1, count)),
+                S3Files.isRemote(path)
+                        ? Math.clamp(REMOTE_BYTES_AHEAD / ReadAhead.WINDOWS / Math.max(1, count), 128 << 10, 4 << 20)
+                        : 0);
+        columns = IntStream.range(0, rows == 0 ? 0 : count)
+                .mapToObj(column -> openColumn(content, column, lead))
+                .toList();
     }
 
-    private static ParquetFileReader open(String name, Path path, InputFile content) throws IOException {
-        ParquetFileReader file;
-        try {
-            file = ParquetFileReader.open(content, DECODERS);
-        } catch (ParquetReadException e) {
-            return ParquetFileReader.open(Fastparquet.mendEmpty(path, e).orElseThrow(() -> e), DECODERS);
-        }
+    private ColumnRows openColumn(InputFile content, int column, ColumnPages.Lead lead) {
+        List<ColumnChunk> chunks = file.getFileMetaData().rowGroups().stream()
+                .map(group -> group.columns().get(column))
+                .toList();
+        return new ColumnRows(new ColumnPages(content, file.getFileSchema().getColumn(column), chunks, lead));
+    }
+
+    private static ParquetFileReader open(String name, InputFile content) throws IOException {
+        ParquetFileReader file = ParquetFileReader.open(content, ColumnPages.DECODERS);
         try {
             JoinedParquet.refuse(name, content, file.getFileMetaData());
             return file;
         } catch (IOException | RuntimeException e) {
             file.close();
             throw e;
-        }
-    }
-
-    private static ParquetFileReader withoutPadding(ParquetFileReader file, InputFile content) throws IOException {
-        if (rows(file) == 0 || !Fastparquet.isPadded(content, file.getFileMetaData())) {
-            return file;
-        }
-        Path copy = Files.createTempFile("tarn-input", null);
-        try (file;
-                OutputStream out = new BufferedOutputStream(Files.newOutputStream(copy))) {
-            Fastparquet.copyUnpadded(content, file.getFileMetaData(), DECODERS, out);
-            out.flush();
-            return ParquetFileReader.open(InputFile.of(copy), DECODERS);
-        } finally {
-            Files.delete(copy);
         }
     }
 
@@ -120,7 +115,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     }
 
     static long count(Path path) {
-        try (ParquetFileReader file = open(path.toString(), path, S3Files.parquet(path))) {
+        try (ParquetFileReader file = open(path.toString(), S3Files.parquet(path))) {
             return rows(file);
         } catch (IOException | RuntimeException e) {
             throw Source.unreadable(path.toString(), e);
@@ -128,27 +123,30 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     }
 
     static Schema schema(Path path, Columns known) throws IOException {
-        try (ParquetFileReader file = open("it", path, S3Files.parquet(path))) {
+        try (ParquetFileReader file = open("it", S3Files.parquet(path))) {
             return index(file, ParquetField.root(file), known).schema();
         }
     }
 
     @Override
     public @Nullable Chunk<GenericRecord> next() throws IOException {
-        if (columns == null || !columns.nextBatch()) {
-            if (rowsRead != rows) {
+        int count = (int) Math.min(batchRows, rows - rowsRead);
+        List<ColumnBatch> batch = new ArrayList<>();
+        for (ColumnRows column : columns) {
+            batch.add(column.take(count));
+            if (count == 0 && !column.isAtEnd()) {
                 throw new TarnException(
-                        ErrorCode.INVALID, name + " is damaged: it has " + rowsRead + " of its " + rows + " rows");
+                        ErrorCode.INVALID, name + " is damaged: it has more than its " + rows + " rows");
             }
-            return null;
         }
-        return chunk(columns.getRecordCount(), root.binder().bind(columns));
+        return count == 0 ? null : chunk(count, batch);
     }
 
-    private Chunk<GenericRecord> chunk(int count, IntFunction<@Nullable Object> values) {
+    private Chunk<GenericRecord> chunk(int count, List<ColumnBatch> batch) {
         long first = rowsRead + 1;
         rowsRead += count;
         return new Chunk<>(CHUNK_BYTES, action -> {
+            IntFunction<@Nullable Object> values = root.binder().bind(batch);
             for (int i = 0; i < count; i++) {
                 int row = i;
                 action.accept(
@@ -165,10 +163,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
 
     @Override
     public void close() throws IOException {
-        try (file) {
-            if (columns != null) {
-                columns.close();
-            }
-        }
+        columns.forEach(column -> column.pages.close());
+        file.close();
     }
 }

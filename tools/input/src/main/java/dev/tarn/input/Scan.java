@@ -140,6 +140,7 @@ final class Scan<T> {
                 failure.compareAndSet(null, Source.unreadable(source.name(), e));
             }
             closed = true;
+            reader = null;
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.input;
 
+import dev.tarn.input.s3.S3Files;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -76,15 +78,10 @@ final class Shards {
     /** A row that is cut within its last cell is still valid CSV. But one job ends all its parts alike, and Hadoop's end each line. */
     static void requireEnds(List<Folders.Found> files) {
         Map<Boolean, Path> byEnding = new HashMap<>();
-        for (Folders.Found file : files) {
-            Path path = file.path();
-            try {
-                if (isNumbered(path) && Format.ofPlain(path) == Format.CSV) {
-                    byEnding.putIfAbsent(endsWithLineBreak(file), path);
-                }
-            } catch (IOException e) {
-                throw Source.unreadable(path.toString(), e);
-            }
+        List<Optional<Boolean>> endings = S3Files.lookAtEach(files, Folders.Found::path, Shards::endsItsLine);
+        for (int i = 0; i < files.size(); i++) {
+            Path path = files.get(i).path();
+            endings.get(i).ifPresent(ending -> byEnding.putIfAbsent(ending, path));
         }
         Path open = byEnding.get(false);
         if (open != null && (byEnding.size() > 1 || Files.exists(open.resolveSibling(JobMarkers.SUCCESS)))) {
@@ -92,6 +89,17 @@ final class Shards {
                     ErrorCode.INVALID,
                     open + " ends within a line, unlike " + (byEnding.size() > 1 ? byEnding.get(true) : "a job's parts")
                             + ", so it seems cut short. Copy it again, or to load it as it is, add --confirm");
+        }
+    }
+
+    /** Empty unless it is a numbered file of CSV. */
+    private static Optional<Boolean> endsItsLine(Folders.Found file) {
+        try {
+            return isNumbered(file.path()) && Format.ofPlain(file.path()) == Format.CSV
+                    ? Optional.of(endsWithLineBreak(file))
+                    : Optional.empty();
+        } catch (IOException e) {
+            throw Source.unreadable(file.path().toString(), e);
         }
     }
 

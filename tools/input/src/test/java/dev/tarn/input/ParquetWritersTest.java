@@ -106,6 +106,27 @@ class ParquetWritersTest {
         assertThat(bytes).hasValue(3000L * 400_000);
     }
 
+    @Test
+    void holdsOnlyAFewPagesOfALargeRowGroup() {
+        AtomicLong items = new AtomicLong();
+        Receiver<Row> count = (row, place) ->
+                items.addAndGet(((List<?>) ((Row.Avro) row).fields().get("v")).size());
+        try (InputFiles files = InputFiles.find(List.of(path("large-group")))) {
+            new Input(files, keyedBy("id")).read(List.of(count), read -> {});
+        }
+        assertThat(items).hasValue(100_000_000);
+    }
+
+    @Test
+    void assemblesListsAndNullsAcrossPagesGroupsAndBatches() {
+        List<String> lists = List.of("[]", "[{'n':N}]", "[{'n':N},null]", "[{'n':N},null,{'n':N}]");
+        assertThat(load("small-pages").rows()).hasSize(2500).allSatisfy((key, row) -> {
+            int id = Integer.parseInt(key);
+            String whole = "[" + String.join(",", lists.subList(0, id % 5)).replace("N", key) + "]";
+            assertThat(row).isEqualTo("{'l':" + (id % 7 == 0 ? "null" : whole) + "}");
+        });
+    }
+
     private static Loaded load(String name) {
         return load(keyedBy("id"), name);
     }

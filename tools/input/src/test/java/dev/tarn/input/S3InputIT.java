@@ -69,9 +69,10 @@ class S3InputIT {
                 csv.append(id + "," + text("" + id) + "\n");
             }
         }
+        Path nested = PARQUET.resolveSibling("small-pages.parquet");
         s3.put("cut/a.avro", avro.toByteArray());
         put("cut/a.csv", csv.toString());
-        s3.put("cut/a.parquet", Files.readAllBytes(PARQUET));
+        s3.put("cut/a.parquet", Files.readAllBytes(nested));
 
         s3.cutAfterBytes = 300_000;
         for (String key : List.of("cut/a.avro", "cut/a.csv")) {
@@ -81,7 +82,7 @@ class S3InputIT {
         }
         s3.cutAfterBytes = 3_000;
         assertThat(load("cut/a.parquet").rows())
-                .isEqualTo(Loaded.from(keyedBy("id"), PARQUET).rows());
+                .isEqualTo(Loaded.from(keyedBy("id"), nested).rows());
         assertThat(s3.cuts).hasValueGreaterThan(20);
     }
 

@@ -2,7 +2,6 @@ package dev.tarn.input.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tarn.records.AvroTypes;
 import dev.tarn.records.Names;
 import dev.tarn.records.Row;
 import dev.tarn.records.Types;
@@ -13,8 +12,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
-import org.apache.avro.generic.GenericData;
-import org.apache.avro.generic.GenericRecord;
 
 /**
  * A row without the fields that the dataset lacks.
@@ -31,7 +28,7 @@ record KnownFields(Row row, Set<String> unknown) {
                 prune(copy, List.of(schema), "", steers, unknown);
                 yield new Row.Json(copy);
             }
-            case Row.Avro avro -> new Row.Avro(prune(avro.fields(), schema, steers, unknown));
+            case Row.Avro avro -> new Row.Avro(KnownAvro.prune(avro.fields(), schema, steers, unknown));
         };
         return new KnownFields(known, unknown);
     }
@@ -39,10 +36,7 @@ record KnownFields(Row row, Set<String> unknown) {
     /** A name is known if any of the types that the value may be of has it. */
     private static void prune(
             JsonNode value, List<Schema> unions, String path, Predicate<String> steers, Set<String> unknown) {
-        List<Schema> types = unions.stream()
-                .flatMap(type -> type.isUnion() ? type.getTypes().stream() : Stream.of(type))
-                .distinct()
-                .toList();
+        List<Schema> types = branches(unions);
         List<Schema> items =
                 ofKind(types, Schema.Type.ARRAY).map(Schema::getElementType).toList();
         if (value.isArray() && !items.isEmpty()) {
@@ -70,37 +64,27 @@ record KnownFields(Row row, Set<String> unknown) {
         }
     }
 
-    private static GenericRecord prune(
-            GenericRecord row, Schema schema, Predicate<String> steers, Set<String> unknown) {
-        List<Schema.Field> all = row.getSchema().getFields();
-        all.stream()
-                .map(Schema.Field::name)
-                .filter(name -> !steers.test(name) && Names.find(schema, name) == null)
-                .forEach(unknown::add);
-        List<Schema.Field> known =
-                all.stream().filter(field -> !unknown.contains(field.name())).toList();
-        GenericRecord rest = new GenericData.Record(AvroTypes.record(
-                row.getSchema().getFullName(),
-                known.stream().map(Schema.Field::name).toList(),
-                known.stream().map(Schema.Field::schema).toList()));
-        known.forEach(field -> rest.put(field.name(), row.get(field.pos())));
-        return rest;
+    static List<Schema> branches(List<Schema> unions) {
+        return unions.stream()
+                .flatMap(type -> type.isUnion() ? type.getTypes().stream() : Stream.of(type))
+                .distinct()
+                .toList();
     }
 
-    private static List<Schema> withItems(List<Schema> types) {
+    static List<Schema> withItems(List<Schema> types) {
         Stream<Schema> items = ofKind(types.stream().map(Types::nonNull).toList(), Schema.Type.ARRAY)
                 .map(Schema::getElementType);
         return Stream.concat(types.stream(), items).toList();
     }
 
-    private static Stream<Schema> fields(List<Schema> records, String name) {
+    static Stream<Schema> fields(List<Schema> records, String name) {
         return records.stream()
                 .map(record -> Names.find(record, name))
                 .filter(Objects::nonNull)
                 .map(Schema.Field::schema);
     }
 
-    private static Stream<Schema> ofKind(List<Schema> types, Schema.Type kind) {
+    static Stream<Schema> ofKind(List<Schema> types, Schema.Type kind) {
         return types.stream().filter(type -> type.getType() == kind);
     }
 }

@@ -5,15 +5,20 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 
 /** Makes paths of objects in S3, so that the readers and checks of local files serve for them too. */
 public final class S3Files implements AutoCloseable {
     /** A path keeps only one of a URL's slashes. Hadoop calls the scheme s3a. */
     private static final Pattern URL = Pattern.compile("(?s)s3a?:/([^/]+)(.*)");
+
+    private static final int REQUESTS_AT_ONCE = 16;
 
     private record Source(Bucket bucket, Blocks blocks) {}
 
@@ -37,7 +42,16 @@ public final class S3Files implements AutoCloseable {
         return path instanceof S3Path;
     }
 
-    /** For the Parquet library, which maps a local file, and plans its own requests for any other. */
+    /** In order. A look at an object is mostly waiting, so several are taken at once. */
+    public static <T, R> List<R> lookAtEach(List<T> files, Function<T, Path> path, Function<T, R> look) {
+        return files.stream().map(path).anyMatch(S3Files::isRemote)
+                ? files.stream()
+                        .gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, look))
+                        .toList()
+                : files.stream().map(look).toList();
+    }
+
+    /** For the Parquet library, which maps a local file. */
     public static InputFile parquet(Path path) throws IOException {
         return path instanceof S3Path object ? new Ranges(object.files().bucket, object.entry()) : InputFile.of(path);
     }

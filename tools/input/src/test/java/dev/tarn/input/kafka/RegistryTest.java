@@ -29,17 +29,29 @@ import org.junit.jupiter.api.Test;
 class RegistryTest implements Screen.Schemas {
     private static final String ROW = "{'type':'record','name':'R','fields':[{'name':'id','type':'long'}%s]}";
     private static final String N = ",{'name':'n','type':'int'}";
+    private static final String VISITS = ",{'name':'visits','type':['null',{'type':'array','items':"
+            + "{'type':'record','name':'V','fields':[{'name':'page','type':'int'}%s]}}]}";
     private static final Map<String, String> ENTRIES = Map.of(
-            "/schemas/ids/1", entry(ROW.formatted(N), ""),
+            "/schemas/ids/1",
+            entry(ROW.formatted(N), ""),
             "/schemas/ids/2",
-                    entry(
-                            ROW.formatted(N + ",{'name':'tier','type':'Tier'}"),
-                            ",'references':[{'name':'Tier','subject':'a/b','version':4}]"),
-            "/subjects/a%2Fb/versions/4", entry("{'type':'enum','name':'Tier','symbols':['LOW','HIGH']}", ""),
-            "/schemas/ids/3", entry(ROW.formatted(",{'name':'n','type':'boolean'}"), ""),
-            "/schemas/ids/4", entry("syntax = proto3;", ",'schemaType':'PROTOBUF'"),
-            "/schemas/ids/5", entry("'long'", ""),
-            "/schemas/ids/6", entry(ROW.formatted(""), ""));
+            entry(
+                    ROW.formatted(N + ",{'name':'tier','type':'Tier'}"),
+                    ",'references':[{'name':'Tier','subject':'a/b','version':4}]"),
+            "/subjects/a%2Fb/versions/4",
+            entry("{'type':'enum','name':'Tier','symbols':['LOW','HIGH']}", ""),
+            "/schemas/ids/3",
+            entry(ROW.formatted(",{'name':'n','type':'boolean'}"), ""),
+            "/schemas/ids/4",
+            entry("syntax = proto3;", ",'schemaType':'PROTOBUF'"),
+            "/schemas/ids/5",
+            entry("'long'", ""),
+            "/schemas/ids/7",
+            entry(ROW.formatted(VISITS.formatted("")), ""),
+            "/schemas/ids/8",
+            entry(ROW.formatted(VISITS.formatted(N)), ""),
+            "/schemas/ids/6",
+            entry(ROW.formatted(""), ""));
 
     private final AtomicInteger failuresLeft = new AtomicInteger();
     private HttpServer server;
@@ -84,6 +96,16 @@ class RegistryTest implements Screen.Schemas {
         assertThat(keyOf(screen, null, framed(1, 14, 2))).isEqualTo("7");
         assertThat(keyOf(screen, null, framed(2, 16, 2, 2))).isEqualTo("8");
         assertThat(dataset.getSchemasList()).hasSize(1);
+    }
+
+    @Test
+    void soAreThoseWithinAList() {
+        Screen screen = screen(null, true);
+        var plain = screen.decode(message(null, framed(7, 14, 2, 2, 6, 0))).getFirst();
+
+        var wider = screen.decode(message(null, framed(8, 14, 2, 2, 6, 18, 0))).getFirst();
+
+        assertThat(wider).usingRecursiveComparison().isEqualTo(plain);
     }
 
     @Test

@@ -1,4 +1,4 @@
-package dev.tarn.net;
+package dev.tarn.protocol.runtime;
 
 import com.google.common.base.Ascii;
 import java.net.UnknownHostException;

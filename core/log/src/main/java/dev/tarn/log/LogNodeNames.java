@@ -1,8 +1,8 @@
-package dev.tarn.client.write;
+package dev.tarn.log;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.tarn.net.FreshNames;
+import dev.tarn.protocol.runtime.FreshNames;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import org.apache.kafka.clients.HostResolver;
