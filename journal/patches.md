@@ -39,6 +39,15 @@ The two figures without a patch are of the same code, and show the noise between
 The filter is built from the index alone, so a restart reads no rows. It takes two bytes of heap for a key.
 One table for all of a version's patches would make the cost independent of their number, but each kept version would need its own.
 
+On a quiet 32-core virtual machine, three runs of each build in turn gave:
+
+| Build | No patch | 4 patches |
+|---|--:|--:|
+| Just before patches (b157bce5) | 474, 441 and 433 ns | |
+| With patches and their filters | 336, 340 and 387 ns | 423, 425 and 414 ns |
+
+So a plain dataset did not get slower, and four patches add 27 to 87 ns a key. Nothing in the change should make a plain read faster, and why it measured so was not found.
+
 ## Checkpoints
 
 A checkpoint covers the patches that are no newer than its cut, and their keys then read through it. Newer patches go on reading the stream from their own cuts. So they can still be rolled back, or stay over the next full push.
