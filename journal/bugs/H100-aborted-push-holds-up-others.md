@@ -1,4 +1,4 @@
-# H100: the blocks of an aborted push or checkpoint held up other pushes for 3 minutes (partly open)
+# H100: the blocks of an aborted push or checkpoint held up other pushes for 3 minutes
 
 **Found by** a tester, a model: scripts core5-aborted-push-hangs.py and core5-aborted-checkpoint-blocks-pushes.py.
 
@@ -14,8 +14,9 @@ A push cancels its appends when it stops. A server cancels those of a checkpoint
 
 **Cost.** A push that follows an abort may connect anew.
 
-**Limits.** A task in another process, as in Spark, doesn't hear of the abort, and still fails only after 180 s. In Spark it has its own connection, and so holds up no other push's blocks.
-That was read in the code, and no fix was tried. It has no test, which would need a real Kafka and those 180 s.
+**Spark.** Its tasks talk only to the log, and didn't hear of the abort. The driver does, so `AbortWatch` cancels the write's jobs and interrupts their tasks. A connection from each
+executor to the controllers would have done too, but executors need only reach the log nodes. `SparkWriteIT.anAbortEndsTasksThatWaitForTheLog` covers it. Whoever runs
+tasks in other processes in another way must stop them on `PushJob.whenStopped`.
 
 **Test.** `TaskWriterTest.anAbortEndsATaskThatWaitsForTheLogAndGivesUpItsBlocks`, `AppenderTest.cancelledAppendsLeaveThePacerTheLineAndTheProducer` and `BatchPartitionTest`, which all fail without it.
 

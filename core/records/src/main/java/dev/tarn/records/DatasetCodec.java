@@ -53,6 +53,13 @@ public final class DatasetCodec {
         return refusal instanceof Misfit misfit && !misfit.unknownNames().isEmpty();
     }
 
+    /** Whether a codec refused input for what one of its fields holds, other than a key column. */
+    public boolean blamesField(TarnException refusal) {
+        return refusal instanceof Misfit misfit
+                && !misfit.path().isEmpty()
+                && !schemas.keyColumns().contains(misfit.path());
+    }
+
     /** This codec, but it writes under the newest schema alone, and so refuses whatever reads would not show. */
     public DatasetCodec newestOnly() {
         return CODECS.get(new Definition(definition.spec, definition.schemas, definition.unshown, true));

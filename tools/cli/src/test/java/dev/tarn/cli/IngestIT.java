@@ -138,6 +138,22 @@ class IngestIT {
     }
 
     @Test
+    void aBatchFarAboveAWriteQuotasBurstGetsThroughAndCountsOnce() throws Exception {
+        String name = create("ingest-quota");
+        cluster.tarn("dataset", "quota", name, "--write-bytes-per-second", "100000");
+        for (int n = 0; n < 40_000; n++) {
+            send(name, String.valueOf(n % 8), "{\"n\":1}".getBytes(UTF_8));
+        }
+        producer.flush();
+
+        cluster.tarn(ingest(name, "--once", "--add", "n"));
+
+        await().atMost(PATIENCE)
+                .untilAsserted(() ->
+                        assertThat(Exports.rows(cluster, name)).hasSize(8).allMatch(row -> row.endsWith("'n':5000}")));
+    }
+
+    @Test
     void aKilledRunLosesNothingAndTakesNoKeyBackward() throws Exception {
         String name = create("ingest-crash");
         int messages = 300_000;

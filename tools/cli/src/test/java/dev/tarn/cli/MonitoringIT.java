@@ -70,7 +70,7 @@ class MonitoringIT {
                         .containsExactlyInAnyOrder("up", "active", "standby", "up", "up", "up", "up", "up");
             });
         });
-        assertThat(cluster.run("status").stdout()).containsPattern("watched +\\w+ +held +west +\\d+ +6 +6");
+        assertThat(cluster.run("status").stdout()).containsPattern("watched +\\w+ +held +west +\\d+ B +6 +6");
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tarn.input.kafka;
 
 import static dev.tarn.client.TarnClient.await;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -39,6 +41,9 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable
     private final Dataset dataset;
     /** If the log took a later write of a request and not an earlier one, that would land after it when sent again. */
     private WriteSequence sequence;
+
+    /** Of a request that failed in part. Sent again, they could use up a quota before the rest had its turn. */
+    private final Set<Change> savedEarlier = Sets.newIdentityHashSet();
 
     private boolean warnedOfHole;
 
@@ -104,13 +109,26 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable
     }
 
     @Override
-    public void write(List<Change> changes, long fromMs, long untilMs) {
+    public void write(List<Change> request, long fromMs, long untilMs) {
+        List<Change> changes = request.stream()
+                .filter(change -> !savedEarlier.contains(change))
+                .toList();
+        if (!changes.isEmpty()) {
+            send(changes, fromMs, untilMs);
+        }
+        savedEarlier.clear();
+    }
+
+    private void send(List<Change> changes, long fromMs, long untilMs) {
         List<Write> writes = changes.stream()
                 .map(change -> change.toWrite().within(fromMs, untilMs))
                 .toList();
         WriteResult result = await(sequence.writeAsync(schemas.guard(writes)));
         TarnException failure = result.failure();
         if (failure != null) {
+            IntStream.range(0, result.outcomes().size())
+                    .filter(i -> result.outcomes().get(i) == WriteResult.Outcome.SAVED)
+                    .forEach(i -> savedEarlier.add(changes.get(i)));
             sequence.close();
             sequence = client.raw(name()).sequence();
         }

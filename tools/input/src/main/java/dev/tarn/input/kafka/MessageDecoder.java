@@ -70,6 +70,12 @@ final class MessageDecoder {
         return !writes.takes(row.getSchema());
     }
 
+    /** Whether the message is sound Avro, and the dataset refused a field of it, as when a producer has widened that. */
+    boolean isSoundBut(ConsumerRecord<byte[], byte[]> message, TarnException refusal) {
+        KnownFields known = knownFields(message);
+        return known != null && known.row() instanceof Row.Avro && codec().blamesField(refusal);
+    }
+
     /** The registry's schema of a sound value, unless it is a known one. Any fault is left for {@link #decode} to report. */
     Optional<Schema> newSchema(ConsumerRecord<byte[], byte[]> message, Set<Schema> known) {
         try {

@@ -35,6 +35,11 @@ final class RegistryAvro {
     }
 
     GenericRecord readRow(byte[] value) {
+        if (value.length > 0 && value[0] == '{') {
+            throw new OptionNeeded(
+                    "the value starts like JSON. Leave out --schema-registry, or if this message is a stray one,"
+                            + " move the group past it with Kafka's tools");
+        }
         if (read(value) instanceof GenericRecord row) {
             return row;
         }

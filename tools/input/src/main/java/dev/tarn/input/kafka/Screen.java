@@ -178,6 +178,13 @@ final class Screen {
                     ". If a producer has added it, give its schema with --avro. To pass over such messages, give both"
                             + " --ignore-unknown and --skip-bad");
         }
+        if (decoder.isSoundBut(message, failure) && !(options.ignoreUnknown() && options.skipBad())) {
+            throw refusal(
+                    message,
+                    failure,
+                    ". The message fits its own Avro schema, which allows more than the dataset's. Send the field under a new"
+                            + " name. To pass over such messages, give both --ignore-unknown and --skip-bad");
+        }
         if (!options.skipBad()) {
             throw refusal(message, failure, ". To pass over such messages, add --skip-bad");
         }

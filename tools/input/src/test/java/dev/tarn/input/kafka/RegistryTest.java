@@ -50,6 +50,8 @@ class RegistryTest implements Screen.Schemas {
             entry(ROW.formatted(VISITS.formatted("")), ""),
             "/schemas/ids/8",
             entry(ROW.formatted(VISITS.formatted(N)), ""),
+            "/schemas/ids/10",
+            entry(ROW.formatted(",{'name':'n','type':['null','long']}"), ""),
             "/schemas/ids/6",
             entry(ROW.formatted(""), ""));
 
@@ -106,6 +108,21 @@ class RegistryTest implements Screen.Schemas {
         var wider = screen.decode(message(null, framed(8, 14, 2, 2, 6, 18, 0))).getFirst();
 
         assertThat(wider).usingRecursiveComparison().isEqualTo(plain);
+    }
+
+    @Test
+    void aSoundMessageOfAWiderSchemaOrOfJsonIsNotSkipped() {
+        Screen screen = screen(null, false);
+        assertThat(keyOf(screen, null, framed(1, 14, 2))).isEqualTo("7");
+        assertThat(keyOf(screen, null, framed(10, 14, 2, 2))).isEqualTo("7");
+
+        for (byte[] wide : List.of(framed(10, 14, 0), framed(10, 14, 2, 0x80, 0x80, 0x80, 0x80, 0x80, 1))) {
+            assertThatThrownBy(() -> screen.decode(message(null, wide)))
+                    .hasMessageContainingAll("'n' expects int", "own Avro schema");
+            assertThat(screen(null, true).decode(message(null, wide))).isEmpty();
+        }
+        assertThatThrownBy(() -> screen.decode(message(null, "{}".getBytes(UTF_8))))
+                .hasMessageContaining("JSON");
     }
 
     @Test
