@@ -174,10 +174,11 @@ final class RollbackRules {
                     .filter(version -> KeptVersions.identity(version) == current.getPreviousPush())
                     .reduce((earlier, later) -> later);
         }
-        // Of format 1, or a first push.
-        Optional<Version> before = current.getRollback() || KeptVersions.addsNoRows(dataset, current)
-                ? Optional.empty()
-                : States.version(dataset, current.getNumber() - 1);
+        // Of format 1, or a first push. A group's version, or one with patches, names its way back if it has one.
+        Optional<Version> before =
+                current.getFirstNumber() != 0 || current.getRollback() || KeptVersions.addsNoRows(dataset, current)
+                        ? Optional.empty()
+                        : States.version(dataset, current.getNumber() - 1);
         return before.filter(version -> version.getPushId() != 0);
     }
 

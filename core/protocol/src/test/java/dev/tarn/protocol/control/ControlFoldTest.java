@@ -536,6 +536,30 @@ class ControlFoldTest {
         assertThat(ruling.add(activation(1)).makesVersion()).isTrue();
     }
 
+    @Test
+    void checkpointsGiveAGroupNoWayBackToItself() {
+        startInNewestFormat();
+        run(begin(1, 100, 10));
+        finish(1);
+        run(create("other", 8));
+        Command.Builder group =
+                Command.newBuilder().setDataset("group").addMembers("people").addMembers("other");
+        run(group.setCreateGroup(NOTHING));
+        for (String name : List.of("other", "people")) {
+            long push = 20 + current().getNumber();
+            run(checkpoint(push, current().getNumber()).setDataset(name).clearDatasetId());
+            Command.Builder seal = seal(push, 1000).setDataset(name).clearDatasetId();
+            seal.getSealPushBuilder().addAllMinPosition(List.of(90L, 90L));
+            run(seal);
+            REGIONS.forEach(region -> heartbeat(region, push));
+            fold(decision(
+                    "east",
+                    Decision.newBuilder()
+                            .setActivate(Activate.newBuilder().setDataset(name).setPushId(push))));
+        }
+        assertThatThrownBy(() -> run(group.setRollBackFrom(4))).hasMessageContaining("no earlier push");
+    }
+
     private void startInNewestFormat() {
         start();
         Found.Builder found = Found.newBuilder().setLogId(1);
