@@ -57,5 +57,5 @@ back-off were suspected wrongly. Past the higher ceiling the client [refuses the
 
 ## Not done
 
-Pushes and the stream still share the brokers' disks and replica fetchers; there are no quotas, and no brokers set aside
-for batch logs. Pushers pace themselves instead; see [ingestion](ingestion.md). The cost of `fsync` grows with the active partitions per broker, as the 256-partition row shows.
+Pushes and the stream still share the brokers' disks, and no brokers are set aside for batch logs. Pushers pace themselves instead; see
+[ingestion](ingestion.md). Since release 0.4.0 they have [fetchers of their own](log-windows.md). The cost of `fsync` grows with the active partitions per broker, as the 256-partition row shows.

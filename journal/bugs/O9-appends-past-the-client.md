@@ -16,9 +16,16 @@ one. A gateway's certificate is marked, and counts as a user with all rights. On
 length of the credential. The cluster file's roles would miss a gateway that was added since a node started. A gateway can't have less than all
 datasets: its users show passwords, which no other node sees.
 
-**Left.** Writes have no quota, through the client or past it. A writer can use the log's room up, though it can't end a node
-([H9](H9-log-fills-up.md)). That breaks no promise: other datasets' writes are then refused whole, and their reads and saved writes are untouched. A plain cluster has no users.
-`BoundsTest.oneWriterLeavesTheOthersRoomInTheLog` is expected to fail.
+**Write quotas (release 0.4.0).** One writer could still use the log's room up, and all datasets' writes were then refused. Now:
+
+- With no setting, a stream that takes eight times the room that is left is refused alone. `BoundsTest.oneWriterLeavesTheOthersRoomInTheLog` was expected to fail until then.
+- `--log-bytes` is judged by a controller from the sizes that it already fetched each second, and is enforced like any other refusal of a dataset.
+- `--write-bytes-per-second` is enforced by the leader before it appends (`WriteRates`), so Kafka's own producer can't pass it. `LogShareIT` shows it.
+
+The rate holds for each log node, as the reads' quota does for each server. A total that is divided by the partitions would refuse a hot partition of a dataset that is
+far within its quota. Kafka's own quotas are by user and not by topic, and delay a whole connection, with the other datasets on it.
+
+**Left.** Pushes have no rate. A plain cluster has no users, so there a program that appends past the client is held to the rate, but not to the share.
 
 **Cost.** On a secure cluster the leader parses each user's record of a dataset with a time to live. That was not timed.
 

@@ -46,3 +46,4 @@ refused. A copy that stops that server a moment later passes, with a snapshot of
 `WitnessIT.theLogGoesOnWithoutTheRegionThatWasStoppedLast` fails without clean stops. `TestimonyTest` has the rules for those and for a region without servers.
 
 **Since 0.4.0.** A server from before 0.3.0 no longer counts as having kept a note. See [old programs](../old-programs.md).
+In a large region only [a few witnesses](../witnesses.md) keep notes.

@@ -48,7 +48,7 @@ public final class PushJob {
         CONFIRM
     }
 
-    private static final long MAX_WINDOW_BYTES = 64 << 20;
+    private static final long MAX_WINDOW_BYTES = 256 << 20;
     private static final Duration LOAD_TIMEOUT = Duration.ofHours(6);
     private static final Duration SERVE_TIMEOUT = Duration.ofMinutes(5);
 

@@ -1,5 +1,11 @@
 package dev.tarn.broker;
 
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.image.LocalReplicaChanges.PartitionInfo;
 import com.google.common.collect.Maps;
 import dev.tarn.log.KafkaLayout;
 import java.io.File;
@@ -151,7 +157,13 @@ final class GuardedBroker extends BrokerServer {
         return settings;
     }
 
-    /** For an operator who has given the records up. */
+    /** Makes the logs of partitions that are new to this node. */
+void createLogs(Map<TopicPartition, PartitionInfo> partitions) {
+try { ((GuardedLogs) logManager()).createTogether(partitions); } catch (IOException | CompletionException | KafkaStorageException failure) {
+logDirFailureChannel().maybeAddOfflineLogDir(config().logDirs().getFirst(), "Can't make new logs", new IOException(failure));
+throw new KafkaStorageException(failure); } }
+
+/** For an operator who has given the records up. */
     void truncateAnyway(TopicPartition partition, long offset) {
         ((GuardedLogs) logManager()).truncateAnyway(partition, offset);
     }
@@ -286,5 +298,15 @@ final class GuardedBroker extends BrokerServer {
             }
             return log;
         }
+
+/** Kafka would wait for three syncs for each in turn, and no leader could change meanwhile. */
+void createTogether(Map<TopicPartition, PartitionInfo> partitions) throws IOException {
+List<Runnable> syncs = new ArrayList<>();
+for (var partition : partitions.entrySet()) {
+UnifiedLog log = super.getOrCreateLog(partition.getKey(), true, false, Optional.of(partition.getValue().topicId()), Optional.empty());
+PartitionRegistration state = partition.getValue().partition();
+if (state.leader == config().brokerId()) { syncs.add(() -> log.assignEpochStartOffset(state.leaderEpoch, log.logEndOffset())); } }
+Utils.flushDir(Path.of(config().logDirs().getFirst()));
+syncer.runSideBySide(syncs); }
     }
 }

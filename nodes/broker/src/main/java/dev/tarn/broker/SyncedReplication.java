@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import org.apache.kafka.image.LocalReplicaChanges;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.cache.Cache;
@@ -67,14 +68,14 @@ import scala.runtime.BoxedUnit;
  * if a new Kafka goes round either.
  */
 final class SyncedReplication extends ReplicaManager {
-    private final Syncer syncer;
+    private final GuardedBroker broker; private final Syncer syncer;
     private final GuardedBroker.Rules rules;
     private final Notes notes;
     private final Time time;
 
     /** Takes over the parts of the stock one, which has not been started. */
     SyncedReplication(
-            BrokerServer broker, ReplicaManager stock, Syncer syncer, GuardedBroker.Rules rules, Notes notes) {
+            GuardedBroker broker, ReplicaManager stock, Syncer syncer, GuardedBroker.Rules rules, Notes notes) {
         super(
                 broker.config(),
                 broker.metrics(),
@@ -97,7 +98,7 @@ final class SyncedReplication extends ReplicaManager {
                 transactions(stock),
                 stock.directoryEventHandler(),
                 stock.defaultActionQueue());
-        this.syncer = syncer;
+        this.broker = broker; this.syncer = syncer;
         this.rules = rules;
         this.notes = notes;
         time = broker.time();
@@ -134,11 +135,17 @@ final class SyncedReplication extends ReplicaManager {
                         && hasFollowers(delta.image(), name) != hasFollowers(image.topics(), name))
                 .collect(partitioningBy(name -> hasFollowers(image.topics(), name)));
         changed.getOrDefault(false, List.of()).forEach(this::configureAgain);
-        super.applyDelta(delta, image);
+        createLogs(delta.localChanges(config().brokerId())); super.applyDelta(delta, image);
         changed.getOrDefault(true, List.of()).forEach(this::configureAgain);
     }
 
-    private void configureAgain(String topic) {
+    private void createLogs(LocalReplicaChanges changes) {
+Map<TopicPartition, LocalReplicaChanges.PartitionInfo> added = new HashMap<>(changes.leaders());
+added.putAll(changes.followers());
+added.keySet().removeIf(name -> !KafkaFiles.isGuarded(name) || logManager().getLog(name).isPresent());
+if (!added.isEmpty()) { broker.createLogs(added); } }
+
+private void configureAgain(String topic) {
         logManager().updateTopicConfig(topic, metadataCache().topicConfig(topic), false, false);
     }
 

@@ -40,15 +40,16 @@ final class Syncer {
 
     /** Returns once each log is on disk up to its offset, or else to its end. */
     void sync(Map<UnifiedLog, Long> offsets) {
-        List<CompletableFuture<?>> running = new ArrayList<>();
+        List<Runnable> syncs = new ArrayList<>();
         offsets.forEach((log, offset) -> {
             Mark mark = marks.computeIfAbsent(log, Mark::new);
             if (mark.end < offset) {
-                running.add(CompletableFuture.runAsync(() -> sync(log, mark, offset), threads));
+                syncs.add(() -> sync(log, mark, offset));
             }
         });
-        running.forEach(CompletableFuture::join);
-    }
+        runSideBySide(syncs); }
+
+void runSideBySide(List<Runnable> syncs) { syncs.stream().map(sync -> CompletableFuture.runAsync(sync, threads)).toList().forEach(CompletableFuture::join); }
 
     /** What is appended afterwards reuses offsets that were on disk. The next sync puts the cut itself there. */
     void truncating(UnifiedLog log, Runnable truncation) {

@@ -1,0 +1,31 @@
+# What a streamed write costs its writer
+
+## The problem
+
+At 190,000 puts of 200 bytes a second, 32 of a writer's 56 CPU-seconds a GB were garbage collection. Short-lived garbage is cheap. But a write lives
+until its save, a few hundred milliseconds between regions, so each young collection copied some 50,000 of them. Each was held three times: as the
+caller's `Write`, as the encoded record, and in Kafka's buffer. Seven futures and their links waited on each.
+
+## Options
+
+| Option | |
+|---|---|
+| Many writes in one log record | The largest gain, as Kafka's cost is by the record. But offsets are the order of writes in sessions, cuts and stores, so it is a new stream format. Not built |
+| Tarn's own producer | It would have to repeat Kafka's idempotent retries. Not built |
+| Let go of what was sent (chosen) | |
+
+`EncodedWrites` keeps only keys and windows once a record is handed over, and `Appender` drops its value once Kafka has copied it. One counter
+for the batch replaces four futures for each write. The appender's thread takes records that come within a millisecond together, where it was woken for each.
+
+## Result
+
+`trials/Writes.java` sends 150,000 puts of 200 bytes a second to one region on the same five shared cores, with G1 and 4 GB. Two runs each.
+
+| Writes a call | CPU a write, before | After | Bytes allocated, before | After |
+|--:|--:|--:|--:|--:|
+| 1 | 9.8 and 8.3 µs | 7.2 and 5.6 µs | 5,400 | 3,400 to 3,800 |
+| 200 | 7.0 and 6.1 µs | 5.9 and 5.8 µs | 2,900 | 2,600 |
+
+There a save takes 4 ms, so nothing survives, and the collector takes 2% before and after. That run could not show the gain that was sought.
+
+FAR
