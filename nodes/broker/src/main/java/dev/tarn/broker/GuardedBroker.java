@@ -1,22 +1,19 @@
 package dev.tarn.broker;
 
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.util.concurrent.CompletionException;
-import org.apache.kafka.common.errors.KafkaStorageException;
-import org.apache.kafka.metadata.PartitionRegistration;
-import org.apache.kafka.image.LocalReplicaChanges.PartitionInfo;
 import com.google.common.collect.Maps;
 import dev.tarn.log.KafkaLayout;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.Function;
@@ -28,9 +25,12 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.image.LocalReplicaChanges.PartitionInfo;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.util.Scheduler;
 import org.apache.kafka.storage.internals.log.CleanerConfig;
 import org.apache.kafka.storage.internals.log.LogCleaner;
@@ -158,12 +158,18 @@ final class GuardedBroker extends BrokerServer {
     }
 
     /** Makes the logs of partitions that are new to this node. */
-void createLogs(Map<TopicPartition, PartitionInfo> partitions) {
-try { ((GuardedLogs) logManager()).createTogether(partitions); } catch (IOException | CompletionException | KafkaStorageException failure) {
-logDirFailureChannel().maybeAddOfflineLogDir(config().logDirs().getFirst(), "Can't make new logs", new IOException(failure));
-throw new KafkaStorageException(failure); } }
+    void createLogs(Map<TopicPartition, PartitionInfo> partitions) {
+        try {
+            ((GuardedLogs) logManager()).createTogether(partitions);
+        } catch (IOException | CompletionException | KafkaStorageException failure) {
+            logDirFailureChannel()
+                    .maybeAddOfflineLogDir(
+                            config().logDirs().getFirst(), "Can't make new logs", new IOException(failure));
+            throw new KafkaStorageException(failure);
+        }
+    }
 
-/** For an operator who has given the records up. */
+    /** For an operator who has given the records up. */
     void truncateAnyway(TopicPartition partition, long offset) {
         ((GuardedLogs) logManager()).truncateAnyway(partition, offset);
     }
@@ -299,14 +305,23 @@ throw new KafkaStorageException(failure); } }
             return log;
         }
 
-/** Kafka would wait for three syncs for each in turn, and no leader could change meanwhile. */
-void createTogether(Map<TopicPartition, PartitionInfo> partitions) throws IOException {
-List<Runnable> syncs = new ArrayList<>();
-for (var partition : partitions.entrySet()) {
-UnifiedLog log = super.getOrCreateLog(partition.getKey(), true, false, Optional.of(partition.getValue().topicId()), Optional.empty());
-PartitionRegistration state = partition.getValue().partition();
-if (state.leader == config().brokerId()) { syncs.add(() -> log.assignEpochStartOffset(state.leaderEpoch, log.logEndOffset())); } }
-Utils.flushDir(Path.of(config().logDirs().getFirst()));
-syncer.runSideBySide(syncs); }
+        /** Kafka would wait for three syncs for each in turn, and no leader could change meanwhile. */
+        void createTogether(Map<TopicPartition, PartitionInfo> partitions) throws IOException {
+            List<Runnable> syncs = new ArrayList<>();
+            for (var partition : partitions.entrySet()) {
+                UnifiedLog log = super.getOrCreateLog(
+                        partition.getKey(),
+                        true,
+                        false,
+                        Optional.of(partition.getValue().topicId()),
+                        Optional.empty());
+                PartitionRegistration state = partition.getValue().partition();
+                if (state.leader == config().brokerId()) {
+                    syncs.add(() -> log.assignEpochStartOffset(state.leaderEpoch, log.logEndOffset()));
+                }
+            }
+            Utils.flushDir(Path.of(config().logDirs().getFirst()));
+            syncer.runSideBySide(syncs);
+        }
     }
 }

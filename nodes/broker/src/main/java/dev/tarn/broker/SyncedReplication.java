@@ -1,6 +1,5 @@
 package dev.tarn.broker;
 
-import org.apache.kafka.image.LocalReplicaChanges;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.cache.Cache;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import kafka.cluster.Partition;
-import kafka.server.BrokerServer;
 import kafka.server.RemoteLeaderEndPoint;
 import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
@@ -32,6 +30,7 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.image.LocalReplicaChanges;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicDelta;
 import org.apache.kafka.image.TopicImage;
@@ -68,7 +67,8 @@ import scala.runtime.BoxedUnit;
  * if a new Kafka goes round either.
  */
 final class SyncedReplication extends ReplicaManager {
-    private final GuardedBroker broker; private final Syncer syncer;
+    private final GuardedBroker broker;
+    private final Syncer syncer;
     private final GuardedBroker.Rules rules;
     private final Notes notes;
     private final Time time;
@@ -98,7 +98,8 @@ final class SyncedReplication extends ReplicaManager {
                 transactions(stock),
                 stock.directoryEventHandler(),
                 stock.defaultActionQueue());
-        this.broker = broker; this.syncer = syncer;
+        this.broker = broker;
+        this.syncer = syncer;
         this.rules = rules;
         this.notes = notes;
         time = broker.time();
@@ -135,17 +136,23 @@ final class SyncedReplication extends ReplicaManager {
                         && hasFollowers(delta.image(), name) != hasFollowers(image.topics(), name))
                 .collect(partitioningBy(name -> hasFollowers(image.topics(), name)));
         changed.getOrDefault(false, List.of()).forEach(this::configureAgain);
-        createLogs(delta.localChanges(config().brokerId())); super.applyDelta(delta, image);
+        createLogs(delta.localChanges(config().brokerId()));
+        super.applyDelta(delta, image);
         changed.getOrDefault(true, List.of()).forEach(this::configureAgain);
     }
 
     private void createLogs(LocalReplicaChanges changes) {
-Map<TopicPartition, LocalReplicaChanges.PartitionInfo> added = new HashMap<>(changes.leaders());
-added.putAll(changes.followers());
-added.keySet().removeIf(name -> !KafkaFiles.isGuarded(name) || logManager().getLog(name).isPresent());
-if (!added.isEmpty()) { broker.createLogs(added); } }
+        Map<TopicPartition, LocalReplicaChanges.PartitionInfo> added = new HashMap<>(changes.leaders());
+        added.putAll(changes.followers());
+        added.keySet()
+                .removeIf(name ->
+                        !KafkaFiles.isGuarded(name) || logManager().getLog(name).isPresent());
+        if (!added.isEmpty()) {
+            broker.createLogs(added);
+        }
+    }
 
-private void configureAgain(String topic) {
+    private void configureAgain(String topic) {
         logManager().updateTopicConfig(topic, metadataCache().topicConfig(topic), false, false);
     }
 

@@ -47,9 +47,15 @@ final class Syncer {
                 syncs.add(() -> sync(log, mark, offset));
             }
         });
-        runSideBySide(syncs); }
+        runSideBySide(syncs);
+    }
 
-void runSideBySide(List<Runnable> syncs) { syncs.stream().map(sync -> CompletableFuture.runAsync(sync, threads)).toList().forEach(CompletableFuture::join); }
+    void runSideBySide(List<Runnable> syncs) {
+        syncs.stream()
+                .map(sync -> CompletableFuture.runAsync(sync, threads))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
 
     /** What is appended afterwards reuses offsets that were on disk. The next sync puts the cut itself there. */
     void truncating(UnifiedLog log, Runnable truncation) {

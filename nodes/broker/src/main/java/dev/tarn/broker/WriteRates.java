@@ -7,8 +7,8 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.WriteDebts;
 import dev.tarn.protocol.control.States;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -58,14 +58,9 @@ final class WriteRates {
                         && LostOffsets.areAll(records, StreamRecord::hasHeartbeat))
                 || take(dataset, bytes);
         String name = dataset.getSpec().getName();
-        Counter.builder(taken ? "tarn.log.stream.bytes" : "tarn.log.stream.refused.bytes")
-                .description(
-                        taken
-                                ? "Streamed bytes that this node took as a leader"
-                                : "Streamed bytes that were over their dataset's quota")
-                .tags("dataset", name, "user", user)
-                .register(meters)
-                .increment(bytes);
+        Tags tags = Tags.of("dataset", name, "user", user);
+        meters.counter("tarn.log.stream.bytes", tags).increment(taken ? bytes : 0);
+        meters.counter("tarn.log.stream.refused.bytes", tags).increment(taken ? 0 : bytes);
         return taken
                 ? Optional.empty()
                 : Optional.of(
