@@ -44,3 +44,25 @@ partition and one stream segment, and no feed.
 
 A read's timeout runs on the network thread that owns it, so `join()` there could wait for ever. Completing futures on another
 thread would cost every read a wake-up. The client's futures refuse to be waited for on a network thread instead.
+
+## Rehearsing the real path, and serving first
+
+The rehearsal used neither TLS nor direct reads, and it began before the replicas were open. When all servers restarted, nothing was
+answered for 11 to 12 s on 3 × 6 servers. These are single runs on three one-core servers of a shared machine, with 1,500 reads a second.
+
+| | Until reads were answered again, to about half a second |
+|---|--:|
+| With [ranks](threads.md) | 5.7 s, 7.0 s |
+| And the rehearsal waits until the replicas serve | 5.4 s |
+| And the compilers are ranked as the first thing in `main` | **3.3 s** |
+
+The guess was that the rehearsal was the cause. But the optimising compiler took 0.57 s of the first two, at full priority, and the main
+thread took longer beside it. A class archive would save more, and was not tried.
+
+The rehearsal now uses the node's own certificate over loopback, and reads half of its data directly once a real replica is cold. Rehearsing on
+the real replicas was rejected: it needs their keys, and would fill their cache and their traffic figures. With 600 MB of data in 960 MB of memory,
+the first 2 s of traffic took 3% of the core in the quick compiler, where it was 9%, and 12% in the reader, where it was 15%. **No gain in the tail
+was shown**: p99 was 15 and 52 ms in those seconds, against 12 and 7, with a generator that was itself 4 to 5 ms late.
+
+The deoptimisation log showed why the first real reads still threw the look-up away. A new thread's arrays have to grow, and the rehearsal's had
+grown before any profile was taken. It now starts afresh every hundred flushes.

@@ -61,7 +61,8 @@ final class BaseSlots {
     }
 
     long next(long slot) {
-        return slot + 1 == count ? 0 : slot + 1;
+        // Arithmetic, since a branch this rare would throw the compiled look-up away when first taken.
+        return (slot + 1) & ((slot + 1 - count) >> (Long.SIZE - 1));
     }
 
     long address(long slot) {

@@ -327,7 +327,8 @@ final class IndexTable implements AutoCloseable {
     }
 
     private int next(int group) {
-        return group + 1 == groups ? 0 : group + 1;
+        // Arithmetic, since a branch this rare would throw the compiled look-up away when first taken.
+        return (group + 1) & ((group + 1 - groups) >> (Integer.SIZE - 1));
     }
 
     private long tags(int group) {

@@ -226,9 +226,8 @@ final class Probe {
         long offset = IndexTable.offsetIn(offsetWord);
         long location = IndexTable.locationIn(placeWord);
         int sizeHint = IndexTable.sizeIn(offsetWord, placeWord);
-        // Compaction may have dropped what was overwritten.
-        Earlier earlier = offset >= shownBelow ? table.overwrites.before(offset, shownBelow) : null;
-        if (earlier != null && (earlier.offset() < cut() || table.segment(earlier.location()) != null)) {
+        Earlier earlier = offset >= shownBelow ? shownInstead(offset) : null;
+        if (earlier != null) {
             offset = earlier.offset();
             location = earlier.location();
             sizeHint = earlier.size();
@@ -236,8 +235,15 @@ final class Probe {
         return stopAt(table, offset, location, sizeHint);
     }
 
+    /** The entry before a write that is too new to show. Null if it is forgotten, or compaction has dropped it. */
+    private @Nullable Earlier shownInstead(long offset) {
+        StreamTable table = source().table;
+        Earlier earlier = table.overwrites.before(offset, shownBelow);
+        return earlier != null && (earlier.offset() < cut() || table.segment(earlier.location()) != null) ? earlier : null;
+    }
+
     /**
-     * The same with deltas or in a snapshot, where no write can be taken back. A put or a delete leaves its key's delta
+     * As {@link #searchStream}, with deltas or in a snapshot, where no write can be taken back. A put or a delete leaves its key's delta
      * as it is, so the later of the two counts.
      */
     private boolean searchLayers() {

@@ -133,13 +133,13 @@ final class BatchRead {
         }
         first = lookups.count();
         for (int key = 0; key < request.count(); key++) {
-            slots[key] = admit(key, nowMs);
+            slots[key] = admitKey(key, nowMs);
         }
         end = lookups.count();
         label = partitions.label();
     }
 
-    private int admit(int key, long nowMs) {
+    private int admitKey(int key, long nowMs) {
         int partition = source().placement()
                 .partition(request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key]);
         Held held = partitions.find(source(), partition, request.version(), nowMs);
