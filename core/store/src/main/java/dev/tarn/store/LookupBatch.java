@@ -121,7 +121,7 @@ public final class LookupBatch {
     public void locate() {
         int pin = Pins.pin();
         try {
-            fetchHomes();
+            fetchTags();
             sortByTags();
             searchStream();
             searchBase();
@@ -139,10 +139,10 @@ public final class LookupBatch {
         }
     }
 
-    private void fetchHomes() {
-        prefetcher.begin(3 * count);
+    private void fetchTags() {
+        prefetcher.begin(count);
         for (int i = 0; i < count; i++) {
-            probes[i].listHomes(prefetcher);
+            probes[i].listTags(prefetcher);
         }
         prefetcher.load();
     }
@@ -173,14 +173,19 @@ public final class LookupBatch {
     }
 
     private void searchBase() {
+        prefetcher.begin(2 * baseKeys);
+        for (int i = 0; i < baseKeys; i++) {
+            probes[forBase[i]].listBaseSlot(prefetcher);
+        }
+        prefetcher.load();
         for (int i = 0; i < baseKeys; i++) {
             probes[forBase[i]].startInBase();
         }
     }
 
     /**
-     * Pulls the ends of each located entry into the processor's cache, so that their page walks overlap. Loading the lines
-     * between them costs more than it saves the copy. Waits for the disk if an entry is cold.
+     * Pulls a line from each located entry's first pages into the processor's cache, so that their page walks overlap.
+     * Loading more lines costs more than it saves the copy. Waits for the disk if an entry is cold.
      */
     public void touch() {
         int pin = Pins.pin();
@@ -188,7 +193,7 @@ public final class LookupBatch {
             int keys = Math.min(count, TOUCH_KEYS);
             prefetcher.begin(2 * keys);
             for (int i = 0; i < keys; i++) {
-                probes[i].listEntryEnds(prefetcher);
+                probes[i].listEntryPages(prefetcher);
             }
             prefetcher.load();
             Mapping.raisePendingFault();

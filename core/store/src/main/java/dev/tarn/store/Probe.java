@@ -2,6 +2,7 @@ package dev.tarn.store;
 
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.store.Overwrites.Earlier;
+import dev.tarn.store.io.Libc;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -107,13 +108,17 @@ final class Probe {
         return Objects.requireNonNull(mapping);
     }
 
-    /** The first step of a walk. It lists what the hash alone locates: the key's tags in the stream, and its base's slot. */
-    void listHomes(Prefetcher prefetcher) {
+    /** The first step of a walk. It lists the key's tags in the stream's index. */
+    void listTags(Prefetcher prefetcher) {
         Source from = source();
         indexHash = from.indexHash(keyBytes(), keyStart, keyLength);
         prefetcher.add(from.index.tableOf(indexHash).tagsAddress(indexHash));
-        if (from.bottom != null && heldPosition != 0) {
-            BaseSlots slots = from.bottom.openSlots();
+    }
+
+    void listBaseSlot(Prefetcher prefetcher) {
+        SealedBase bottom = source().bottom;
+        if (bottom != null && heldPosition != 0) {
+            BaseSlots slots = bottom.openSlots();
             long home = slots.home(hash);
             prefetcher.add(slots.address(home));
             // A search often runs into the next cache line, and a miss there would overlap with nothing.
@@ -135,11 +140,11 @@ final class Probe {
         }
     }
 
-    void listEntryEnds(Prefetcher prefetcher) {
+    void listEntryPages(Prefetcher prefetcher) {
         if (atEntry()) {
             long first = address();
             prefetcher.add(first);
-            prefetcher.add(first + Math.min(size, LookupBatch.TOUCH_BYTES) - 1);
+            prefetcher.add(Math.max(first, (first + Math.min(size, LookupBatch.TOUCH_BYTES) - 1) & -Libc.PAGE_BYTES));
         }
     }
 
@@ -239,7 +244,9 @@ final class Probe {
     private @Nullable Earlier shownInstead(long offset) {
         StreamTable table = source().table;
         Earlier earlier = table.overwrites.before(offset, shownBelow);
-        return earlier != null && (earlier.offset() < cut() || table.segment(earlier.location()) != null) ? earlier : null;
+        return earlier != null && (earlier.offset() < cut() || table.segment(earlier.location()) != null)
+                ? earlier
+                : null;
     }
 
     /**
