@@ -54,7 +54,7 @@ public final class ClientsBench {
     private ClientsBench(ClientRig rig, int serverCores, Consumer<String> out) {
         this.rig = rig;
         this.out = out;
-        firstRate = 2000 * Math.min(serverCores, Cores.allowed().size() - serverCores);
+        firstRate = 2000 * Math.min(serverCores, Cores.allowed().size());
     }
 
     /** The crowds are the numbers of clients for the overload. */
