@@ -84,13 +84,15 @@ class NettyLanesTest {
     }
 
     @Test
-void largeReadsGetOneMoreThread() {
-Lane apart = lanes.lanes().get(0).forLargeReads();
-assertThat(lanes.lanes().get(1).forLargeReads()).isSameAs(apart);
-assertThat(CompletableFuture.supplyAsync(() -> lanes.lanes().stream().anyMatch(Lane::isCurrent), apart).join()).isFalse();
-}
+    void largeReadsGetOneMoreThread() {
+        Lane apart = lanes.lanes().get(0).forLargeReads();
+        assertThat(lanes.lanes().get(1).forLargeReads()).isSameAs(apart);
+        assertThat(CompletableFuture.supplyAsync(() -> lanes.lanes().stream().anyMatch(Lane::isCurrent), apart)
+                        .join())
+                .isFalse();
+    }
 
-@Test
+    @Test
     void aCallerOfAnIdleLaneReceivesItsOwnReply() {
         long own = IntStream.rangeClosed(1, 2000)
                 .filter(version -> getAwaiting(version).join() == Thread.currentThread())

@@ -1,10 +1,12 @@
 package dev.tarn.client.read;
 
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tarn.client.FakeCluster;
 import dev.tarn.protocol.runtime.Lane;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class LargeReadsTest {
     private static final long SMALL = 2_500;
     private static final long LARGE = 6_000_000;

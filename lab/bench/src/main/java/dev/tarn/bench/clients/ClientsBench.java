@@ -220,11 +220,14 @@ public final class ClientsBench {
         cost.nanosPerKey(BATCH_KEYS, 16, Duration.ofSeconds(4));
         long perKey = cost.nanosPerKey(BATCH_KEYS, 16, Duration.ofSeconds(4));
         cost.blockingMicros(1, Duration.ofSeconds(10));
-long cpuBefore = ReadCost.cpuNanos();
-Histogram blocking = cost.blockingMicros(1, Duration.ofSeconds(3));
+        long cpuBefore = ReadCost.cpuNanos();
+        Histogram blocking = cost.blockingMicros(1, Duration.ofSeconds(3));
         print(
                 "Client CPU: %d ns a key. A blocking get: %d us of CPU, p50 %d us, p99 %d",
-                perKey, (ReadCost.cpuNanos() - cpuBefore) / blocking.getTotalCount() / 1000, blocking.getValueAtPercentile(50), blocking.getValueAtPercentile(99));
+                perKey,
+                (ReadCost.cpuNanos() - cpuBefore) / blocking.getTotalCount() / 1000,
+                blocking.getValueAtPercentile(50),
+                blocking.getValueAtPercentile(99));
     }
 
     private static String describe(List<WindowReport> windows) {
