@@ -9,7 +9,7 @@ names, rows = [f"d{i}" for i in range(int(datasets))], int(os.environ.get("ROWS"
 
 
 def tarn(*words):
-    done = subprocess.run([os.environ["TARN"], "--cluster", home / "cluster.toml", *words], text=True, capture_output=True, timeout=int(os.environ.get("LIMIT", 150)))
+    done = subprocess.run([os.environ.get("TARN", "build/tarn"), "--cluster", home / "cluster.toml", *words], text=True, capture_output=True, timeout=int(os.environ.get("LIMIT", 150)))
     if done.returncode:
         raise SystemExit(f"{words}: {(done.stdout + done.stderr)[-400:]}")
     return done.stdout

@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import com.google.common.primitives.Longs;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.time.Duration;
@@ -14,7 +15,6 @@ import java.util.Set;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.FetchSessionHandler;
-import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.RequestCompletionHandler;
@@ -26,7 +26,6 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -39,7 +38,6 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
-import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.slf4j.Logger;
@@ -58,13 +56,13 @@ final class Fetcher implements AutoCloseable {
     /** A fetch that follows an empty one waits this long, and returns with the first record. */
     private static final int IDLE_WAIT_MS = 1_000;
 
-    /** A cursor that isn't in a fetch waits for its end, so while one is about to join, none is longer than this. */
+    /** A cursor that isn't in a fetch waits for its end, so while one is about to join, only a bulk fetch is longer than this. */
     private static final int UNSETTLED_WAIT_MS = 100;
 
     private final ConsumerConfig settings;
-    private final boolean idles;
+    private final boolean bulk;
     private final Metrics metrics = new Metrics();
-    private final Metadata metadata;
+    private final CursorMetadata metadata;
     private final FetchClient connections;
     private final NetworkClient client;
     private final Map<Integer, FetchSessionHandler> sessions = new HashMap<>();
@@ -75,27 +73,13 @@ final class Fetcher implements AutoCloseable {
     /** Kafka's client would swallow what its callbacks throw. */
     private final List<Runnable> answers = new ArrayList<>();
 
-    private Set<String> topics = Set.of();
-
     private record Fetch(Node broker, List<KafkaCursor> cursors, boolean idle, long timeoutAtMs) {}
 
-    /** @param idles false where records come in bulk or not at all, so that the first should wait for the rest */
-    Fetcher(ConsumerConfig settings, boolean idles) {
-        this.idles = idles;
+    Fetcher(ConsumerConfig settings, boolean bulk) {
+        this.bulk = bulk;
         this.settings = settings;
         LogContext context = new LogContext();
-        metadata =
-                new Metadata(
-                        settings.getLong(ConsumerConfig.RETRY_BACKOFF_MS_CONFIG),
-                        settings.getLong(ConsumerConfig.RETRY_BACKOFF_MAX_MS_CONFIG),
-                        settings.getLong(ConsumerConfig.METADATA_MAX_AGE_CONFIG),
-                        context,
-                        new ClusterResourceListeners()) {
-                    @Override
-                    protected MetadataRequest.Builder newMetadataRequestBuilder() {
-                        return MetadataRequest.Builder.forTopicNames(List.copyOf(topics), false);
-                    }
-                };
+        metadata = new CursorMetadata(settings, context);
         List<String> brokers = settings.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
         ClientUtils.maybeBootstrapMetadataSynchronously(settings, brokers, metadata);
         connections = FetchClient.of(settings, metadata, metrics, context);
@@ -109,14 +93,12 @@ final class Fetcher implements AutoCloseable {
 
     /** Asks for the wanted cursors' next records, and hands out what arrives within the time, or later if all are asked for. */
     void poll(List<KafkaCursor> open, List<KafkaCursor> wanted, Duration time) {
-        Set<String> named = new HashSet<>();
-        open.forEach(cursor -> named.add(cursor.partition.topic()));
-        if (!topics.containsAll(named)) {
-            metadata.requestUpdate(true);
+        Set<TopicPartition> read = new HashSet<>();
+        open.forEach(cursor -> read.add(cursor.partition));
+        if (metadata.follow(read)) {
             // The question would queue behind them.
             List.copyOf(running.values()).forEach(fetch -> endIfIdle(fetch.broker()));
         }
-        topics = named;
 
         Cluster cluster = metadata.fetch();
         long nowNanos = System.nanoTime();
@@ -161,11 +143,11 @@ final class Fetcher implements AutoCloseable {
         return settled;
     }
 
-    /** Kafka's client notices a timeout only between two polls. */
+    /** Kafka's client notices a timeout, or a connection that has fallen silent, only between two polls. */
     private long untilTimeoutMs(long nowMs) {
         long firstMs =
                 running.values().stream().mapToLong(Fetch::timeoutAtMs).min().orElse(nowMs + IDLE_WAIT_MS);
-        return Math.max(0, firstMs - nowMs) + AFTER_ERROR.toMillis();
+        return Longs.constrainToRange(firstMs - nowMs, 0, IDLE_WAIT_MS) + AFTER_ERROR.toMillis();
     }
 
     /** If so, a cursor that wants more need not wake it. Any thread may call. */
@@ -228,11 +210,11 @@ final class Fetcher implements AutoCloseable {
         }
         FetchSessionHandler.FetchRequestData changes = next.build();
         boolean detour = cursors.stream().anyMatch(cursor -> cursor.route.isDetour());
-        boolean idle = idles && settled && quietBrokers.contains(broker.id());
+        boolean idle = settled && quietBrokers.contains(broker.id());
         int gatherMs = settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
         FetchRequest.Builder request = FetchRequest.Builder.forConsumer(
                         ApiKeys.FETCH.latestVersion(),
-                        idle ? IDLE_WAIT_MS : settled || !idles ? gatherMs : Math.min(gatherMs, UNSETTLED_WAIT_MS),
+                        idle ? IDLE_WAIT_MS : settled || bulk ? gatherMs : Math.min(gatherMs, UNSETTLED_WAIT_MS),
                         idle ? 1 : settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
                         changes.toSend())
                 .setMaxBytes(settings.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))

@@ -124,7 +124,7 @@ public final class KafkaClients {
         // Also how long a consumer stays with a copy that has stopped following its leader.
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);
         Fetcher fetcher =
-                Threads.withOwnClassLoader(() -> new Fetcher(new ConsumerConfig(settings), lane != Lane.BULK));
+                Threads.withOwnClassLoader(() -> new Fetcher(new ConsumerConfig(settings), lane == Lane.BULK));
         bootstraps.ifPresent(fetcher::startFrom);
         return fetcher;
     }

@@ -23,7 +23,7 @@ record Launcher(int processes, boolean large, boolean lean, boolean tied) {
     private static final String FEW_CORES = "-XX:ActiveProcessorCount=2";
 
     private static final int PROCESS_HEAP_MIB = 512;
-    private static final int SERVER_HEAP_MIB = 24;
+    private static final int SERVER_HEAP_MIB = 40;
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
     Process launch(List<String> arguments, int nodes, NodeOptions options, Path logFile) throws IOException {
