@@ -13,7 +13,7 @@ import java.util.Map;
 /**
  * Starts nodes through the {@code tarn} script, which chooses their JVM flags.
  *
- * @param large whether servers share processes
+ * @param large whether servers share processes. Such a cluster is lean too, or its compilers would fill the machine
  * @param lean whether the nodes give up peak speed for a quick start and little memory, on any machine
  * @param tied whether the nodes exit when this process does
  */
@@ -40,8 +40,7 @@ record Launcher(int processes, boolean large, boolean lean, boolean tied) {
                 .redirectOutput(Redirect.appendTo(logFile.toFile()));
         if (large && arguments.get(0).equals(Role.SERVER.toString())) {
             String share = FEW_CORES + " -Xmx" + (PROCESS_HEAP_MIB + nodes * SERVER_HEAP_MIB) + "m";
-            // Servers that share their code warm it for each other.
-            share += nodes > 1 ? " -Dtarn.rehearse=false" : "";
+
             builder.environment().merge("TARN_JAVA_OPTS", share, (users, ours) -> ours + " " + users);
         }
         setEnvironment(builder.environment(), options);
@@ -51,7 +50,9 @@ record Launcher(int processes, boolean large, boolean lean, boolean tied) {
     private void setEnvironment(Map<String, String> environment, NodeOptions options) {
         environment.merge("TARN_JAVA_OPTS", String.join(" ", options.jvmFlags()), (ours, added) -> ours + " " + added);
         environment.put("TARN_NODES_HERE", String.valueOf(processes));
-        if (lean || processes > CROWDED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()) {
+        if (lean
+                || large
+                || processes > CROWDED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()) {
             environment.putIfAbsent("TARN_CROWDED", "1");
         }
         if (tied) {

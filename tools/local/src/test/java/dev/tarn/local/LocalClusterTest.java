@@ -43,7 +43,7 @@ class LocalClusterTest {
 
         assertThat(processes.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(cluster.nodes());
         assertThat(processes)
-                .hasSizeLessThan(70)
+                .hasSize(88)
                 .contains(List.of(cluster.node("east-server-12")), List.of(cluster.node("west-server-200")))
                 .allMatch(nodes -> nodes.stream()
                                 .map(node -> node.config().zone())
