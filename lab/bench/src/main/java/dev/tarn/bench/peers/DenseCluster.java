@@ -11,7 +11,7 @@ import dev.tarn.local.NodeOptions;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
-import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.config.ClusterFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -59,10 +59,21 @@ final class DenseCluster implements AutoCloseable {
         server().setOptions(new NodeOptions(List.of(), alone).pinnedTo(Cores.list(cores.servers())));
     }
 
-    ClusterConfig start() {
-        awaitReady(
-                cluster.nodes(node -> node.role() != Role.SERVER || node.name().equals(SERVER)));
-        return cluster.config();
+    /** A cluster is founded only with half of its file's servers, so the peers are added to that afterwards. */
+    ClusterConfig start() throws IOException {
+        ClusterConfig all = cluster.config();
+        String whole = Files.readString(cluster.file());
+        Files.delete(cluster.file());
+        ClusterFile.write(
+                cluster.file(),
+                new ClusterConfig(
+                        all.id(),
+                        all.nodes().stream()
+                                .filter(node -> NODES.contains(node.name()))
+                                .toList()));
+        awaitReady(cluster.nodes(node -> NODES.contains(node.name())));
+        Files.writeString(cluster.file(), whole);
+        return all;
     }
 
     void awaitReady(List<LocalNode> nodes) {
