@@ -24,7 +24,7 @@ beside a whole test run. A checksum over all values was equal in all, but for th
 | And Hardwood 1.1 (dropped) | 1.7 | 6.5 | 6.6 |
 | Instead, our own assembly of Hardwood 1.0's pages | 2.8 | 4.1 | 3.8 |
 
-QUIET
+Later runs of the last row on the same cores gave 3.3, 4.4 to 5.5, and 3.5 to 5.5. `tarn bench bulk --only encode` gave 309, 255 and 206 MB/s a core there.
 
 The stream's paths, by themselves, as the best of several passes on the same cores:
 

@@ -39,7 +39,7 @@ final class GatewayBenchCommand extends Subcommand {
         }
         if (rates) {
             GatewayRates bench = new GatewayRates(
-                    BenchCommand.throwawayCluster(Layout.onFreePorts(1), false), Duration.ofSeconds(seconds));
+                    BenchCommand.throwawayCluster(Layout.onFreePorts(1, 1), false), Duration.ofSeconds(seconds));
             Listing table = new Listing(
                             "rates", "shape", "port", "requests_per_second", "cpu_micros", "server_cpu_micros")
                     .addAll(Output.of(bench.run()));
