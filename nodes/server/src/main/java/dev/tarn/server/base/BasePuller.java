@@ -196,8 +196,10 @@ final class BasePuller {
 
     private void openLog() {
         Topic topic = Topic.batch(replica.id().datasetId(), hosted.push().getId());
-        cursor = host.resources().log().open(topic, replica.id().partition(), base.position(), LogRecord.NO_EPOCH);
-        readLog(cursor, base.position());
+        // Read once, since a job of an earlier source may still move it.
+        long from = base.position();
+        cursor = host.resources().log().open(topic, replica.id().partition(), from, LogRecord.NO_EPOCH);
+        readLog(cursor, from);
     }
 
     private void readLog(Log.Cursor open, long from) {
