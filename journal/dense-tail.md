@@ -1,0 +1,60 @@
+# The tail of a dense server
+
+## The problem
+
+The target is 80,000 keys of 15 KB a second on four cores, with an eighth cached, at a p99 under 5 ms in every window through a push of 100 MB/s. Release 0.3.0 had windows
+of 140 to 159 ms at a lower rate. A tester, a model, traced that to collections and to waits for a core, and not to the disk.
+
+## The roofline
+
+| Limit, on a quiet 32-core virtual machine | Measured | Allows |
+|---|---|--:|
+| The disk | 92,000 to 105,000 reads of 16 KiB a second, and 40% of the keys miss | 230,000 keys/s |
+| The cores, if a key cost only its share of a disk read (10 to 16 µs), a send (0.33 s a GB) and one copy | 11 to 13 µs a key | 310,000 or more |
+| The cores, at what the network and disk threads take now (on shared cores), less half a core for the updates | 19 µs a key | 180,000 |
+
+So the target uses about half of either, and what stands in its way is the tail. On shared cores the kernel took 60% of the network threads' time, mostly to submit reads and to send.
+
+## What each change gave
+
+| Change | By itself |
+|---|---|
+| Kafka's responses and a push's blocks go into buffers that are used again | See below |
+| [The new cache](entry-cache.md) | 43% of the reads miss in place of 46%, in a test of the cache alone |
+| Blocks that are sent or scanned use those buffers too | Not measured alone. Before it, the source of a rebuild made 20 GB of garbage in 40 s |
+| The heap is touched at the start, and has regions of 16 MiB | Not measured alone. With lower priorities, the tester had 8 to 9 ms from a like change |
+| A read that would wait for its file's lock goes to a thread (`RWF_NOWAIT`) | Not measured. A trace afterwards showed no such wait |
+| Pages are marked as gone before they are dropped | A trace had shown a network thread waiting for such a page 8 times in 10 s. Not measured after |
+| Unused compiled code is searched for less often | Such pauses took 10 and 21 ms. Not measured after |
+
+The first was measured on the quiet machine, with 4 GB and 80,000 keys a second, one run each:
+
+| | Garbage | Pauses | p99 of each window, ms |
+|---|--:|--:|---|
+| Before | 23.0 GB | 4,957 ms | 98, 184, 1,090, 21, 7.6, 5.3, 5.1 |
+| After | 11.7 GB | 364 ms | 7.1, 6.2, 9.0, 7.7, 7.0, 7.3, 5.6 |
+
+Half the garbage gave a fourteenth of the pauses. What a collection pays for is the buffers in flight, which it copies, and a reused buffer is soon old and stays put.
+
+**It has a cost.** A leader used to hand its followers the blocks that it had just received. Those arrays are now reused, so followers' blocks are read back from the file. That was not measured.
+The stream still makes garbage of about 2.2 times its bytes: each record, and then its chunk.
+
+## Wrong turns
+
+- Both runs above had only the quick compiler, the serial collector and no thread priorities. A local cluster of one region starts its nodes that way, and the benchmark
+  did not undo it. It does now.
+- The next two runs on the quiet machine never started. The benchmark had gained a third server, and one server of three can't found a cluster. That change had not been tried first.
+
+## Where it stands
+
+With all changes, on two shared cores with the load generator and the log on two others, 2.5 GB, one run:
+
+| Step | Keys/s | CPU a key | p99 of each window, ms |
+|---|--:|--:|---|
+| Beside 1,500 updates a second | 20,000 | 28.7 µs | 3.5, 4.0 |
+| And a push of 50 MB/s, its swap and a retirement | 30,000 | 24.9 µs | 12.7, 6.9, 4.6, 5.7, 8.5, 9.7, 11.8, 3.3 |
+| RocksDB, as in the first row | 20,000 | 55.2 µs | 13.1, 11.3 |
+
+Of the 28.7 µs, the network threads took 17.4, the disk's thread 1.9, the stream 4.5, compaction 2.0 and the compiler 2.1. With 11.8 million rows of 34 bytes a key took 19.6 µs, and 44% came from the disk.
+On the quiet machine, with 10 GB and 40,000 keys a second, RocksDB took 56.3 µs a key (p99 3.5 and 7.3 ms), and memcached 1.6.18 with extstore 34.7 µs (10.9 and 11.3 ms).
+memcached reads through the page cache, so the benchmark drops its pages twice a second, at no cost to it. Its settings were not tuned further.
