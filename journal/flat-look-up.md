@@ -1,0 +1,70 @@
+# The cost of a read on its thread
+
+## The problem
+
+On the main job a key cost the read thread 1,545 ns, about as much as all of Valkey, where a bare C sender needs 710 to 790. The profile
+gave 218 ns to the look-up, 287 to Netty, parsing and admission, 308 to copying and 830 to the kernel.
+
+## The instrument
+
+`trials/reads/Stand.java` is the real read service and listener over 500,000 keys of 1 KB in six partitions, with streamed writes but no feed.
+`drive.c` sends it 17,000 messages of 50 keys a second, open-loop and about Zipf 1, on 18 connections. It checks every key and every eighth checksum.
+
+    javac -proc:none -d cls -cp 'build/lib/*' journal/trials/reads/*.java && cc -O2 -msse4.2 journal/trials/reads/drive.c -o drive -lm
+    taskset -c 8 java @deploy/jvm/common.options @deploy/jvm/server.options -XX:+UseSerialGC -cp 'cls:build/lib/*' Stand DIR PORT 500000 1024 6
+    ./drive 500000 50 17000 18 8 PORT:LISTENER_THREAD PORT:LISTENER_THREAD
+
+The shared machine (AMD family 26, Linux 7.3) drifted by 50% within minutes, and turns of half a second still ranked builds wrongly. With
+all builds up on one core and turns of 50 ms, their differences repeat within 1 to 2%. Compare only figures of one row.
+
+The roofline there: a cache miss takes 160 to 190 ns, or 5 to 10 when many overlap. Copying an entry to a ring takes 150 to 170 ns in C (`copy.c`).
+
+## Each change by itself
+
+| Change | ns a key, before and after | Kept |
+|---|---|---|
+| One source for each version, and prefetch lists for the stream's index, with checked reads (`checked-prefetch.patch`) | 825, 818 | The source |
+| **That, and all look-ups by bare address, under a pin** | 825, 781; later 1,224, 1,110 | Yes |
+| **Cubic on the listening socket, not on each connection** | 1,110, 959 | Yes |
+| **Base slots fetched only for keys that the stream doesn't settle, and one line of each page of an entry** | 898, 884; 920, 900 | Yes |
+| Two more lines of each entry fetched | 962, 985; 909, 917 | No |
+| Every line of the next eight entries fetched (`ways-to-copy.patch`, as the next two) | 959, 1,003 | No |
+| Gathered in a hot buffer, then one `memcpy` to the ring; with non-temporal stores | 959, 1,016; 997 | No |
+| The ring's lines written to first | 959, 1,030 | No |
+| Answers gathered in an array, flatter partition records, and no branch between copies (`fewer-branches.patch`) | 907, 903; 924, 926 | No |
+| No lending | 959, 1,008; 907, 934; 924, 919; 962, 963; 909, 900 | Lending stays, for busy connections only |
+| `-XX:PerMethodTrapLimit=0`, so that no branch deoptimises | 903, 946; 926, 958 | No |
+| A loop of our own in place of Netty, both without lending (`OwnLoop.java`) | 934, 879; 919, 870 | No |
+| All that was kept, against the start | 1,058, 884; 1,157, 900 | |
+
+**Pacing.** A call graph showed timer interrupts under `tcp_write_xmit`. Servers asked for Cubic on each accepted connection, but one that has begun
+under BBR stays paced. The benchmark set Cubic on Valkey's listening socket, so only Tarn paid. This was the largest gain, and it is only one where BBR
+is the system's default.
+
+**Pins.** A reader counts itself in one of 64 stripes, and a closer zeroes the address and waits for both halves of each stripe. Readers never
+wait, and no cache line is shared between cores. There is still one walk for all kinds of keys, not a fast path beside a general one.
+
+**Our own loop** saves 5 to 6%, or 3 to 6% against Netty with lending. That is a ceiling: it has no TLS, calls, limits, partial frames or
+back-pressure. With TLS and one 15 KB key a message, Netty and Tarn's network code take 4.8 µs of 60. That doesn't pay for a second transport.
+
+**Lending** stops once a caller has paused for 20 ms with a loan open, and resumes when two of its messages come within 2 ms. The gain was
+measured earlier, with lending off altogether: 37 to 54% of a quiet client's time. This rule's own gain was not measured.
+
+**Rare branches.** The deoptimisation log showed the search being thrown away under load, when a key first wrapped round the end of a table, or
+first met an entry that compaction had moved. Those are now arithmetic, or in a method that is compiled apart. Their effect on the tail was not measured.
+
+## Wrong guesses
+
+- That flat look-ups would give the 220 ns of the earlier prototype. They gave 45 to 115.
+- That the instructions left in the profile could be saved. Their time moved to the next cache miss.
+- That the host disabled speculative store bypass, which would have explained the slow sorting loop. A test in C showed that it doesn't.
+
+## What is left
+
+On a quiet 32-core virtual machine (family 25, Linux 6.18), overloaded in the main job, a server's core went to: the kernel 32%, copying 19%, other
+threads 16%, parsing and admission 9%, prefetching 9%, the look-up 8%, and Netty with Tarn's network code 4%. In C, a prefetch instruction
+and non-temporal stores halve the copy, and Java has neither. The kernel's part falls only if requests share messages.
+
+**Scores of streamed rows are very slow.** `score-100x15KB` saturates at 30,000 to 40,000 keys a second, where Valkey sends 170,000 whole values.
+Streamed puts are compressed, the hot keys are the streamed ones, and a view decompresses all 15 KB on every read: zstd is three quarters of the read
+thread. A cache of the decompressed excerpts should cure it.
