@@ -41,7 +41,22 @@ On five shared cores, with all eleven nodes and only the quick compiler, single 
 
 The rows with yielding also had other work of the same day that made idle servers cheaper, so they don't show its gain alone at 10 Gbit/s.
 
-QUIET
+On a quiet 32-core virtual machine, with four cores for each log node, one run each. These runs also had `trials/pacer-floor.patch`, which is not in the product.
+
+| `tarn bench bulk --only push` | Push, MB/s | Save p50 / p99 beside it |
+|---|--:|--:|
+| Before: 0.5 GB, 48 partitions, files in memory | 25.8 | 269 ms / 11.4 s |
+| 3 GB, 12 partitions, files in memory | 163, and 163 to 235 in each full second | 165 / 435 ms |
+| 2 GB, 12 partitions, all eight copies on one disk | 130 | 157 / 277 ms |
+| 1,024 partitions, in memory | About 120, by the growth of the farthest copy | Cut off by the run's time limit |
+| 1,024 partitions, on the disk | About 35, likewise | Cut off |
+| 1.2 GB, 48 partitions, links of 1 Gbit/s | About 60, likewise | Cut off |
+
+At 163 MB/s the leader used 1.1 cores, so its CPU is not the limit. Four more runs, all that had 48 partitions on the fast link among them, were void, as the host withheld much of
+the machine's CPU time. So before and after were not measured at the same number of partitions there.
+
+A new topic's logs are now made together, with one sync of their folder, and the leader's epoch files are synced side by side. That change was not timed by itself.
+On five cores, the streams' heartbeats of 1,024 partitions fill the machine, and making the logs still took 19 s.
 
 ## The choice
 
@@ -57,16 +72,16 @@ grows with each relapse. It needs no knowledge of the link, and reacts to a busy
 kept the connections warm. But sixteen long polls behind one permit take 4 s a turn, and a follower falls out of sync after 5.
 
 **A home region** puts its copies first in each partition's list, so Kafka elects another while it is away, and the supervisor hands the lead back.
-Without a push, saves from east went from 174 / 349 ms to 171 / 272 ms on the quiet machine. The median hardly moved, against the model's
-320 ms to 174, because the model's batches of ten writes each waited for the farthest leader, and this benchmark sends single writes.
+Without a push, saves from east went from 174 / 349 ms to 139 to 171 / 256 to 294 ms on the quiet machine. The median moved little, against the model's
+320 ms to 174, probably because the model's batches of ten writes each waited for the farthest leader, and this benchmark sends single writes.
 
 ## Wrong guesses
 
 - That `Pacer` would protect a narrow link. It measures against the lowest delay that it has seen, and there even the first append queues. Followers
   fell out of sync. Its target is now at most 2 s.
 - That a lane could narrow by its mean answer. One hot partition then widened it again every 10 s, and each new connection starts slowly.
-- Where the host withheld a fifth of the machine's CPU time, a push fell to 5 to 10 MB/s and stayed there, and the old code to about 12. `Pacer` probably
-  takes any delay for its own queue. That is not settled.
+- Where the host withheld much of the machine's CPU time, a push fell to 5 to 10 MB/s and stayed there, and the old code to about 12. See
+  [H240](bugs/H240-push-starves-on-a-slower-log.md).
 
 ## Dense nodes
 

@@ -28,4 +28,15 @@ for the batch replaces four futures for each write. The appender's thread takes 
 
 There a save takes 4 ms, so nothing survives, and the collector takes 2% before and after. That run could not show the gain that was sought.
 
-FAR
+With regions 30 to 80 ms apart, saves of 370 ms and 50,000 single puts a second, the new code took 9.4 and 10.4 µs a write, of which the collector had 19% and 4%.
+The old client failed to start against that cluster, for a reason that was not looked into, so there is no figure from before.
+
+## 150,000 a second between regions is missed
+
+`tarn bench bulk --only stream` sends single puts of 200 bytes through one client, into 12 partitions without a home region. In one run on a 32-core virtual machine, whose host
+withheld a tenth of the CPU time used, it saved only 13,000 to 58,000 a second within each window. Save p99 was about 9 s, and saved writes were readable everywhere within 0.3 s at p99.
+
+The limit seems to be the client. Log nodes used 0.6 of a core and a server 0.8, while the writing process used 4.8: 1.5 in young collections, and 0.8 in Kafka's one sending thread. The
+load starts at its full rate in a cold process. A guess is that `WriteQueue` then fills, and never recovers, since a backlog is sent by one thread and survives every collection. Several clients, or batches, were not tried there.
+
+With values of 15 KB at 4,000 a second, beside reads and a push, save p99 was 2.5 s in the window of the push and 0.57 s in the next. They were readable within 0.55 s.
