@@ -52,6 +52,23 @@ measured apart. At 15 KB that is still 3.8 CPU-seconds a GB, or three and a half
 On a shared machine, in single runs with two servers to a core, the first three together took 13.5 to 9.6 and 10.4 at 1,000 updates a second, and 5.5 to 3.7 and 4.0 when idle.
 The next four, with a connection timer that sleeps until its first deadline, took those to 6.3 and 2.3.
 
+## What each change gains by itself
+
+`trials/feed/switches.patch` turns one thing off at a time. These are single runs of 8 s at 1,000 updates a second, on a shared machine with two servers to a core.
+A repeat of the first row, while another cluster started on the same cores, gave 4.0. So only the loop's thread and the gathering clearly pass the noise.
+
+| Variant | CPU | Wake-ups a second | From save to read: median and most, ms |
+|---|--:|--:|---|
+| As built | 5.4 | 107 | 276, 439 |
+| A poll for each partition, answered from the files | 5.7 | 124 | 302, 434 |
+| A hand-over for each job | 5.5 | 126 | 239, 413 |
+| No recent chunks | 6.1 | 115 | 269, 429 |
+| The loop on a thread of its own | 6.8 | 186 | 305, 437 |
+| Records gather for 100 ms | 8.6 | 166 | 238, 305 |
+| Records gather for 400 ms | 5.1 | 89 | 390, 646 |
+
+Gathering for 400 ms saves little more than for 250, and delays every write by another 100 ms. The effect on the reads' tail was not measured by itself.
+
 ## Options that were argued and not built
 
 | Option | Why not |
@@ -82,4 +99,4 @@ The next four, with a connection timer that sleeps until its first deadline, too
 - Reports, proofs and polls still cost CPU for each partition, though no longer a message. During a push, each follower still asks for its base's blocks by itself.
 - An idle log node of one region fell from 15.6 to 9.3% and a controller from 5.5 to 4.4, only because they are asked less. The rest is their own ticks of 100 to 250 ms,
   which set how soon faults are noticed. With 7,500 partitions, two fifths of a log node's idle CPU went to taking stock and sampling every log.
-- An overloaded machine can stay so. Once proofs stop for 5 s, each leader appends a heartbeat for each partition each second, which costs far more than the proofs did.
+- An overloaded machine can stay so. Once proofs stop for 5 s, each leader appends a heartbeat for each partition each second, which costs far more than the proofs did ([H230](bugs/H230-heartbeats-deepen-an-overload.md)).

@@ -41,3 +41,30 @@ cluster file. This also treats a zombie as down.
 
 Versioned build folders would need to know when the last node of an old one has exited. Instead each jar is replaced
 by a rename, and a node opens all its jars as it starts, so it keeps the old files for as long as it runs.
+
+## Hundreds of servers
+
+A server in its own process took about 350 MB, and 17 s of CPU to start, so 3 × 200 didn't fit on 32 cores and 128 GB.
+
+| Option | Verdict |
+|---|---|
+| Servers share a process and its compiled code, and nothing else | Built. Each runs exactly as it does alone |
+| They share threads, Kafka clients or the control state too | Not built. It would save memory, but hide the connections and polls that a test at this size is meant to show |
+| Any servers share a process | No. Only those of one zone do, so that a killed process costs a partition one replica |
+
+A region of over 32 servers has six zones. Two servers of each zone have their own processes. There is a log node for every 40 servers,
+because one with 20,000 descriptors refused a push into 7,500 partitions: it can keep 6,458 open.
+
+`trials/feed/large.py` starts a cluster, creates a dataset, pushes 100,000 rows, streams to half of them, pushes again and checks 100 keys.
+These are single runs on a shared virtual machine, with files in memory. Lean nodes have only the quick compiler.
+
+| Servers; cores | Partitions | Start | Idle | Then |
+|---|--:|--:|---|---|
+| 1 × 100, lean; 4 | 100 | 25 s | 1.1 cores and 6.4 GB, with data | All steps passed. The pushes took 17 and 9 s |
+| 1 × 200, lean, one log node; 4 | 200 | 35 s | 1.8 cores and 9.3 GB, with data | All steps passed, but the pushes took 100 and 43 s, and lag passed 10 s |
+| 3 × 200, both compilers; 32 | 7,500 | 74 s | 6.4 cores and 31 GB, empty. The servers took 3.4 cores, and the log 2.4 | **Failed.** The dataset wasn't served within 60 s, and memory passed 58 GB |
+| The same | 200 | 55 s | | **Failed** in the first push, at a load average of 1,100 |
+
+In both failures the log's quorum was starved, copies fell out of sync, and leaders turned to heartbeats. Keeping the optimising compiler was a wish to measure
+tails at this size. The guess is that its work in 78 processes caused the overload; no profile was taken. Large clusters are now lean, and **that has not
+been run at 3 × 200, nor has anything at 3 × 300.** A second suspect is that each process has a session of its own, so Linux gives a log node no more CPU than a lone server.
