@@ -47,7 +47,17 @@ The stream still makes garbage of about 2.2 times its bytes: each record, and th
 
 ## Where it stands
 
-With all changes, on two shared cores with the load generator and the log on two others, 2.5 GB, one run:
+With all changes, on the quiet machine, with four cores, 10 GB and a cache of 1.1 GB, one run:
+
+| Step | Keys/s | CPU a key | p99 of each window, ms |
+|---|--:|--:|---|
+| Beside 3,000 updates a second | 40,000 | 27.5 µs | 2.7, 2.8 |
+| And a push of 100 MB/s, its swap and a retirement | 80,000 | 23.9 µs | **5.9**, 4.7, **6.3**, 4.5, **11.8**, **6.5**, 4.6, 3.8, 4.7, 4.0, 3.6, 3.3, 2.8 |
+
+Four windows of 13 miss the target. Collections are no longer the cause: they took 160 ms in 130 s, and the longest 7 ms. The host kept 15.5 CPU-seconds from the other cores
+during that step, at times that were not recorded, so its share in the misses is not known. The push took 102 s of its 100, though its budget still moved between 33 and 537 MB/s.
+
+On two shared cores with the load generator and the log on two others, 2.5 GB, one run:
 
 | Step | Keys/s | CPU a key | p99 of each window, ms |
 |---|--:|--:|---|
