@@ -140,3 +140,46 @@ methods 63 are gone or renamed, and each is in a table above. None gained a tag 
 
 A whole run at `bea2c310`, on an overloaded machine, had 3,242 cases passed, 17 failures and 4 known bugs skipped. It had a result for each method in the
 sources but six of the simulation, whose two JVMs were ended from outside and counted as failures. `lab/upgrade` came later, and was not in it.
+
+## Release 0.4.0, the work on speed
+
+A model that wrote none of the changes read each removed or changed line of the existing tests, scenarios, checkers, fixtures and test scripts between
+`24831c69` and `55c07bd6`. It ran nothing and restored nothing, so every verdict is from reading. No seed of an existing test changed.
+
+### Weaker
+
+| Test | What is no longer demanded | What would restore it |
+|---|---|---|
+| `PlannerTest.growingAndShrinkingMoveLittleMoreThanTheMinimum` | That a region of 8 to 11 servers which loses some copies at most 1.2 times the minimum. With slices from six servers on, seed 64 failed with 12 copies against 10.8, by its author's account. The bound was then raised by `topUps`, which comes from the planner's own placement, so a worse placement earns a larger allowance. **This is a limit that was changed after a failure.** Growth, and regions of 12 or more, are as before | The old placement. Short of that, a second bound against the old minimum |
+| `Rebuilds.storm` | Two demands, though the code changed only in one's wording. Bytes that are read under a turn at the log count neither in `base_reread_bytes` nor under `source="log"`. So neither "No byte of a base is read from the log again" nor "Each region reads a running push from the log once" sees them, and nothing in the scenario bounds them or times the saves. It is not in CI | Bound `source="log_turn"` by the lost replicas' bytes, and by the turns' rate |
+| `ShedderTest` (deleted) | That a standing queue is cut for callers that don't cooperate. A get without a priority, as from 0.3.0, now passes every cutoff of a queue, and is dropped only after three quarters of its timeout. No test passes such gets to the `Shedder` under overload. `TurnsTest` and `OverloadTest` cover the starved process and the burst, and `ShedTurnsTest` and `ManyClientsTest` demand more for new clients | A case of `ShedTurnsTest` with `Priority.NONE` and a timeout of 10 s. By the code it would fail the old bound of 250 ms |
+| `EntryCacheTest`, of a resize | Over 450 hits of 500 after a call to shrink by a quarter. It is now 350. The shrink must now be whole at once, which H115 needs, but the 500 entries take 5 MB of the 24 MiB that are left. It is no fault test | Moving a dropped shard's entries |
+| `BaseTest`, of damage in a reopened base | That a seal after a restart finds damage. The test now deletes the base's notes first. The old demand was the cause of H116, so it had to go, but no test damages a resumed base that has its notes. `blamesTheDiskForDamageAfterAppending` has no restart | The steps of that test, with a sync and a reopening before the damage |
+| `NineLogNodesIT` | That lag grows while no controller runs. The demand is reversed, as lag is now meant to stay low. But the test waits 6 s and then retries until one read shows under 3 s, so lag may be high most of the time. A server that ignored the control state's age would pass too. `ControlWatchTest` covers that age, but not an answer's | Demand it of every read for some seconds |
+| `CoreWaitTest` (deleted) | That repeated waits for the core count as delay of reads. Its class is gone, and thread ranks do the job. `ChaosIT`'s servers share their cores, so by the manual they run without ranks | Fresh under overload, on servers with cores of their own |
+
+### As strict, or stricter
+
+| Test | Verdict | Why |
+|---|---|---|
+| The former expected failures of H114, H116, H117, O9 and O11 | Stricter | They must now pass, with the same steps and limits. H114's calls the allocator under its new name |
+| That of H115 | Stricter | It too is unchanged. But both sides of its comparison are the store's own figures, and a snapshot now reports only the slots that it saved, so one that reported 0 would pass |
+| That of H118, and `OverloadTest`'s other cases | The same limits, on another model | `FakeNode` now runs the real `Shedder`, where it shed nothing by its queue. It knows each wait exactly, and a refusal costs it nothing, which flatters the result. `ManyClientsTest` charges half an answer for one, and `ShedTurnsTest` uses the estimated queue |
+| Those of H109, in `ReaderJarIT` | Stricter | Two searches for names gave way to resolving every reference, and to a run beside the oldest libraries |
+| `ReadTest`, of warming servers | Another outcome | With all local servers warming, every read had to leave the region, and now none may |
+| `ReadTest`, of a drained server | Stricter | Hedges count too |
+| `Overload`, `Tails`, `Heavy`, `Scenarios`, `LoadScenarios` | Stricter | The old demands and loads stay. There is a bound on reads abroad, and there are three more scenarios, of which only `local-reads` is in CI |
+| `Truth` | As strict | If one record activates several versions, the last stands in for those that were skipped, where the list used to stop. A result now makes at most one version, so this allowance could be an assertion |
+| `Network`, `StreamAudit`, `RandomSchedule` | As strict | Chunks in shared polls are audited too. The draws are in the same order |
+| `PrefetcherTest` (deleted) | As strict | `PinsTest` has both cases for the mechanism that replaced the lock, and one for indexes |
+| `ReplySlabsTest` | As strict | Two cases now send their requests in one write. A pause would stop the lending that they test. The assertions are the same |
+| `BaseTest`, of copying | As strict | Its `System.gc()` cleared weak references to recent blocks, which no longer exist |
+| `StreamBoundsTest`, of a search's length | As strict | It has the same bound, measured by addresses |
+| `HotPrefixTest`, `QuotasTest` | As strict | The first sends only the lowest priority, which is refused when the old rule refused. Higher ones are not tried there |
+| `ControlFoldTest`, `BoundsTest`, `PushSchemasTest`, `SchemasIT` | As strict | The same commands go through the log as results |
+| `ReleasedFormatsTest` | As strict | It compares the same two fields |
+| `RehearsalTest`, `ArchitectureTest` | Stricter | The first also has TLS and direct reads, and the second one exception fewer |
+| `HttpTest`, `AdminCommandsIT`, `MonitoringIT`, `UsageTest`, `UnfinishedFolderTest` | No fault tests | They are as exact about the new paths, fields, units and limits |
+| The bench's `Load`, `MemoryLog`, `Rig`, `TestServer`, the `FakeCluster`s, `Health` | As strict | Only benchmarks let a load end early. The fixtures' new switches are off by default |
+| `scripts/test-plan.txt`, `.ci/run` | As strict | They gained four classes and a tool |
+| All other changed tests | As strict | They have new cases, packages or signatures, and the old assertions |
