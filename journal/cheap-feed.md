@@ -73,7 +73,7 @@ Gathering for 400 ms saves little more than for 250, and delays every write by a
 
 | Option | Why not |
 |---|---|
-| A session that names only changed partitions, as Kafka's fetches have | It needs epochs and a way to start again. A server has 15 to 150 replicas at Larkspur's size, where an entry costs far less than the message |
+| A session that names only changed partitions, as Kafka's fetches have | It needs epochs and a way to start again. A server has 15 to 150 replicas at the sizes of the sizing guide, where an entry costs far less than the message |
 | The leader pushes | A follower dates freshness from its own request. A push would need two clocks to be compared |
 | Small chunks are stored on the loop | It saves two hand-overs, but a stalled disk would stop reports and every other partition |
 | Recent chunks under weak references | They need no limit, but the collector would decide what the simulation does |
