@@ -25,7 +25,7 @@ near that floor. The worst gap was records, at seven times: 12,800 floats take 4
 A text is kept from its second read on, so that a scan adds only a hash for each value. The texts take a 32nd of the heap, at most 128 MiB. Only values with lists qualify, since
 others cost about as much to look up as to render.
 
-With the texts kept, and 150,000 keys so that they don't all fit, 100 records cost 506 µs on the Redis port and 382 over HTTP, beside Valkey's 172. That is one run on the same cores.
+With the texts kept, and 150,000 keys so that they don't all fit, 100 records cost 506 µs on the Redis port and 382 over HTTP, beside Valkey's 172. That is one run on the same cores. A separate run with the same keys and no texts kept gave 961, 854 and 135. A last rerun with the texts kept ended with "The gateway closed the connection". Its 110-second limit probably stopped the cluster, as in two earlier runs, but that was not confirmed.
 
 **Python.** `get_arrays` took 1.34 ms for 500 embeddings, and redis-py on Valkey 1.06, in one run there. So Valkey's time is still missed, by the second hop. For three datasets it was 3.27 against 3.13.
 
