@@ -2,11 +2,13 @@ package dev.tarn.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,6 +17,24 @@ class PacerTest {
     private static final double SECONDS = 120;
 
     private record Sent(Pacer by, double at, double savedAt) {}
+
+    @Test
+    @KnownBug(value = "H240", failsWith = "blocks in flight")
+    void aLogThatHasBecomeSlowerStillGetsWholeBatches() {
+        Pacer pacer = new Pacer();
+        pacer.sent(BLOCK_BYTES);
+        pacer.saved(BLOCK_BYTES, 50_000_000);
+        int blocks = 0;
+        for (int round = 0; round < 60; round++) {
+            for (blocks = 0; pacer.hasRoom() && blocks < 1000; blocks++) {
+                pacer.sent(BLOCK_BYTES);
+            }
+            for (int block = 0; block < blocks; block++) {
+                pacer.saved(BLOCK_BYTES, 1_000_000_000);
+            }
+        }
+        assertThat(blocks).as("blocks in flight").isGreaterThanOrEqualTo(8);
+    }
 
     /** Pushers that never run out of blocks share one link, which sends in the order of arrival. */
     @ParameterizedTest
