@@ -68,3 +68,20 @@ and non-temporal stores halve the copy, and Java has neither. The kernel's part 
 **Scores of streamed rows are very slow.** `score-100x15KB` saturates at 30,000 to 40,000 keys a second, where Valkey sends 170,000 whole values.
 Streamed puts are compressed, the hot keys are the streamed ones, and a view decompresses all 15 KB on every read: zstd is three quarters of the read
 thread. A cache of the decompressed excerpts should cure it.
+
+## The main job
+
+`bench ladder --shape main-job RATE:push valkey:RATE:push`, on quiet 32-core virtual machines (family 25, Linux 6.18). Each cell has thousand keys
+a second for each server core, and then the worst window's p99 in ms, in the order of the trials. The rates were chosen, not searched for.
+
+| Commit | Tarn | Valkey |
+|---|---|---|
+| `8eb4b166`, before this work | 490: 72 | **520: 1.2** |
+| `f38c2098` | 800: reads failed, with 7% stolen by the host. 1,000: reads failed | 540: reads failed, with 1.6% stolen. 660: reads failed |
+| `f38c2098` | 716 and 800: reads failed. **640: 3.2** | **495: 1.2.** 549: 24 |
+| `65ebdff7` | 670: 422, with 1.7% stolen. **750: 4.2** | 520: 9.2 |
+| `65ebdff7` | **675: 4.8. 720: 4.4** | **480: 1.1** |
+| `65ebdff7` | 675: 7.0, with 1.1% stolen | **500: 1.1** |
+
+Against Valkey's best of 520, that is 1.44 and 1.38 times, and a third run with no valid trial. **The target of 1.5 is missed.** A key costs the
+server 1,200 to 1,350 ns, where it was 1,905. Each run's first trial was its worst, so a server is probably still compiling then. At 750 the core is 91% busy.
