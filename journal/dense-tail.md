@@ -68,3 +68,11 @@ On two shared cores with the load generator and the log on two others, 2.5 GB, o
 Of the 28.7 µs, the network threads took 17.4, the disk's thread 1.9, the stream 4.5, compaction 2.0 and the compiler 2.1. With 11.8 million rows of 34 bytes a key took 19.6 µs, and 44% came from the disk.
 On the quiet machine, with 10 GB and 40,000 keys a second, RocksDB took 56.3 µs a key (p99 3.5 and 7.3 ms), and memcached 1.6.18 with extstore 34.7 µs (10.9 and 11.3 ms).
 memcached reads through the page cache, so the benchmark drops its pages twice a second, at no cost to it. Its settings were not tuned further.
+
+## The full size
+
+    tarn bench dense --steps updates,push,rebuild
+One run on a shared 32-core virtual machine, idle but for unit tests on eight other cores. Four server cores, 16 GB, a cache of 1.8 GB, the launcher's settings. No read failed or was wrong.
+- Beside 3,000 updates a second: 40,000 keys/s, 24.2 µs a key, 43% from the disk, p99 1.7 and 1.3 ms.
+- Through a push (served after 170 s, so 94 MB/s), its swap and a retirement: 80,000 keys/s, 21.2 µs a key. 18 of 19 windows had 1.9 to 4.1 ms, and one **missed** with 5.1. Collections took 119 ms in 190 s.
+- Beside two rebuilds: 60,000 keys/s, p99 **5.8**, 4.6 and 3.2 ms; save p99 6 ms against 4. The log gave about 535 MB/s for 8 s and then NOTHING for the last 12 s, after about four partitions. The busy server gave only 19 to 39 MB/s. So 400 MB/s is **not sustained**, and docs/operating/sizing.md's "assumed 400 MB/s" and its 100 MB/s from each peer are too hopeful. Four partitions fits `RebuildBudget.perTarget`, which would then wait for their streams; that is not confirmed.
