@@ -1,9 +1,9 @@
-# H154: gets without a priority passed every cutoff
+# H154: gets without a priority pass every cutoff (open)
 
-**Found by** reading, in the check of changed tests. No release had it.
+**Found by** reading, in the check of changed tests. No release has it.
 
-**Cause.** A client of 0.3.0 sends no priority, and the new `Shedder` let such gets through, trusting that client's own limit. With many such clients they could queue for seconds.
+**Cause.** A client of 0.3.0 sends no priority, and the new `Shedder` lets such gets through, trusting that client's own limit. At 1.5 times capacity, with a timeout of 10 s,
+they waited 9.2 s in simulated time.
 
-**Fix.** The server draws a priority for each such get. The parts of one read then get different priorities, so old clients still keep less of their goodput than new ones.
-
-**Test.** A case in `ShedTurnsTest`.
+**Cure, not landed.** In `../trials/old-clients-priority.patch` the server draws a priority for each such get, and they then wait under 250 ms. But new clients' empty gets
+have no priority either, and nobody has checked what shedding those would do. The patch also has stricter checks for H115 and the rebuild storm, which were never compiled.
