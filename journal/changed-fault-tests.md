@@ -183,3 +183,5 @@ A model that wrote none of the changes read each removed or changed line of the 
 | The bench's `Load`, `MemoryLog`, `Rig`, `TestServer`, the `FakeCluster`s, `Health` | As strict | Only benchmarks let a load end early. The fixtures' new switches are off by default |
 | `scripts/test-plan.txt`, `.ci/run` | As strict | They gained four classes and a tool |
 | All other changed tests | As strict | They have new cases, packages or signatures, and the old assertions |
+
+After that check, `PlannerTest` got its original bound back, as the open bug H155. `ShedTurnsTest` got the open bug H154, and `BaseTest` now damages a resumed base that has its notes.

@@ -2,6 +2,7 @@ package dev.tarn.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.Shedder;
 import java.util.Map;
@@ -24,13 +25,15 @@ class ShedTurnsTest {
     private long nextGetNanos;
     private long offered;
     private long answered;
+    private boolean oldClients;
+    private long longestWaitNanos;
 
     private void run(double load, long forMs) {
         for (long endNanos = nowNanos + forMs * MS; nowNanos < endNanos; ) {
             nowNanos = Math.max(nowNanos, nextGetNanos);
             long polledNanos = nowNanos;
             for (; nextGetNanos <= polledNanos; nextGetNanos += (long) (random.nextExponential() * GET_NANOS / load)) {
-                offer(Priority.draw(random.nextInt()));
+                offer(oldClients ? Priority.NONE : Priority.draw(random.nextInt()));
             }
             if (nowNanos > polledNanos) {
                 turns.end(nowNanos);
@@ -40,9 +43,11 @@ class ShedTurnsTest {
 
     private void offer(int priority) {
         offered++;
-        if (priority >= cutoffs.floorEntry(nextGetNanos - 40 * MS).getValue()) {
+        if (oldClients || priority >= cutoffs.floorEntry(nextGetNanos - 40 * MS).getValue()) {
             turns.onGet(task -> {}, nowNanos);
-            boolean admitted = shedder.admit(priority, 100, turns.queuedNanos(), turns.workedNanos(), nowNanos);
+            boolean admitted = shedder.admit(
+                    priority, oldClients ? 10_000 : 100, turns.queuedNanos(), turns.workedNanos(), nowNanos);
+            longestWaitNanos = Math.max(longestWaitNanos, nowNanos - nextGetNanos);
             answered += admitted ? 1 : 0;
             nowNanos += admitted ? GET_NANOS : GET_NANOS / 2;
             cutoffs.put(nowNanos, shedder.cutoff());
@@ -67,6 +72,19 @@ class ShedTurnsTest {
         runWithHiccups(3, hiccupMs, 40);
         double busy = (double) answered * GET_NANOS / (nowNanos - startNanos - 40 * hiccupMs * MS);
         assertThat(busy).isGreaterThan(0.85);
+    }
+
+    @Test
+    @KnownBug(value = "H154", failsWith = "the longest wait in ms")
+    void aStandingQueueIsCutForClientsThatSendNoPriority() {
+        oldClients = true;
+        run(1.5, 10_000);
+        longestWaitNanos = 0;
+        answered = 0;
+        run(1.5, 10_000);
+        assertThat(longestWaitNanos / MS).as("the longest wait in ms").isLessThan(250);
+        // Refusals leave time for 50,000.
+        assertThat(answered).isGreaterThan(40_000);
     }
 
     @Test

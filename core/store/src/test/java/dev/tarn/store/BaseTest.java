@@ -181,6 +181,21 @@ class BaseTest {
     }
 
     @Test
+    void aResumedBaseWithItsNotesBlamesTheDiskForDamage() throws IOException {
+        try (Base first = Base.open(dir.resolve("base"))) {
+            append(first, block(ATTEMPT, 0, 5));
+            first.sync();
+        }
+        Base base = Base.open(dir.resolve("base"));
+        assertThat(dir.resolve("base/keys")).exists();
+        flip(dir.resolve("base/blocks"), 70);
+        base.seal(manifest(1, block(ATTEMPT, 0, 5)), 0);
+        assertThat(read(stream, base, 0, 2)).containsExactly(CORRUPT, "base-1");
+        assertFails(ErrorCode.CORRUPT, () -> scrub(base));
+        assertFails(ErrorCode.CORRUPT, () -> base.read(0, 1));
+    }
+
+    @Test
     void aBaseThatLostItsNotesReadsItsBlocksToSealAndBlamesTheDiskForDamage() throws IOException {
         try (Base first = Base.open(dir.resolve("base"))) {
             append(first, block(ATTEMPT, 0, 5));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Place;
 import dev.tarn.proto.Placement;
 import dev.tarn.protocol.Limits;
@@ -361,7 +362,17 @@ class PlannerTest {
     }
 
     @Test
+    @KnownBug(value = "H155", failsWith = "copies in a small region")
     void growingAndShrinkingMoveLittleMoreThanTheMinimum() {
+        growAndShrink(false);
+    }
+
+    @Test
+    void growingAndShrinkingMoveLittleMoreThanTheMinimumAndTheTopUpsOfSlices() {
+        growAndShrink(true);
+    }
+
+    private void growAndShrink(boolean allowTopUps) {
         double worst = 0;
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
@@ -386,9 +397,11 @@ class PlannerTest {
                 long minimum = region.settle().replicas().entrySet().stream()
                         .mapToLong(after -> Math.max(0, after.getValue() - before.getOrDefault(after.getKey(), 0L)))
                         .sum();
-                minimum += before.size() < 12 ? topUps(placed, before, region.replicas()) : 0;
+                minimum += allowTopUps && before.size() < 12 ? topUps(placed, before, region.replicas()) : 0;
                 worst = Math.max(worst, region.copies / (double) Math.max(1, minimum));
-                assertThat((double) region.copies).as("seed " + seed).isLessThanOrEqualTo(1.2 * minimum);
+                assertThat((double) region.copies)
+                        .as("copies in a %s region, seed %d", before.size() < 12 ? "small" : "large", seed)
+                        .isLessThanOrEqualTo(1.2 * minimum);
                 assertZonesApart(region);
                 if (zones != 3) {
                     assertThat(region.spread(region.replicas()))
