@@ -68,3 +68,9 @@ These are single runs on a shared virtual machine, with files in memory. Lean no
 In both failures the log's quorum was starved, copies fell out of sync, and leaders turned to heartbeats. Keeping the optimising compiler was a wish to measure
 tails at this size. The guess is that its work in 78 processes caused the overload; no profile was taken. Large clusters are now lean, and **that has not
 been run at 3 × 200, nor has anything at 3 × 300.** A second suspect is that each process has a session of its own, so Linux gives a log node no more CPU than a lone server.
+
+Lean clusters were then run once each on a quiet 32-core virtual machine:
+
+- 3 × 200 with 200 partitions passed all steps. It started in 31 s, and idled on 9.0 cores and 34 GB with data.
+- 3 × 300 started in 32 s, but its push failed. The machine had 32,626 tasks, so a limit on threads is the guess. The exception was not kept.
+- 100 datasets were created, pushed and streamed to. The run's time limit cut off their swap.
