@@ -6,9 +6,9 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PushedDeletes;
 import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteRules;
-import dev.tarn.records.Names;
 import dev.tarn.records.Row;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,29 +18,20 @@ import org.apache.avro.Schema;
 /** Has the rows of a patch that are true in some column delete their keys. The column is no field unless the dataset has it. Thread-safe. */
 public final class DeleteFlag {
     private final RowWrites writes;
-    private final String column;
+    private final FlagCheck check;
     private volatile boolean sawRow;
-    private volatile boolean sawColumn;
 
     /** Throws unless each of the inputs that declare their columns has this one. The map gives each input's name. */
-    public DeleteFlag(Dataset dataset, String given, Map<Schema, String> declared) {
-        String spelt = given;
-        for (Map.Entry<Schema, String> input : declared.entrySet()) {
-            Schema.Field field = Names.find(input.getKey(), given);
-            if (field == null) {
-                throw new TarnException(
-                        ErrorCode.INVALID, input.getValue() + " has no column '" + given + "' for --delete-if");
-            }
-            spelt = field.name();
-        }
-        column = spelt;
+    public DeleteFlag(Dataset dataset, String column, Map<Schema, String> declared) {
+        FlagCheck.requireDeclared(column, declared);
         if (dataset.getSpec().getKeyColumnsCount() > 0 && PushSchemas.newestShown(dataset) == 0) {
             throw new TarnException(
                     ErrorCode.INVALID,
                     "Dataset " + dataset.getSpec().getName() + " has no schema yet, and so no row to delete");
         }
-        writes = new RowWrites(
-                dataset, new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, column));
+        WriteRules rules = new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, column);
+        writes = new RowWrites(dataset, rules);
+        check = new FlagCheck(dataset, rules, false);
     }
 
     /** The inputs' schemas, each with its name, without the column. */
@@ -52,11 +43,10 @@ public final class DeleteFlag {
 
     /** For JSON, which shows its columns only once all rows are read. */
     public void requireSeen() {
-        if (sawRow && !sawColumn) {
+        if (sawRow && !check.isKnown()) {
             throw new TarnException(
                     ErrorCode.INVALID,
-                    "No row has the column '" + column
-                            + "' of --delete-if. If the patch deletes nothing, add --confirm");
+                    "No row has the column of --delete-if. If the patch deletes nothing, add --confirm");
         }
     }
 
@@ -68,9 +58,7 @@ public final class DeleteFlag {
     /** What {@link TaskWriter#put} takes for the row, be that a delete. */
     public byte[] value(Row row) {
         StreamRecord write = writes.of(row).get(0).write().record();
-        if (!sawColumn && row.columns().keySet().stream().anyMatch(column::equalsIgnoreCase)) {
-            sawColumn = true;
-        }
+        check.note(row);
         if (write.hasPut() && !sawRow) {
             sawRow = true;
         }

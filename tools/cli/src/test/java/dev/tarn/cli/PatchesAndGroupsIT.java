@@ -109,6 +109,22 @@ class PatchesAndGroupsIT {
     }
 
     @Test
+    void aWriteWithAMisspeltFlagSavesNothingThoughTheDatasetStoresTheRealOne() throws Exception {
+        cluster.tarn("dataset", "create", "stored-flag", "--key=id", "--partitions=1");
+        cluster.tarn("push", "stored-flag", file("{'id':1,'gone':false}"));
+        String csv = Files.writeString(dir.resolve("stored.csv"), "id,gone\n2,false\n1,true\n")
+                .toString();
+        String json = file("{'id':2,'gone':false}\n{'id':1,'gone':true}");
+        for (String input : List.of(csv, json)) {
+            assertThat(cluster.run("write", "stored-flag", input, "--delete-if=goen")
+                            .stderr())
+                    .contains("'goen'", "Nothing was saved");
+        }
+        cluster.tarn("write", "stored-flag", file("{'id':2,'gone':false}"), "--delete-if=removed");
+        cluster.tarn("write", "stored-flag", json, "--delete-if=removed", "--confirm");
+    }
+
+    @Test
     void aMisspeltDeleteFlagIsRefused() throws Exception {
         cluster.tarn("dataset", "create", "flagged", "--key=id", "--partitions=1");
         cluster.tarn("push", "flagged", file("{'id':1,'n':1}"));

@@ -35,6 +35,15 @@ final class Cells {
     }
 
     static boolean isTrue(String column, @Nullable Object cell) {
+        Boolean flag = flag(cell);
+        if (flag == null) {
+            throw new TarnException(ErrorCode.INVALID, "'" + column + "' must be true or false");
+        }
+        return flag;
+    }
+
+    /** Null if the cell is neither true nor false. A missing value is false. */
+    static @Nullable Boolean flag(@Nullable Object cell) {
         if (cell == null || isNull(cell)) {
             return false;
         }
@@ -42,7 +51,7 @@ final class Cells {
         return switch (text.strip().toLowerCase(Locale.ROOT)) {
             case "true", "t", "1" -> true;
             case "false", "f", "0" -> false;
-            default -> throw new TarnException(ErrorCode.INVALID, "'" + column + "' must be true or false");
+            default -> null;
         };
     }
 

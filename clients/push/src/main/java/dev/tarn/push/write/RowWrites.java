@@ -288,7 +288,11 @@ public final class RowWrites {
     private String spelling(String column) {
         Schema.Field field = Names.find(codec.schemas().newestRow(), column);
         field = field != null ? field : Names.find(merged, column);
-        return field == null ? column : field.name();
+        if (field != null) {
+            return field.name();
+        }
+        String flag = rules.deleteIf();
+        return flag != null && flag.equalsIgnoreCase(column) ? flag : column;
     }
 
     private Schema.Field field(String column) {

@@ -63,6 +63,23 @@ class RowWritesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "'n':1 | 'old':false | false",
+                "'n':1 | 'old':true | true",
+                "'old':0 | 'old':1 | true",
+                "'old':7 | 'old':1 | false",
+                "'Gone':null | 'old':true | false"
+            })
+    void doubtsAnUnseenFlagOnlyIfAnotherColumnMayBeIt(String first, String second, boolean doubts) {
+        FlagCheck check = new FlagCheck(dataset("", FIELDS), EVENTS, false);
+        Stream.of(first, second).forEach(cells -> check.note(row("{'id':'1'," + cells + "}")));
+        assertThat(check.isInDoubt()).isEqualTo(doubts);
+    }
+
     @Test
     void refusesARowWhoseOrderIsNotANumber() {
         Dataset dataset = dataset("v", "{'name':'id','type':'string'},{'name':'v','type':'double'}");

@@ -12,6 +12,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.Change;
+import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteRules;
@@ -29,8 +30,10 @@ public final class FileWrite {
     private final SchemaPlan schemas;
     private final RowWrites writes;
     private final IdRules ids;
+    private final FlagCheck flag;
 
-    private FileWrite(Input input, Dataset dataset, WriteRules rules) {
+    private FileWrite(Input input, Dataset dataset, WriteRules rules, FlagCheck flag) {
+        this.flag = flag;
         this.input = input;
         schemas = SchemaPlan.forWrites(dataset, rules, input::schemas);
         writes = new RowWrites(schemas.dataset(), rules);
@@ -48,7 +51,7 @@ public final class FileWrite {
                 ? new Rerun(new LoggedIds(client, dataset, confirmed), MOST_IDS)::admit
                 : UnaryOperator.identity();
         try (WriteSequence sequence = client.raw(name).sequence()) {
-            return run(client, dataset, sequence, files, rules, unsent);
+            return run(client, dataset, sequence, files, rules, confirmed, unsent);
         }
     }
 
@@ -58,21 +61,34 @@ public final class FileWrite {
             WriteSequence sequence,
             InputFiles files,
             WriteRules rules,
+            boolean confirmed,
             UnaryOperator<List<Change>> unsent) {
         boolean needsInference =
                 PushSchemas.newestShown(dataset) == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
         WriteWindow window = null;
         try {
             IdRules.of(dataset, rules).requireSafe();
-            FileWrite write = new FileWrite(new Input(files.open(!needsInference), dataset), dataset, rules);
+            Input input = new Input(files.open(!needsInference), dataset);
+            FlagCheck flag = new FlagCheck(dataset, rules, confirmed);
+            if (!flag.isKnown() && files.canBeReadAgain()) {
+                FlagCheck.requireDeclared(rules.deleteIf(), input.declaredColumns());
+            }
+            FileWrite write = new FileWrite(input, dataset, rules, flag);
             if (files.canBeReadAgain()) {
                 write = write.checked(dataset, rules);
+                flag.requireNoDoubt();
                 files.requireUnchanged();
             }
             write.schemas.register(client.admin());
             window = new WriteWindow(sequence, write.schemas, rules.id() != null);
             FileWrite rows = write;
-            write.input.read(List.of(window.receiver(row -> unsent.apply(rows.changes(row)))), bytes -> {});
+            write.input.read(
+                    List.of(window.receiver(row -> {
+                        List<Change> changes = rows.changes(row);
+                        flag.requireNoDoubt();
+                        return unsent.apply(changes);
+                    })),
+                    bytes -> {});
             return window.finish();
         } catch (TarnException e) {
             throw window == null ? WriteWindow.nothingSaved(e) : window.account(e);
@@ -80,6 +96,7 @@ public final class FileWrite {
     }
 
     private List<Change> changes(Row row) {
+        flag.note(row);
         List<Change> changes = writes.of(row);
         ids.requireSafe(changes);
         return changes;
@@ -91,7 +108,7 @@ public final class FileWrite {
             check();
             return this;
         } catch (TarnException e) {
-            FileWrite typed = new FileWrite(input.withNewTypes(false).orElseThrow(() -> e), dataset, rules);
+            FileWrite typed = new FileWrite(input.withNewTypes(false).orElseThrow(() -> e), dataset, rules, flag);
             typed.check();
             return typed;
         }

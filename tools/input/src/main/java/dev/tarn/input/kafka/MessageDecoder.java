@@ -8,6 +8,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
+import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.records.DatasetCodec;
@@ -36,17 +37,20 @@ final class MessageDecoder {
     private final @Nullable RegistryAvro registered;
     private final MessageKeys keys;
     private final Neighbours neighbours;
+    private final FlagCheck flag;
     private RowWrites writes;
     private boolean lookedAround;
 
     /** With schemas, values are plain Avro binary. With neither those nor a registry, they are JSON objects. */
     MessageDecoder(
             RowWrites writes,
+            FlagCheck flag,
             List<Schema> avroSchemas,
             @Nullable SchemaRegistry registry,
             @Nullable KeyFormat keyFormat,
             Neighbours neighbours) {
         this.writes = writes;
+        this.flag = flag;
         this.avro = avroSchemas.isEmpty() ? null : new AvroValues(avroSchemas);
         this.registered = registry == null ? null : new RegistryAvro(registry);
         this.keys = new MessageKeys(keyFormat, registered);
@@ -103,6 +107,7 @@ final class MessageDecoder {
 
     /** Empty if the row would only have set fields that are left out. */
     List<Change> decode(ConsumerRecord<byte[], byte[]> message, KnownFields known) {
+        flag.requireNoDoubt();
         return writes.setsNothing(known.row()) ? List.of() : decode(message, known.row());
     }
 
@@ -114,7 +119,18 @@ final class MessageDecoder {
             Limits.checkValue(message.value());
             return List.of(writes.put(messageKey(message), message.value()));
         }
-        return decode(message, parse(message));
+        Row row = parse(message);
+        flag.note(row);
+        if (flag.isInDoubt()) {
+            neighbours.accept(message, other -> {
+                KnownFields known = knownFields(other);
+                if (known != null) {
+                    flag.note(known.row());
+                }
+            });
+            flag.requireNoDoubt();
+        }
+        return decode(message, row);
     }
 
     private List<Change> decode(ConsumerRecord<byte[], byte[]> message, Row row) {

@@ -6,6 +6,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
+import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteRules;
@@ -56,6 +57,7 @@ final class Screen {
         shownSchema = DatasetCodec.of(dataset).schemas().currentId();
         decoder = new MessageDecoder(
                 new RowWrites(dataset, options.rules()),
+                new FlagCheck(dataset, options.rules(), options.confirm()),
                 options.avroSchemas(),
                 options.registry(),
                 options.keys(),

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteRules;
@@ -87,6 +88,7 @@ class MessageDecoderTest {
     private MessageDecoder decoder(KeyFormat keys) {
         return new MessageDecoder(
                 new RowWrites(DATASET, WriteRules.WHOLE_ROWS),
+                new FlagCheck(DATASET, WriteRules.WHOLE_ROWS, false),
                 List.of(),
                 null,
                 keys,
