@@ -14,6 +14,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Groups;
@@ -82,7 +83,10 @@ public final class PushJob {
         long windowBytes = Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
         this.sender = new BlockSender(client.log(), target.topic(), windowBytes);
         this.restored = new RestoredWriter(
-                new BlockSender(client.log(), Topic.stream(dataset.getId()), windowBytes), dataset, pushId);
+                new BlockSender(
+                        client.log(), Topic.stream(dataset.getId()), Math.min(windowBytes, Limits.REQUEST_BYTES)),
+                dataset,
+                pushId);
     }
 
     /**

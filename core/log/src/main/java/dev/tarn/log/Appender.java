@@ -105,7 +105,8 @@ final class Appender implements AutoCloseable {
 
     CompletableFuture<RecordMetadata> append(String topic, long identity, int partition, byte[] value) {
         Append append = new Append(topic, identity, partition, value);
-        if (waitingBytes.addAndGet(append.bytes()) > MAX_WAITING_BYTES) {
+        // A push has a window of its own, and a refusal would fail its task.
+        if (waitingBytes.addAndGet(append.bytes()) > MAX_WAITING_BYTES && lane != Lane.BULK) {
             refuse(append, new TarnException(ErrorCode.OVERLOADED, "Too many writes are waiting for the log"));
             return append.result;
         }
@@ -373,8 +374,11 @@ final class Appender implements AutoCloseable {
             }
         }
 
+        /** A push that is slow, but gets on, may wait for any time. */
         boolean expired() {
-            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos) > lane.deliveryTimeoutMs;
+            long waitedNanos = System.nanoTime() - arrivalNanos;
+            long stuckNanos = pacer == null ? waitedNanos : Math.min(waitedNanos, pacer.nanosSinceSave());
+            return TimeUnit.NANOSECONDS.toMillis(stuckNanos) > lane.deliveryTimeoutMs;
         }
 
         @Override

@@ -38,7 +38,7 @@ public final class KafkaLog implements Log {
     private final String region;
     private final LoadingCache<Topic, String> names;
     private final int bulkProducers;
-    private final Pacer pacer = new Pacer();
+    private final Pacer pacer;
     private final Map<Producing, Appender> appenders = new HashMap<>();
     private final Map<Lane, List<Reader>> readers = new EnumMap<>(Lane.class);
     private boolean closed;
@@ -60,6 +60,7 @@ public final class KafkaLog implements Log {
         this.halts = halts;
         this.clients = clients;
         this.region = region;
+        pacer = new Pacer(cluster.kafka() == null ? Pacer.OWN_LOG : Pacer.SHARED_LOG);
         int brokers = cluster.nodes(Role.LOG, region).size();
         int wanted = Math.min(FEWEST_BULK_CONNECTIONS, Runtime.getRuntime().availableProcessors());
         bulkProducers = brokers == 0 ? 1 : Math.max(1, wanted / brokers);

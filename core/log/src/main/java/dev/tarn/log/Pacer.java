@@ -1,30 +1,38 @@
 package dev.tarn.log;
 
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 
 /**
- * Makes a push yield. Its appends share links and disks with the stream's, so any queue that it builds
- * there shows in its own delay. As in LEDBAT, the bytes in flight grow while that delay is near the lowest seen, and
- * shrink once it is not. Many pushers need no coordination, since all see the same queues. Thread-safe.
+ * Keeps no more of a push in flight than the log saves in a fixed time. The time is not learned from earlier delays, since
+ * a log that has become slower would then look like one that the push has filled. All pushers aim at the same delay, so they
+ * need no coordination. See journal/bugs/H240-push-starves-on-a-slower-log.md. Thread-safe.
  */
 final class Pacer {
+    /** Tarn's log nodes keep pushes out of the streams' way. The backlog must only leave their followers in sync. */
+    static final Duration OWN_LOG = Duration.ofMillis(1_500);
+
+    /** An existing Kafka copies pushes and streams through the same connections, so saves wait behind the backlog. */
+    static final Duration SHARED_LOG = Duration.ofMillis(550);
+
     private static final double MIN_WINDOW_BYTES = 1 << 20;
-    private static final double FIRST_WINDOW_BYTES = 16 << 20;
-    private static final long TOLERATED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    /** With nothing queued in the log, an append may still have a far leader, and wait for the request before it. */
-    private static final int UNQUEUED_SPREAD = 4;
-
-    /** On a narrow link even the first append waits in a queue. A follower that is 5 s behind falls out of sync. */
-    private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(2);
-
+    private static final double FIRST_WINDOW_BYTES = 8 << 20;
     private static final double GAIN = 0.5;
 
+    private final long backlogNanos;
     private double windowBytes = FIRST_WINDOW_BYTES;
     private long bytesInFlight;
-    private long lowestDelayNanos = Long.MAX_VALUE;
+    private long lastSaveNanos = System.nanoTime();
+
+    Pacer(Duration backlog) {
+        backlogNanos = backlog.toNanos();
+    }
 
     synchronized boolean hasRoom() {
         return bytesInFlight < windowBytes;
+    }
+
+    synchronized long nanosSinceSave() {
+        return System.nanoTime() - lastSaveNanos;
     }
 
     synchronized void sent(long bytes) {
@@ -37,9 +45,10 @@ final class Pacer {
     }
 
     synchronized void saved(long bytes, long delayNanos) {
-        lowestDelayNanos = Math.min(lowestDelayNanos, delayNanos);
-        double slack =
-                1 - (double) delayNanos / Math.min(LONGEST_NANOS, UNQUEUED_SPREAD * lowestDelayNanos + TOLERATED_NANOS);
+        lastSaveNanos = System.nanoTime();
+        // A small window bears up to twice the delay, so the largest pusher gives way first, and the shares even out.
+        double targetNanos = backlogNanos * (1 + Math.sqrt(MIN_WINDOW_BYTES / windowBytes));
+        double slack = 1 - delayNanos / targetNanos;
         // A window that isn't being used has proved nothing.
         if (slack < 0 || 2.0 * bytesInFlight >= windowBytes) {
             windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes + GAIN * Math.max(-1, slack) * bytes);

@@ -134,7 +134,8 @@ class AppenderTest {
     void cancelledAppendsLeaveThePacerTheLineAndTheProducer() {
         MockProducer<byte[], byte[]> next =
                 new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
-        try (Appender appender = new Appender(Lane.BULK, unused -> producer.closed() ? next : producer, new Pacer())) {
+        try (Appender appender =
+                new Appender(Lane.BULK, unused -> producer.closed() ? next : producer, new Pacer(Pacer.OWN_LOG))) {
             CompletableFuture<?> fillsTheWindow = appender.append("deleted", 0, 0, new byte[16 << 20]);
             CompletableFuture<?> waits = appender.append("deleted", 0, 0, new byte[1]);
             await().atMost(PATIENCE).until(() -> !producer.history().isEmpty());
@@ -147,6 +148,16 @@ class AppenderTest {
             other.join();
             assertThat(producer.history()).hasSize(1);
             assertThat(next.history()).extracting(ProducerRecord::topic).containsExactly("other");
+        }
+    }
+
+    @Test
+    void aPushsWholeWindowMayWaitForThePacer() {
+        byte[] block = new byte[1 << 20];
+        try (Appender appender = new Appender(Lane.BULK, unused -> producer, new Pacer(Pacer.OWN_LOG))) {
+            for (int i = 0; i < 256; i++) {
+                assertThat(appender.append("push", 0, 0, block)).isNotDone();
+            }
         }
     }
 
