@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.protocol.get.Priority;
 import com.google.common.base.Strings;
 import dev.tarn.client.read.Answers;
 import dev.tarn.client.read.Batch;
@@ -55,7 +56,9 @@ public final class LocalRead {
                 timeoutMs,
                 0,
                 false,
-                GetRequest.NONE_HELD);
+                GetRequest.NONE_HELD,
+// The disk is the application's own, so its reads wait for it.
+Priority.CLOSED - 1, false);
     }
 
     /**

@@ -2,7 +2,6 @@ package dev.tarn.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.Shedder;
 import java.util.Map;
@@ -75,7 +74,6 @@ class ShedTurnsTest {
     }
 
     @Test
-    @KnownBug(value = "H154", failsWith = "the longest wait in ms")
     void aStandingQueueIsCutForClientsThatSendNoPriority() {
         oldClients = true;
         run(1.5, 10_000);

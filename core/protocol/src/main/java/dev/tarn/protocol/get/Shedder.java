@@ -39,6 +39,7 @@ public final class Shedder {
 
     private double halvings;
     private int cutoff;
+    private int draws;
     private long overloadSinceNanos = NEVER;
     private long calmNanos;
     private int longIntervals;
@@ -72,8 +73,7 @@ public final class Shedder {
             startInterval(workedNanos, nowNanos);
         }
         long timeoutNanos = timeoutMs * NANOS_PER_MS;
-        // A client that sends no priority limits itself.
-        boolean passes = priority >= cutoff || priority == Priority.NONE;
+        boolean passes = (priority == Priority.NONE ? drawPriority() : priority) >= cutoff;
         // A short queue refuses nothing, and a read with time to spare sits out a burst.
         boolean wanted = passes || waitedNanos < TARGET_NANOS / 2 || nowNanos - overloadSinceNanos < timeoutNanos / 4;
         boolean admit = wanted && waitedNanos < timeoutNanos * 3 / 4;
@@ -83,6 +83,12 @@ public final class Shedder {
         admitted += admit ? 1 : 0;
         expired += wanted && !admit ? 1 : 0;
         return admit;
+    }
+
+    /** For a get that has none. Steps of the golden ratio spread evenly. */
+    private int drawPriority() {
+        draws++;
+        return Priority.draw(draws * 0x9E3779B9);
     }
 
     private void startInterval(long workedNanos, long nowNanos) {
