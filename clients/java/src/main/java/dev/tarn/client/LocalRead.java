@@ -1,6 +1,5 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.get.Priority;
 import com.google.common.base.Strings;
 import dev.tarn.client.read.Answers;
 import dev.tarn.client.read.Batch;
@@ -11,6 +10,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.Priority;
 import dev.tarn.protocol.get.View;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -57,8 +57,9 @@ public final class LocalRead {
                 0,
                 false,
                 GetRequest.NONE_HELD,
-// The disk is the application's own, so its reads wait for it.
-Priority.CLOSED - 1, false);
+                // The disk is the application's own, so its reads wait for it.
+                Priority.CLOSED - 1,
+                false);
     }
 
     /**

@@ -27,7 +27,9 @@ import picocli.CommandLine.Parameters;
 final class ClientsBenchCommand extends Subcommand {
     private static final int SERVERS = 3;
 
-    @Parameters(paramLabel = "PART", description = "overload, faults, restarts, uneven, cost or fleet. Default: all.")
+    @Parameters(
+            paramLabel = "PART",
+            description = "overload, faults, restarts, blackout, uneven, cost or fleet. Default: all.")
     private Set<ClientsBench.Part> parts = EnumSet.allOf(ClientsBench.Part.class);
 
     @Option(names = "--clients", paramLabel = "N", split = ",", description = "For the overload. Default: 100,1000.")
@@ -42,6 +44,12 @@ final class ClientsBenchCommand extends Subcommand {
     @Option(names = "--regions", paramLabel = "N", description = "1 or 3. Default: 3.")
     private int regions = 3;
 
+    @Option(
+            names = "--peak",
+            paramLabel = "N",
+            description = "The peak in reads a second, so that runs compare. Default: it is searched for.")
+    private int peak;
+
     @Override
     protected void run() throws IOException {
         if (serverCores < 1
@@ -53,10 +61,14 @@ final class ClientsBenchCommand extends Subcommand {
         Path dir = Files.createTempDirectory("tarn-bench-clients");
         List<String> lines = new ArrayList<>();
         try {
-            ClientsBench.run(dir, Layout.onFreePorts(regions, SERVERS), serverCores, parts, clients, line -> {
-                note(line);
-                lines.add(line);
-            });
+            ClientsBench.run(
+                    dir,
+                    Layout.onFreePorts(regions, SERVERS),
+                    new ClientsBench.Plan(parts, clients, serverCores, Math.max(0, peak)),
+                    line -> {
+                        note(line);
+                        lines.add(line);
+                    });
         } catch (GeneralSecurityException e) {
             throw new IOException("Can't make the certificates", e);
         } finally {

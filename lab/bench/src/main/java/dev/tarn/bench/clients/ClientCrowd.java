@@ -17,6 +17,7 @@ public final class ClientCrowd {
     private final List<TarnClient> clients;
     private final String dataset;
     private final Duration timeout;
+    private volatile Moments moments = new Moments();
 
     public ClientCrowd(List<TarnClient> clients, String dataset, Duration timeout) {
         this.clients = clients;
@@ -29,8 +30,18 @@ public final class ClientCrowd {
                 Stream.concat(clients.stream(), others.clients.stream()).toList(), dataset, timeout);
     }
 
+    /** Starts to count its reads anew. */
+    Moments watch() {
+        moments = new Moments();
+        return moments;
+    }
+
     public List<Target.Reader> readers(int drivers) {
         return Stream.<Target.Reader>generate(Driver::new).limit(drivers).toList();
+    }
+
+    void close() {
+        clients.forEach(TarnClient::close);
     }
 
     /** Totals since the clients started. */
@@ -70,7 +81,17 @@ public final class ClientCrowd {
         @Override
         public CompletableFuture<Target.Answer> read(List<byte[]> keys) {
             TarnClient any = clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
-            return any.raw(dataset).getViewsAsync(keys, options).thenApply(Target.Answer::of);
+            long sentNanos = System.nanoTime();
+            CompletableFuture<Target.Answer> answer = new CompletableFuture<>();
+            // A dependent stage would wrap each refusal in an exception with a stack trace, which costs more than the
+            // refusal.
+            var unused = any.raw(dataset).getViewsAsync(keys, options).handle((views, failure) -> {
+                moments.count(sentNanos, failure == null);
+                return failure == null
+                        ? answer.complete(Target.Answer.of(views))
+                        : answer.completeExceptionally(failure);
+            });
+            return answer;
         }
 
         @Override

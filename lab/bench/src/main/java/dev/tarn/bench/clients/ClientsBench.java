@@ -42,33 +42,43 @@ public final class ClientsBench {
         OVERLOAD,
         FAULTS,
         RESTARTS,
+        BLACKOUT,
         UNEVEN,
         COST,
         FLEET
     }
 
     private final ClientRig rig;
+    private final Plan plan;
     private final Consumer<String> out;
     private final double firstRate;
 
-    private ClientsBench(ClientRig rig, int serverCores, Consumer<String> out) {
+    private ClientsBench(ClientRig rig, Plan plan, Consumer<String> out) {
+        this.plan = plan;
         this.rig = rig;
         this.out = out;
-        firstRate = 2000 * Math.min(serverCores, Cores.allowed().size());
+        firstRate = 2000 * Math.min(plan.serverCores(), Cores.allowed().size());
     }
 
-    /** The crowds are the numbers of clients for the overload. */
-    public static void run(
-            Path dir, Layout layout, int serverCores, Set<Part> parts, List<Integer> crowds, Consumer<String> out)
+    /**
+     * What to measure.
+     *
+     * @param crowds the numbers of clients for the overload
+     * @param peak reads a second, or 0 to search for it
+     */
+    public record Plan(Set<Part> parts, List<Integer> crowds, int serverCores, double peak) {}
+
+    public static void run(Path dir, Layout layout, Plan plan, Consumer<String> out)
             throws IOException, GeneralSecurityException {
+        Set<Part> parts = plan.parts();
         if (parts.contains(Part.FLEET)) {
             LargeRegion.run(dir.resolve("fleet"), out);
         }
         if (parts.equals(Set.of(Part.FLEET))) {
             return;
         }
-        try (ClientRig rig = new ClientRig(dir.resolve("cluster"), layout, serverCores)) {
-            ClientsBench bench = new ClientsBench(rig, serverCores, out);
+        try (ClientRig rig = new ClientRig(dir.resolve("cluster"), layout, plan.serverCores())) {
+            ClientsBench bench = new ClientsBench(rig, plan, out);
             bench.offer(rig.crowd(4, TIMEOUT), bench.firstRate, 8);
             if (parts.contains(Part.COST)) {
                 bench.cost();
@@ -77,10 +87,13 @@ public final class ClientsBench {
                 bench.largeBesideSmall();
             }
             if (parts.contains(Part.OVERLOAD)) {
-                crowds.forEach(bench::overload);
+                plan.crowds().forEach(bench::overload);
             }
             if (parts.contains(Part.FAULTS) || parts.contains(Part.RESTARTS)) {
                 bench.faults(parts);
+            }
+            if (parts.contains(Part.BLACKOUT)) {
+                bench.blackout();
             }
         }
     }
@@ -94,24 +107,28 @@ public final class ClientsBench {
         rig.closeClients();
         ClientCrowd crowd = rig.crowd(clients, TIMEOUT);
         offer(crowd, firstRate, 3);
-        double peak = 0;
-        for (double rate = 1.5 * firstRate; rate < 1.6 * peak || peak == 0; rate *= GROWTH) {
+        double peak = plan.peak();
+        for (double rate = 1.5 * firstRate; plan.peak() == 0 && (rate < 1.6 * peak || peak == 0); rate *= GROWTH) {
             peak = Math.max(peak, answered(offer(crowd, rate, 2)));
         }
         for (int times : new int[] {3, 10}) {
             Calls before = crowd.calls();
+            Moments moments = crowd.watch();
             // The overload ends at second 8, so the second window begins 2 s after it.
             String relief = "read_steps = [{at_second = 8, times = " + 0.3 / times + "}]";
             List<WindowReport> windows = ClientRig.run(
                     rig.load(crowd, rate(times * peak), "warmup_seconds = 3", "seconds = 13", relief), List.of());
             Calls calls = crowd.calls().minus(before);
             print(
-                    "%d clients, %d x %,.0f/s (sent %.1f x): %.0f%% answered, %.3f repeats a read, %d abroad; 2 s after: %s",
+                    "%d clients, %d x %,.0f/s (sent %.1f x): %.0f%% answered (%.0f, %.0f and %.0f in the first seconds), %.3f repeats a read, %d abroad; 2 s after: %s",
                     clients,
                     times,
                     peak,
                     (calls.reads() - 1.5 * peak) / 11 / peak,
                     100 * answered(windows.getFirst()) / 0.8 / peak,
+                    100 * moments.answeredPerSecond(0, 1) / peak,
+                    100 * moments.answeredPerSecond(1, 2) / peak,
+                    100 * moments.answeredPerSecond(2, 3) / peak,
                     calls.perRead(calls.repeated()),
                     calls.abroad(),
                     describe(windows.subList(1, 2)));
@@ -123,8 +140,8 @@ public final class ClientsBench {
         rig.closeClients();
         ClientCrowd crowd = rig.crowd(FAULT_CLIENTS, TIMEOUT);
         offer(crowd, firstRate, 3);
-        double peak = firstRate;
-        for (int misses = 0; misses < 2; ) {
+        double peak = plan.peak() > 0 ? plan.peak() : firstRate;
+        for (int misses = 0; plan.peak() == 0 && misses < 2; ) {
             boolean held = offer(crowd, peak * GROWTH, 2).p99Ms() < P99_LIMIT_MS;
             peak *= held ? GROWTH : 1;
             misses = held ? 0 : misses + 1;
@@ -134,7 +151,7 @@ public final class ClientsBench {
         LocalNode victim = rig.servers.getFirst();
         during("well", crowd, rate, () -> {});
         if (parts.contains(Part.FAULTS)) {
-            during("half more readers", rig.crowd(FAULT_CLIENTS / 2, TIMEOUT).with(crowd), 1.5 * rate, () -> {});
+            during("half more readers come and go", crowd, rate, () -> visit(rate / 2));
             during("paused", crowd, rate, () -> stall(victim, FAULT, Duration.ZERO));
             during("stalls of 8 ms", crowd, rate, () -> stall(victim, Duration.ofMillis(8), Duration.ofMillis(42)));
             during("stalls of 40 ms", crowd, rate, () -> stall(victim, Duration.ofMillis(40), Duration.ofMillis(10)));
@@ -153,10 +170,26 @@ public final class ClientsBench {
         }
     }
 
+    /** New clients connect, read and close, as those of a lost region do. */
+    private void visit(double rate) {
+        ClientCrowd visitors = rig.crowd(FAULT_CLIENTS / 2, TIMEOUT);
+        print("  the readers that came: %s", describe(List.of(offer(visitors, rate, Load.WINDOW_SECONDS))));
+        visitors.close();
+    }
+
+    private void blackout() {
+        rig.closeClients();
+        during("all servers restart", rig.crowd(FAULT_CLIENTS, TIMEOUT), firstRate / 4, () -> {
+            rig.cluster.kill(rig.servers);
+            rig.cluster.up();
+        });
+    }
+
     /** Measures one window after another until the fault, which begins after a second, is over. */
     private void during(String name, ClientCrowd crowd, double rate, Runnable fault) {
         Calls before = crowd.calls();
         Load load = rig.load(crowd, rate(rate), "seconds = 200");
+        Moments moments = crowd.watch();
         FutureTask<Boolean> task = load.at(Duration.ofSeconds(1), () -> {
             try {
                 fault.run();
@@ -171,6 +204,11 @@ public final class ClientsBench {
         print(
                 "  %s: %s, %.3f repeats a read, %d abroad",
                 name, describe(windows), calls.perRead(calls.repeated()), calls.abroad());
+        if (windows.stream().anyMatch(window -> window.failedReads() > 0 || window.p99Ms() >= P99_LIMIT_MS)) {
+            print(
+                    "    Reads failed for %.1f s of %.0f. Second:slow/failed %s",
+                    moments.secondsFailing(), moments.now(), moments.worst());
+        }
     }
 
     private static void stall(LocalNode server, Duration each, Duration between) {

@@ -1,0 +1,75 @@
+package dev.tarn.bench.clients;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
+
+/** Counts reads by the tenth of a second in which they were sent, since a window of 10 s doesn't say when it went wrong. */
+final class Moments {
+    private static final int PER_SECOND = 10;
+    private static final int MOST = 300 * PER_SECOND;
+    private static final long NANOS_EACH = 1_000_000_000 / PER_SECOND;
+    private static final long SLOW_NANOS = 5_000_000;
+    private static final int SHOWN = 4;
+
+    private final long startNanos = System.nanoTime();
+    private final AtomicIntegerArray quick = new AtomicIntegerArray(MOST);
+    private final AtomicIntegerArray slow = new AtomicIntegerArray(MOST);
+    private final AtomicIntegerArray failed = new AtomicIntegerArray(MOST);
+
+    void count(long sentNanos, boolean answered) {
+        AtomicIntegerArray kind = !answered ? failed : System.nanoTime() - sentNanos > SLOW_NANOS ? slow : quick;
+        kind.incrementAndGet(Math.clamp((sentNanos - startNanos) / NANOS_EACH, 0, MOST - 1));
+    }
+
+    /** Seconds since the first read. */
+    double now() {
+        return (System.nanoTime() - startNanos) / 1e9 - (double) first() / PER_SECOND;
+    }
+
+    /** Of the reads that were sent between these seconds. */
+    double answeredPerSecond(double from, double to) {
+        return (sum(quick, from, to) + sum(slow, from, to)) / (to - from);
+    }
+
+    /** The length of all moments in which a read failed. */
+    double secondsFailing() {
+        return (double) IntStream.range(0, MOST)
+                        .filter(at -> failed.get(at) > 0)
+                        .count()
+                / PER_SECOND;
+    }
+
+    /** The worst seconds, each as SECOND:SLOW/FAILED. */
+    String worst() {
+        return IntStream.range(0, MOST / PER_SECOND)
+                .filter(second -> bad(second) > 0)
+                .boxed()
+                .sorted(Comparator.comparing(this::bad).reversed())
+                .limit(SHOWN)
+                .sorted()
+                .map(at -> String.format(Locale.ROOT, "%d:%d/%d", at, sum(slow, at, at + 1), sum(failed, at, at + 1)))
+                .collect(joining(" "));
+    }
+
+    private int bad(int second) {
+        return sum(slow, second, second + 1) + sum(failed, second, second + 1);
+    }
+
+    private int sum(AtomicIntegerArray kind, double from, double to) {
+        int first = first();
+        return IntStream.range(first + (int) (from * PER_SECOND), Math.min(MOST, first + (int) (to * PER_SECOND)))
+                .map(kind::get)
+                .sum();
+    }
+
+    private int first() {
+        return IntStream.range(0, MOST)
+                .filter(at -> quick.get(at) + slow.get(at) + failed.get(at) > 0)
+                .findFirst()
+                .orElse(0);
+    }
+}
