@@ -69,6 +69,11 @@ final class InProcessGet implements GetService.Exchange {
     }
 
     @Override
+    public boolean isInProcess() {
+        return true;
+    }
+
+    @Override
     public void fail(TarnException failure) {
         reply.completeExceptionally(failure);
     }

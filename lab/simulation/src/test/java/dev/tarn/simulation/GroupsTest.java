@@ -50,6 +50,27 @@ class GroupsTest {
         assertThat(done).contains("answer", "second read", "activate", "canary", "abort", "rollback", "patch", "write");
     }
 
+    @Test
+    void aClientThatHasNotHeardOfAVersionReportsItsLabel() {
+        Quiet.play(quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            SimClient deaf = quiet.world.newClient("deaf", "east");
+            quiet.await(deaf.tarn().connected());
+            quiet.world.network.deafToControlState.add(deaf.process().machine.name());
+            PushJob job = quiet.await(PushJob.begin(
+                    quiet.client.tarn(), Rows.DATASET, AsOf.NOW, 0, PushOptions.DEFAULT.withLabel("m42")));
+            quiet.await(job.commit(quiet.write(job, 2).tasks()));
+            Session session = new Session();
+            quiet.read(1, ReadOptions.in(session));
+
+            var read = quiet.await(deaf.tarn().records(Rows.DATASET).getAllAsync(List.of(1), ReadOptions.in(session)));
+            assertThat(States.version(deaf.admin().state().getDatasetsOrThrow(Rows.DATASET), 2))
+                    .isEmpty();
+            assertThat(read.version()).isEqualTo(2);
+            assertThat(read.label()).isEqualTo("m42");
+        });
+    }
+
     private static final class Run {
         final Simulation simulation;
         final World world;

@@ -1,13 +1,16 @@
 package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.client.ReadOptions;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.store.FeedChunk;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An embedded reader of 0.3.0 asks for record format 3. */
@@ -25,6 +28,24 @@ class OldReadersTest {
     @Test
     void anyOtherIsStillFed() {
         Quiet.play(quiet -> assertThat(fetch(quiet, 3)).isEqualTo(FED));
+    }
+
+    @Test
+    void aGetWithoutAPriorityIsRefusedInAGroup() {
+        Quiet.play(quiet -> {
+            quiet.await(quiet.admin()
+                    .createDataset(
+                            DatasetSpec.newBuilder()
+                                    .setName("other")
+                                    .setPartitions(1)
+                                    .build(),
+                            null));
+            quiet.await(quiet.admin().group("both").create(List.of("other", Rows.DATASET)));
+            assertThatThrownBy(() -> quiet.ask(quiet.world.servers("east").getFirst(), 1))
+                    .hasStackTraceContaining("has a group");
+            assertThat(fetch(quiet, 3)).contains("Upgrade");
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
+        });
     }
 
     private static String fetch(Quiet quiet, int recordFormat) {

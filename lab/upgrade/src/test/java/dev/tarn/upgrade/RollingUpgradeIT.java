@@ -2,6 +2,7 @@ package dev.tarn.upgrade;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tarn.local.LocalNode;
@@ -121,6 +122,31 @@ class RollingUpgradeIT {
         cluster.tarn(old, "push", "rows", datasets.night("third"), "--as-of=now");
         assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
                 .isEqualTo("third");
+        assertOldProgramsMisreadNothing();
+    }
+
+    private void assertOldProgramsMisreadNothing() throws Exception {
+        Path row = cluster.dir.resolve("row.jsonl");
+        cluster.tarn("dataset", "create", "patched", "--key=id", "--partitions=1");
+        cluster.tarn(
+                "push",
+                "patched",
+                Files.writeString(row, "{\"id\":1,\"n\":1}\n").toString());
+        Program embedded = start(
+                "embedded",
+                old.java(EmbeddedPatched.class, cluster.dir.resolve("embedded").toString()));
+        assertThat(embedded.process.getInputStream().read())
+                .as("its sign that it reads")
+                .isEqualTo('\n');
+        cluster.tarn(
+                "push",
+                "patched",
+                Files.writeString(row, "{\"id\":1,\"n\":2}\n").toString(),
+                "--patch");
+
+        cluster.tarn("group", "create", "both", "patched", "rows");
+        assertThatThrownBy(() -> cluster.tarn(old, "get", "rows", "7")).hasMessageContaining("has a group");
+        assertThat(embedded.finish()).isPositive();
     }
 
     private void upgradeEachNode() {

@@ -209,6 +209,11 @@ class PatchesAndGroupsIT {
         System.out.println("Answers by model: " + seen.join());
         assertThat(seen.join()).contains("m0", "m1", "m2", "m3");
         cluster.tarn("verify", "left");
+        String saved = dir.resolve("definitions.txt").toString();
+        cluster.tarn("dataset", "save", saved, "left", "right");
+        cluster.tarn("group", "delete", "towers");
+        cluster.tarn("dataset", "restore", saved);
+        assertThat(cluster.run("rollback", "left").stderr()).contains("tarn rollback towers");
         cluster.tarn("group", "delete", "towers");
     }
 

@@ -1,11 +1,17 @@
 package dev.tarn.protocol.control;
 
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
+import dev.tarn.proto.Version;
+import dev.tarn.proto.VersionOrBuilder;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses clients and nodes from before release 0.3.0. Their hellos and batches look like that release's, so they are known
@@ -18,6 +24,59 @@ public final class OldPrograms {
     private static final long LAST_OFFSET = Long.MAX_VALUE / 2;
 
     private OldPrograms() {}
+
+    /** What the dataset has that a client of 0.3.0 would misread, if anything. */
+    public static @Nullable String newerFeature(DatasetOrBuilder dataset) {
+        return dataset.getGroup().isEmpty() ? null : "a group";
+    }
+
+    /** The same for an embedded reader of 0.3.0, which folds the stream itself. */
+    public static @Nullable String newerFeatureOfFeed(Dataset dataset) {
+        if (!dataset.getSpec().getOrderBy().isEmpty()) {
+            // It knows neither a tombstone's bound nor a resealed push.
+            return "an order column";
+        }
+        return States.readableVersions(dataset).stream().anyMatch(OldPrograms::isLayered)
+                ? "patches, labels or a group"
+                : newerFeature(dataset);
+    }
+
+    /** Refuses a program of 0.3.0, unless the feature is null. Clients try no other replica after an INVALID. */
+    public static void refuse(DatasetOrBuilder dataset, @Nullable String feature) {
+        if (feature != null) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "Dataset " + dataset.getSpec().getName() + " has " + feature
+                            + ", which a program of release 0.3.0 would misread. Upgrade it");
+        }
+    }
+
+    /**
+     * The state for a program of 0.3.0. An embedded reader needs no feed to take a patched version for the push beneath it. But
+     * it answers for no version whose cut lies below its stream, so such versions get one.
+     */
+    static ClusterState asSeenByLastRelease(ClusterState state) {
+        ClusterState.Builder seen = state.toBuilder();
+        state.getDatasetsMap().forEach((name, dataset) -> {
+            Dataset.Builder changed = dataset.toBuilder();
+            changed.getVersionsBuilderList().forEach(OldPrograms::keepFromEmbedded);
+            if (dataset.hasCanary()) {
+                keepFromEmbedded(changed.getCanaryBuilder());
+            }
+            seen.putDatasets(name, changed.build());
+        });
+        return seen.build();
+    }
+
+    private static void keepFromEmbedded(Version.Builder version) {
+        for (int partition = 0; isLayered(version) && partition < version.getCutCount(); partition++) {
+            version.setCut(partition, -1);
+        }
+    }
+
+    private static boolean isLayered(VersionOrBuilder version) {
+        return version.getPatchesCount() > 0 || !version.getLabel().isEmpty() || version.getGroupNumber() != 0;
+    }
 
     /** Whether the holder of that position is such a program. */
     public static boolean isOne(LogPosition holder) {

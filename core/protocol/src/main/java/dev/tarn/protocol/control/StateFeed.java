@@ -66,6 +66,7 @@ public final class StateFeed {
 
     private long awaitedOffset;
     private @Nullable Snapshot recentSnapshot;
+    private @Nullable Snapshot lastReleasesSnapshot;
     private long linkBusyUntilMs = Freshness.NEVER;
     private boolean publishing;
     private boolean listenersBehind;
@@ -222,6 +223,7 @@ public final class StateFeed {
         state = DurationKeys.marked(snapshot);
         awaitedOffset = snapshot.getNextOffset();
         tail.clear();
+        lastReleasesSnapshot = null;
         tailBytes = 0;
         tailStart = snapshot.getNextOffset();
         notableOffset = snapshot.getNextOffset();
@@ -318,7 +320,7 @@ public final class StateFeed {
         if (state.getRaisedFormat() > sync.getPosition().getKnownFormat()) {
             // It would fold the records by older rules.
             if (from < changedOffset) {
-                update.setSnapshot(snapshot(changedOffset).bytes());
+                update.setSnapshot(snapshotForLastRelease().bytes());
             }
         } else {
             if (from < tailStart || (from == 0 && state.getNextOffset() > 0)) {
@@ -341,6 +343,14 @@ public final class StateFeed {
             return share(new Snapshot(Snapshots.encode(state), state.getNextOffset()));
         }
         return recentSnapshot;
+    }
+
+    private Snapshot snapshotForLastRelease() {
+        if (lastReleasesSnapshot == null || lastReleasesSnapshot.nextOffset() < changedOffset) {
+            lastReleasesSnapshot =
+                    new Snapshot(Snapshots.encode(OldPrograms.asSeenByLastRelease(state)), state.getNextOffset());
+        }
+        return lastReleasesSnapshot;
     }
 
     private Snapshot share(Snapshot snapshot) {

@@ -127,14 +127,10 @@ public final class FeedServer {
         return fetch.getMaxBytes() > 0 ? Math.min(fetch.getMaxBytes(), liveChunk) : liveChunk;
     }
 
-    /** Release 0.3.0 knows neither a tombstone's bound nor a resealed push, so it would fold other rows than the servers. */
     private static void refuseOldReader(HostedReplica replica, FetchStream fetch) {
         if (fetch.getRecordFormat() < 4
-                && !replica.dataset().getSpec().getOrderBy().isEmpty()
                 && States.inFormat(replica.host().state().get(), 4)) {
-            throw new TarnException(
-                    ErrorCode.NEWER_FORMAT,
-                    "The caller's release would misread a dataset with an order column. Upgrade it");
+            OldPrograms.refuse(replica.dataset(), OldPrograms.newerFeatureOfFeed(replica.dataset()));
         }
     }
 

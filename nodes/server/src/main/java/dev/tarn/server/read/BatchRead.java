@@ -7,6 +7,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
@@ -94,6 +95,13 @@ final class BatchRead {
             throw new TarnException(ErrorCode.NOT_FOUND, "This server doesn't know the dataset's newest schema yet");
         }
         dataset = found;
+        if (isFromLastRelease() && !looksLikeHandover()) {
+            OldPrograms.refuse(found.dataset(), OldPrograms.newerFeature(found.dataset()));
+        }
+    }
+
+    private boolean isFromLastRelease() {
+        return request.priority() == Priority.NONE && !exchange().isInProcess();
     }
 
     /** Throws if the read is shed. */
@@ -342,10 +350,13 @@ final class BatchRead {
 
     /** Whether it was a writer's question, and read nothing of a user's. For a request that has been looked up. */
     boolean isHandover() {
+        return looksLikeHandover() && lookups.locatedBytes(first, end) == 0;
+    }
+
+    private boolean looksLikeHandover() {
         return request.waitMs() == GetRequest.HANDOVER_WAIT_MS
                 && request.count() == 1
-                && GetRequest.isHandoverKey(request.keyBytes(), request.keyOffset(0), request.keyLength(0))
-                && lookups.locatedBytes(first, end) == 0;
+                && GetRequest.isHandoverKey(request.keyBytes(), request.keyOffset(0), request.keyLength(0));
     }
 
     int replyBytes() {

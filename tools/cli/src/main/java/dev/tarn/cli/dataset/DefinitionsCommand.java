@@ -11,18 +11,22 @@ import dev.tarn.cli.TextFile;
 import dev.tarn.client.Admin;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Definitions;
+import dev.tarn.proto.GroupDefinition;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Groups;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
@@ -57,13 +61,28 @@ abstract class DefinitionsCommand extends AdminCommand {
         print(document, text.formatted(Output.count(done.size(), "dataset"), file));
     }
 
+    private static List<GroupDefinition> groupsOf(ClusterState state, List<Definition> saved) {
+        return namesOf(saved).stream()
+                .flatMap(name -> States.dataset(state, name).stream())
+                .map(Dataset::getGroup)
+                .filter(group -> !group.isEmpty())
+                .distinct()
+                .map(group -> GroupDefinition.newBuilder()
+                        .setName(group)
+                        .addAllMembers(Groups.names(Groups.members(state, group)))
+                        .build())
+                .toList();
+    }
+
     private static List<String> namesOf(List<Definition> definitions) {
         return definitions.stream()
                 .map(definition -> definition.getSpec().getName())
                 .toList();
     }
 
-    @Command(name = "save", description = "Save datasets' settings, schemas and quotas to a new file. It needs no log.")
+    @Command(
+            name = "save",
+            description = "Save datasets' settings, schemas, quotas and groups to a new file. It needs no log.")
     static final class Save extends DefinitionsCommand {
         @Override
         protected void run(Admin admin) throws IOException {
@@ -73,6 +92,7 @@ abstract class DefinitionsCommand extends AdminCommand {
             Definitions all = Definitions.newBuilder()
                     .setFormat(FORMAT)
                     .addAllDatasets(saved)
+                    .addAllGroups(groupsOf(admin.state(), saved))
                     .build();
             Files.writeString(
                     file,
@@ -94,7 +114,8 @@ abstract class DefinitionsCommand extends AdminCommand {
     static final class Restore extends DefinitionsCommand {
         @Override
         protected void run(Admin admin) throws IOException {
-            List<Definition> wanted = chosen(read().getDatasetsList());
+            Definitions saved = read();
+            List<Definition> wanted = chosen(saved.getDatasetsList());
             List<Definition> restored = new ArrayList<>();
             for (Definition definition : wanted) {
                 String name = definition.getSpec().getName();
@@ -110,7 +131,18 @@ abstract class DefinitionsCommand extends AdminCommand {
                     markFailed();
                 }
             }
+            saved.getGroupsList().forEach(group -> restoreGroup(admin, group, namesOf(restored)));
             report(restored, "Restored %s from %s.");
+        }
+
+        private void restoreGroup(Admin admin, GroupDefinition group, List<String> restored) {
+            List<String> members = group.getMembersList();
+            if (restored.containsAll(members)) {
+                await(admin.group(group.getName()).create(members));
+                note("Restored the group " + group.getName() + ". Push its members with --hold, and then activate it.");
+            } else if (!Collections.disjoint(restored, members)) {
+                note("The group " + group.getName() + " is not restored, since it needs all of " + members + ".");
+            }
         }
 
         private static void restore(Admin admin, Definition definition) {
