@@ -7,4 +7,4 @@ the earlier source could append in between, and the first block then lay before 
 
 **Cure.** The position is read once. Blocks that come too late are then refused as a conflict, and the puller starts again from where the base is.
 
-It was not reproduced, and has no test: the simulation runs no job in the middle of a task of the loop.
+**Test.** `RebuildTest.blocksThatAPeerBringsAsTheLogIsOpenedAreNoDamage` runs the peer's job while the cursor is opened, which the simulation never does.

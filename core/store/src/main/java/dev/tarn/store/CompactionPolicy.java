@@ -48,6 +48,11 @@ record CompactionPolicy(int maxSegmentBytes) {
         return Math.max(0, table.segmentBytes() - openBytes - 2 * table.liveBytes() - smallBytes());
     }
 
+    /** Whether compaction has fallen so far behind that the disk holds three times the live bytes, and a segment more. */
+    boolean isOverdue(StreamTable table) {
+        return surplusBytes(table) > table.liveBytes() + maxSegmentBytes;
+    }
+
     /** The neighbouring segments to merge for their garbage, or none. The last is still open, and never among them. */
     List<Segment> choose(StreamTable table, BooleanSupplier shortOfRoom) {
         long liveBytes = table.liveBytes();

@@ -117,36 +117,27 @@ final class Compactor {
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // One thread compacts.
     private void install(List<Segment> run, FrameFile file, Segment.Summary summary, @Nullable HintBuffer hints) {
-        Segment merged;
-        synchronized (table) {
-            merged = table.register(run.getFirst().from, file, summary);
-        }
+        Segment merged = table.callLocked(() -> table.register(run.getFirst().from, file, summary));
         merged.syncedBytes = file.size();
         merged.unsavedHints = hints;
         try {
             merged.map(file.size());
         } catch (TarnException e) {
-            synchronized (table) {
-                table.unregister(merged);
-            }
+            table.runLocked(() -> table.unregister(merged));
             merged.deleteFiles();
             throw e;
         }
         relocate(merged);
-        synchronized (table) {
+        table.runLocked(() -> {
             table.replace(run, merged);
             retired.addAll(run);
-        }
+        });
         writtenBytes += file.size();
     }
 
     private void relocate(Segment merged) {
         try {
-            merged.forEachHint(table.hasher, hints -> {
-                synchronized (table) {
-                    table.relocate(hints, merged);
-                }
-            });
+            merged.forEachHint(table.hasher, hints -> table.runLocked(() -> table.relocate(hints, merged)));
         } catch (TarnException e) {
             // Some keys now point to a segment that the table doesn't list.
             throw Failures.corrupt("A merged segment can't be read back: " + e.getMessage());
@@ -154,11 +145,8 @@ final class Compactor {
     }
 
     private boolean deleteRetired() {
-        List<Segment> unused;
-        synchronized (table) {
-            unused = retired.stream().filter(this::isUnused).toList();
-            retired.removeAll(unused);
-        }
+        List<Segment> unused = new ArrayList<>();
+        table.runLocked(() -> retired.removeIf(segment -> isUnused(segment) && unused.add(segment)));
         unused.forEach(Segment::close);
         unused.forEach(Segment::deleteFiles);
         return !unused.isEmpty();

@@ -73,6 +73,11 @@ final class FileAppender {
         return cachedFrom;
     }
 
+    /** Never while it is appended to, since the writer then frees the pages. */
+    boolean keepsTooMuch() {
+        return written - cachedFrom >= 2 * KEPT_BYTES;
+    }
+
     /** Sends the full pieces to the disk, or all of a finished file, and frees the pages of earlier ones. */
     synchronized void writeBehind(boolean finished) {
         if (cachedFrom == Long.MAX_VALUE) {

@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.store.io.EntryCache;
 import java.util.List;
 import java.util.function.Supplier;
@@ -98,12 +99,17 @@ public final class Residence {
         cache = entries;
         if (state != State.DIRECT) {
             state = State.DIRECT;
-            files.get().forEach(file -> file.appender().sendAll());
+            files.get().forEach(file -> LiveSteps.run(file.appender()::sendAll));
             mappings.get().forEach(Mapping::unload);
         }
         List<FrameFile> all = files.get();
         for (int i = 0; i < all.size(); i++) {
-            all.get(i).appender().writeBehind(i < all.size() - 1);
+            FileAppender file = all.get(i).appender();
+            if (i < all.size() - 1) {
+                file.writeBehind(true);
+            } else if (file.keepsTooMuch()) {
+                LiveSteps.run(() -> file.writeBehind(false));
+            }
         }
     }
 

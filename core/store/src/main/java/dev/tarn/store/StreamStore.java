@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableList;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.store.StreamEntry.Identity;
 import dev.tarn.store.StreamEntry.Kind;
 import dev.tarn.store.migrate.Format1Upgrade;
@@ -249,24 +250,25 @@ public final class StreamStore implements AutoCloseable {
      * @return false if there was nothing worth doing
      */
     public boolean compact() {
+        // Else an overload would fill the disk.
+        return policy.isOverdue(table) ? LiveSteps.call(this::compactOnce) : compactOnce();
+    }
+
+    private boolean compactOnce() {
         synchronized (compactor) {
-            long trim;
-            List<Segment> run;
-            while (true) {
-                synchronized (table) {
-                    if (closed) {
-                        return false;
-                    }
-                    trim = stored.trim();
-                    if (!table.purgeSome(trim)) {
-                        run = compactor.choose(trim);
-                        tail = tail != null && run.contains(tail) ? null : tail;
-                        break;
-                    }
-                }
+            if (closed) {
+                return false;
+            }
+            long trim = state.trim();
+            while (table.callLocked(() -> table.purgeSome(trim))) {
                 // A monitor isn't fair, so the thread that applies would never get its turn.
                 LockSupport.parkNanos(PURGE_PAUSE_NANOS);
             }
+            List<Segment> run = table.callLocked(() -> {
+                List<Segment> chosen = compactor.choose(trim);
+                tail = tail != null && chosen.contains(tail) ? null : tail;
+                return chosen;
+            });
             if (run.isEmpty()) {
                 return compactor.doChores();
             }
@@ -332,10 +334,11 @@ public final class StreamStore implements AutoCloseable {
                 }
             }
         }
-        synchronized (original.table) {
+        Compactor pinning = original.compactor;
+        original.table.runLocked(() -> {
             table.release();
-            original.compactor.unpin(table);
-        }
+            pinning.unpin(table);
+        });
     }
 
     /** Closes the store and removes its directory. */

@@ -4,6 +4,7 @@ import static dev.tarn.store.IndexTable.NONE;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.store.Overwrites.Earlier;
 import dev.tarn.store.StreamEntry.Identity;
 import dev.tarn.store.StreamEntry.Kind;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,22 @@ final class StreamTable {
         this.hasher = hasher;
         this.index = index;
         this.frozen = frozen;
+    }
+
+    /** For background work. It gets the writer's rank while it has the lock, as the writer waits for it. */
+    <T> T callLocked(Supplier<T> step) {
+        return LiveSteps.call(() -> {
+            synchronized (this) {
+                return step.get();
+            }
+        });
+    }
+
+    void runLocked(Runnable step) {
+        callLocked(() -> {
+            step.run();
+            return true;
+        });
     }
 
     /** A table that stays as this one is now, at a position. It shares the segments. */

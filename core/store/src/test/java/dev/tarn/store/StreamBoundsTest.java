@@ -84,6 +84,7 @@ class StreamBoundsTest {
             try (StreamStore snapshot = store.snapshot()) {
                 // So that the two can share no part of an index.
                 IntStream.range(0, 3000).forEach(i -> applyPut(store, i, "new"));
+                assertThat(snapshot.memoryBytes()).isGreaterThanOrEqualTo(3000L * IndexTable.SLOT_BYTES);
                 assertThat(store.memoryBytes())
                         .as("the memory that the store reports")
                         .isGreaterThanOrEqualTo(alone + snapshot.memoryBytes());

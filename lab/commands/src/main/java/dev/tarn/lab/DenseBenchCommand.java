@@ -43,8 +43,8 @@ final class DenseBenchCommand extends Subcommand {
             split = ",",
             paramLabel = "STEP",
             description =
-                    "Some of updates, push, crash, peak, rebuild, many_keys, rocksdb and memcached (default: all but crash,"
-                            + " peak and many_keys).")
+                    "Some of updates, push, crash, peak, rebuild, overload, many_keys, rocksdb and memcached (default:"
+                            + " updates, push, rebuild, rocksdb and memcached).")
     private List<Part> steps = List.of(Part.UPDATES, Part.PUSH, Part.REBUILD, Part.ROCKSDB, Part.MEMCACHED);
 
     @Option(names = "--keys", description = "How many keys many_keys streams (default: ${DEFAULT-VALUE}).")

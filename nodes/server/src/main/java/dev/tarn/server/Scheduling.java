@@ -4,7 +4,10 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.protocol.runtime.ThreadRank;
+import dev.tarn.store.io.Libc;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -46,6 +49,9 @@ public final class Scheduling {
     /** Call it before the server starts its threads. */
     static void start() {
         ThreadRank.applyBy(rank -> give(rank, THIS_THREAD));
+        if (LOWERS_THREADS) {
+            LiveSteps.start(new DefaultThreadFactory("tarn-stand-in", true));
+        }
     }
 
     /**
@@ -64,7 +70,13 @@ public final class Scheduling {
     }
 
     private static void give(ThreadRank rank, int thread) {
-        if (SET_ATTRIBUTES == null || (rank != ThreadRank.READS && !LOWERS_THREADS)) {
+        if (rank == ThreadRank.READS || LOWERS_THREADS) {
+            apply(rank, thread);
+        }
+    }
+
+    static void apply(ThreadRank rank, int thread) {
+        if (SET_ATTRIBUTES == null) {
             return;
         }
         try (Arena arena = Arena.ofConfined()) {
@@ -82,6 +94,7 @@ public final class Scheduling {
                 // In a call of its own, since this policy keeps a slice but takes none.
                 attributes.set(JAVA_INT, POLICY_AT, SCHED_IDLE);
                 long _ = syscall(SET_ATTRIBUTES, thread, attributes, 0);
+                Libc.keepShareOfDisk(thread);
             }
         }
     }

@@ -11,12 +11,14 @@ import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.io.Libc;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +124,21 @@ class ColdReadTest {
         rig.loop.runFor(1_000);
         assertThat(readAtOnce(STREAMED)).containsExactly(value(2));
         assertThat(coldKeys()).isOne();
+    }
+
+    @Test
+    void theCacheGivesWayWhileNoBackgroundJobRuns() throws Exception {
+        restartWith(10_000);
+        Gauge cacheBytes = server.meters.get("tarn.server.cache.bytes").gauge();
+        assertThat(cacheBytes.value()).isGreaterThan(32 << 20);
+
+        server.heldBulkWork = new ArrayList<>();
+        rig.loop.runFor(1_000);
+        server.cacheRoomBytes = 20 << 20;
+        rig.loop.runFor(500);
+        double shrunk = cacheBytes.value();
+        server.releaseBulkWork();
+        assertThat(shrunk).isEqualTo(16 << 20);
     }
 
     /** As after a restart of its machine, no page of the base is in memory. */

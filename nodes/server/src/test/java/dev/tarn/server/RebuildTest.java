@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -93,6 +94,30 @@ class RebuildTest {
         assertThat(fromLog > 0).isEqualTo(busy && granted && logAnswers);
         assertThat(b.count("base.reread.bytes")).isZero();
         // The rig outlives the test, and the timers of its calls hold their replies.
+        rig.loop.runFor(60_000);
+    }
+
+    @Test
+    void blocksThatAPeerBringsAsTheLogIsOpenedAreNoDamage() throws IOException {
+        rig.pushVersion(102, rows("x".repeat(100_000)), "a", "b", "c", "w");
+        rig.pushVersion(103, rows("y".repeat(100_000)), "a", "b", "c", "w");
+        for (TestServer peer : List.of(rig.server("a"), rig.server("c"))) {
+            rig.loop.repeat(100, () -> peer.meters.counter("tarn.read.keys").increment(1000));
+        }
+        rig.loop.runFor(5_000);
+        b.wipe();
+        double before = b.count("base.bytes", "source", "peer");
+        b.start();
+        rig.loop.runUntil(5_000, () -> b.count("base.bytes", "source", "peer") > before);
+        b.heldBulkWork = new ArrayList<>();
+        rig.loop.runFor(1_000);
+
+        b.log.onOpen(_ -> b.releaseBulkWork());
+        rig.logTurnBytesPerSecond = 10_000_000;
+        rig.awaitServing("b");
+        assertThat(b.count("corrupt.replicas")).isZero();
+        assertThat(b.count("base.bytes", "source", "log_turn")).isPositive();
+        assertThat(b.text(3, PUSHED)).startsWith("y");
         rig.loop.runFor(60_000);
     }
 

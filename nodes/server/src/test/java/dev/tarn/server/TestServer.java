@@ -62,6 +62,11 @@ final class TestServer implements Transport {
     boolean paused;
     boolean cutOff;
     boolean slowWorkHeld;
+
+    /** While it is set, bulk jobs go here and don't run. */
+    @Nullable
+    List<Runnable> heldBulkWork;
+
     volatile Runnable onReply = () -> {};
     long readP99Micros;
 
@@ -69,6 +74,7 @@ final class TestServer implements Transport {
     @Nullable
     Long memoryBytes;
 
+    long cacheRoomBytes = 64 << 20;
     Resources.Machine machine = Resources.Machine.roomy(1);
 
     private final Rig rig;
@@ -92,7 +98,8 @@ final class TestServer implements Transport {
                 loop,
                 log,
                 lane,
-                lane,
+                new Resources.Lane(
+                        this, job -> (heldBulkWork == null ? work : (Executor) heldBulkWork::add).execute(job)),
                 rig.loop.pausable(() -> paused || slowWorkHeld),
                 meters,
                 false,
@@ -110,10 +117,16 @@ final class TestServer implements Transport {
 
                 @Override
                 public long forFilesAndCache(long cacheBytes, long indexBytes) {
-                    return forFiles() + (64 << 20);
+                    return forFiles() + cacheRoomBytes;
                 }
             });
         }
+    }
+
+    void releaseBulkWork() {
+        List<Runnable> held = Objects.requireNonNullElse(heldBulkWork, List.of());
+        heldBulkWork = null;
+        held.forEach(Runnable::run);
     }
 
     void stop() {

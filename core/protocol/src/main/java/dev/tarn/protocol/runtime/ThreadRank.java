@@ -25,12 +25,18 @@ public enum ThreadRank {
     /** Keeps the rank of its maker. */
     INHERITED;
 
+    private static final ThreadLocal<ThreadRank> OF_THREAD = ThreadLocal.withInitial(() -> INHERITED);
+
     /** Null in any process but a server. */
     private static volatile @Nullable Consumer<ThreadRank> scheduler;
 
     /** Has each thread that starts from now on pass its rank to the scheduler. */
     public static void applyBy(Consumer<ThreadRank> ranksThisThread) {
         scheduler = ranksThisThread;
+    }
+
+    static ThreadRank ofThisThread() {
+        return OF_THREAD.get();
     }
 
     public ThreadFactory of(ThreadFactory threads) {
@@ -54,6 +60,7 @@ public enum ThreadRank {
             if (ranksThisThread != null && this != INHERITED) {
                 ranksThisThread.accept(this);
             }
+            OF_THREAD.set(this);
             task.run();
         };
     }

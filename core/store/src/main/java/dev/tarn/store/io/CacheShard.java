@@ -1,15 +1,20 @@
 package dev.tarn.store.io;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.tarn.store.io.EntryCache.Place;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A part of an {@link EntryCache} under one lock, in one block of memory: a {@link FrequencySketch}, the heads of a hash
- * table's chains, and a ring of entries. An entry is {@code next:4 hash:4 file:4 position:5 size:3} and its bytes, so
+ * table's chains, and a ring of entries. An entry is {@code next:3 hash:5 file:4 position:5 size:3} and its bytes, so
  * entries of any sizes lie side by side without waste.
  *
  * <p>A gap moves round the ring, and new entries go into it. To widen it, the entry after it is dropped, or moved to its
@@ -18,15 +23,20 @@ import java.lang.foreign.MemorySegment;
 final class CacheShard {
     static final int BYTES = 8 << 20;
 
+    static final long KEPT_HASH_BITS = (1L << 40) - 1;
+
+    private static final ValueLayout.OfInt INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int MAX_ENTRY_BYTES = BYTES / 4;
+    private static final int HIGH_HASH_AT = 3;
     private static final int HASH_AT = 4;
     private static final int FILE_AT = 8;
     private static final int RANGE_AT = 12;
     private static final int HEADER_BYTES = 20;
     private static final int SIZE_BITS = 24;
+    private static final int LINK_MASK = (1 << 24) - 1;
     // In place of the position of a chain's next entry.
     private static final int END = 0;
-    private static final int DEAD = -1;
+    private static final int DEAD = LINK_MASK;
 
     /** Each has a word of the sketch and the head of a chain. */
     private static final int BUCKET_BYTES = Long.BYTES + Integer.BYTES;
@@ -63,12 +73,13 @@ final class CacheShard {
         sketch = empty(FEWEST_BUCKETS);
     }
 
-    synchronized boolean get(int hash, Place place, MemorySegment target, long position) {
+    synchronized boolean get(long keyHash, Place place, MemorySegment target, long position) {
         if (closed || place.size() > MAX_ENTRY_BYTES) {
             return false;
         }
+        int hash = (int) keyHash;
         count(hash);
-        int entry = intAt(linkTo(hash));
+        int entry = follow(linkTo(hash));
         if (entry == END || intAt(entry + FILE_AT) != place.file() || rangeAt(entry) != range(place)) {
             return false;
         }
@@ -76,32 +87,56 @@ final class CacheShard {
         return true;
     }
 
-    synchronized void put(int hash, Place place, MemorySegment source, long position) {
+    /** @param readsElsewhere how often another shard has seen the key */
+    synchronized void put(long keyHash, Place place, MemorySegment source, long position, int readsElsewhere) {
         if (closed || place.size() > MAX_ENTRY_BYTES || place.file() > Integer.MAX_VALUE) {
             return;
         }
+        int hash = (int) keyHash;
+        for (int i = 0; i < readsElsewhere; i++) {
+            sketch.add(hash);
+        }
         int link = linkTo(hash);
-        if (intAt(link) != END) {
+        if (follow(link) != END) {
             unlink(link);
         } else if (full && sketch.estimate(hash) < bar + ADMISSION_MARGIN) {
             return;
         }
         fitBuckets();
         if (makeRoom(HEADER_BYTES + place.size())) {
-            setInt(gapStart, intAt(head(hash)));
+            setLink(gapStart, follow(head(hash)));
             setInt(gapStart + HASH_AT, hash);
+            memory.set(JAVA_BYTE, (long) gapStart + HIGH_HASH_AT, (byte) (keyHash >>> Integer.SIZE));
             setInt(gapStart + FILE_AT, (int) place.file());
             memory.set(JAVA_LONG_UNALIGNED, (long) gapStart + RANGE_AT, range(place));
             MemorySegment.copy(source, position, memory, (long) gapStart + HEADER_BYTES, place.size());
-            setInt(head(hash), gapStart);
+            setLink(head(hash), gapStart);
             gapStart += HEADER_BYTES + place.size();
             entries++;
         }
     }
 
-    synchronized void close() {
-        closed = true;
+    /** @param heirs gives, for a key's hash, the shard to which its entry is offered first; or null to drop all */
+    void close(@Nullable LongFunction<CacheShard> heirs) {
+        synchronized (this) {
+            closed = true;
+        }
+        for (int bucket = 0; heirs != null && bucket < buckets; bucket++) {
+            for (int entry = follow(buckets * Long.BYTES + bucket * Integer.BYTES);
+                    entry != END;
+                    entry = follow(entry)) {
+                handOver(entry, heirs);
+            }
+        }
         arena.close();
+    }
+
+    private void handOver(int entry, LongFunction<CacheShard> heirs) {
+        int hash = intAt(entry + HASH_AT);
+        long keyHash = (long) memory.get(JAVA_BYTE, (long) entry + HIGH_HASH_AT) << Integer.SIZE
+                | Integer.toUnsignedLong(hash);
+        Place place = new Place(intAt(entry + FILE_AT), rangeAt(entry) >>> SIZE_BITS, sizeAt(entry));
+        heirs.apply(keyHash).put(keyHash, place, memory, (long) entry + HEADER_BYTES, sketch.estimate(hash));
     }
 
     private void count(int hash) {
@@ -136,10 +171,10 @@ final class CacheShard {
     /** Moves the gap past the entry after it, and returns its size if it was kept. */
     private int passOldest() {
         int entry = gapEnd;
-        int bytes = HEADER_BYTES + ((int) rangeAt(entry) & ((1 << SIZE_BITS) - 1));
+        int bytes = HEADER_BYTES + sizeAt(entry);
         int hash = intAt(entry + HASH_AT);
         gapEnd += bytes;
-        boolean alive = intAt(entry) != DEAD;
+        boolean alive = follow(entry) != DEAD;
         if (!alive || sketch.estimate(hash) < bar) {
             if (alive) {
                 unlink(linkTo(hash));
@@ -148,7 +183,7 @@ final class CacheShard {
             return 0;
         }
         if (gapStart != entry) {
-            setInt(linkTo(hash), gapStart);
+            setLink(linkTo(hash), gapStart);
             MemorySegment.copy(memory, entry, memory, gapStart, bytes);
         }
         gapStart += bytes;
@@ -180,16 +215,16 @@ final class CacheShard {
     /** Where the position of the hash's entry is noted, or {@link #END}. No two entries have one hash. */
     private int linkTo(int hash) {
         int link = head(hash);
-        while (intAt(link) != END && intAt(intAt(link) + HASH_AT) != hash) {
-            link = intAt(link);
+        while (follow(link) != END && intAt(follow(link) + HASH_AT) != hash) {
+            link = follow(link);
         }
         return link;
     }
 
     private void unlink(int link) {
-        int entry = intAt(link);
-        setInt(link, intAt(entry));
-        setInt(entry, DEAD);
+        int entry = follow(link);
+        setLink(link, follow(entry));
+        setLink(entry, DEAD);
         entries--;
     }
 
@@ -209,11 +244,23 @@ final class CacheShard {
         return memory.get(JAVA_LONG_UNALIGNED, (long) entry + RANGE_AT);
     }
 
+    private int follow(int link) {
+        return intAt(link) & LINK_MASK;
+    }
+
+    private void setLink(int link, int entry) {
+        setInt(link, (intAt(link) & ~LINK_MASK) | entry);
+    }
+
+    private int sizeAt(int entry) {
+        return (int) rangeAt(entry) & ((1 << SIZE_BITS) - 1);
+    }
+
     private int intAt(int position) {
-        return memory.get(JAVA_INT_UNALIGNED, position);
+        return memory.get(INT, position);
     }
 
     private void setInt(int position, int value) {
-        memory.set(JAVA_INT_UNALIGNED, position, value);
+        memory.set(INT, position, value);
     }
 }

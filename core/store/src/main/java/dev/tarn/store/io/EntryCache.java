@@ -1,9 +1,12 @@
 package dev.tarn.store.io;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ObjectArrays;
 import com.google.common.hash.Hashing;
+import dev.tarn.protocol.runtime.LiveSteps;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +18,10 @@ public final class EntryCache {
     /** What one call makes anew. The pages are touched then, so that no read waits for the kernel to supply them. */
     private static final int STEP_SHARDS = 32;
 
-    /** A consistent hash chooses among them, so a change of size loses only its own share of the entries. */
+    /** Of the shards that one call drops, so many first offer their entries to the rest. More would keep the memory too long. */
+    private static final int HANDED_OVER_SHARDS = 4;
+
+    /** A consistent hash chooses among them, so a change of size displaces only its own share of the entries. */
     private volatile CacheShard[] shards = {};
 
     /**
@@ -28,32 +34,45 @@ public final class EntryCache {
     /** Copies the entry to a position in the target, if it is here. */
     public boolean get(long keyHash, Place place, MemorySegment target, long position) {
         CacheShard shard = shardOf(keyHash);
-        return shard != null && shard.get((int) keyHash, place, target, position);
+        return shard != null && shard.get(keyHash, place, target, position);
     }
 
     /** Offers the entry that lies at a position in the source. */
     public void put(long keyHash, Place place, MemorySegment source, long position) {
         CacheShard shard = shardOf(keyHash);
         if (shard != null) {
-            shard.put((int) keyHash, place, source, position);
+            shard.put(keyHash, place, source, position, 0);
         }
     }
 
     /** Shrinks to a size at once, or takes a step toward a clearly larger one. Blocks. It starts without room. */
-    public synchronized void resize(long bytes) {
-        CacheShard[] old = shards;
+    public void resize(long bytes) {
+        LiveSteps.run(() -> shrinkTo(bytes));
         int wanted = (int) (bytes / CacheShard.BYTES);
-        if (wanted < old.length) {
-            shards = Arrays.copyOf(old, wanted);
-            Arrays.stream(old, wanted, old.length).forEach(CacheShard::close);
-        }
         // Some room is left, so that a size that wavers changes nothing.
-        int grown = Math.min(old.length + STEP_SHARDS, wanted - Math.min(wanted / 16, 2 + wanted / 128));
-        if (grown > old.length) {
-            shards = Stream.concat(
-                            Arrays.stream(old), Stream.generate(CacheShard::new).limit((long) grown - old.length))
-                    .toArray(CacheShard[]::new);
+        int more = Math.min(STEP_SHARDS, wanted - Math.min(wanted / 16, 2 + wanted / 128) - shards.length);
+        for (int i = 0; i < more; i++) {
+            CacheShard made = new CacheShard();
+            LiveSteps.run(() -> add(made));
         }
+    }
+
+    /** Does nothing if it is that small already. Blocks. */
+    public synchronized void shrinkTo(long bytes) {
+        CacheShard[] old = shards;
+        int kept = (int) (bytes / CacheShard.BYTES);
+        if (kept >= old.length) {
+            return;
+        }
+        shards = Arrays.copyOf(old, kept);
+        for (int i = old.length - 1; i >= kept; i--) {
+            old[i].close(i < kept + HANDED_OVER_SHARDS && kept > 0 ? hash -> requireNonNull(shardOf(hash)) : null);
+        }
+    }
+
+    private synchronized void add(CacheShard shard) {
+        CacheShard[] old = shards;
+        shards = ObjectArrays.concat(old, shard);
     }
 
     /** The memory that it has taken. */
@@ -63,6 +82,6 @@ public final class EntryCache {
 
     private @Nullable CacheShard shardOf(long keyHash) {
         CacheShard[] all = shards;
-        return all.length == 0 ? null : all[Hashing.consistentHash(keyHash, all.length)];
+        return all.length == 0 ? null : all[Hashing.consistentHash(keyHash & CacheShard.KEPT_HASH_BITS, all.length)];
     }
 }

@@ -41,6 +41,9 @@ public final class Libc {
     private static final int IO_SETUP = ARM ? 0 : 206;
     private static final int IO_SUBMIT = ARM ? 2 : 209;
     private static final int IO_GETEVENTS = ARM ? 4 : 208;
+    private static final int IOPRIO_SET = ARM ? 30 : 251;
+    private static final int IOPRIO_WHO_PROCESS = 1;
+    private static final int IOPRIO_LOWEST_BEST_EFFORT = 2 << 13 | 7;
     private static final int FCNTL = ARM ? 25 : 72;
     private static final int VMSPLICE = ARM ? 75 : 278;
     private static final int SPLICE = ARM ? 76 : 275;
@@ -136,6 +139,11 @@ public final class Libc {
     /** Waits for at least one. */
     static long ioGetEvents(long context, int most, MemorySegment events) {
         return syscall(IO_GETEVENTS, context, 1, most, events.address(), 0);
+    }
+
+    /** A thread of the idle policy would also use the disk only while that is idle, which beside steady reads is never. */
+    public static void keepShareOfDisk(int thread) {
+        syscall(IOPRIO_SET, IOPRIO_WHO_PROCESS, thread, IOPRIO_LOWEST_BEST_EFFORT, 0, 0);
     }
 
     public static void setPipeBytes(int pipe, int bytes) {

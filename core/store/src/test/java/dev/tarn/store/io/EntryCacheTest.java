@@ -43,7 +43,7 @@ class EntryCacheTest {
     }
 
     @Test
-    void itFollowsItsSizeAtOnceAndLosesOnlyThatShareOfItsEntries() {
+    void itFollowsItsSizeAtOnceAndKeepsTheEntriesThatStillFit() {
         assertThat(readThrough(1, 1)).isFalse();
         cache.resize(BYTES);
         for (int key = 0; key < 500; key++) {
@@ -55,7 +55,7 @@ class EntryCacheTest {
         for (int key = 0; key < 500; key++) {
             hits += readThrough(key, 1) ? 1 : 0;
         }
-        assertThat(hits).isGreaterThan(350);
+        assertThat(hits).isGreaterThan(450);
         cache.resize(BYTES / 3);
         assertThat(cache.bytes()).isBetween(BYTES / 4L, BYTES / 3L);
     }

@@ -23,6 +23,7 @@ public record DenseBench(DenseShape shape, Set<Part> parts, List<Integer> pushRa
         CRASH,
         PEAK,
         REBUILD,
+        OVERLOAD,
         MANY_KEYS,
         ROCKSDB,
         MEMCACHED
@@ -48,7 +49,7 @@ public record DenseBench(DenseShape shape, Set<Part> parts, List<Integer> pushRa
 
     public Report run(Consumer<String> progress) throws IOException {
         Cores cores = shape.divideCores();
-        Cores.pinThisProcess(cores.others());
+        Cores.pinThisProcess(DenseCluster.generatorsCores(cores));
         Files.createDirectories(dir);
         List<DenseStep> steps = new ArrayList<>();
         if (!Set.of(Part.ROCKSDB, Part.MEMCACHED).containsAll(parts)) {

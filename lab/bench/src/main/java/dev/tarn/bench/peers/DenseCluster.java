@@ -2,6 +2,7 @@ package dev.tarn.bench.peers;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.local.Layout;
@@ -20,14 +21,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
-/** One region: the measured server on the disk, and in memory a log node, a controller and two servers to rebuild. */
+/** One region: the measured server on the disk, and in memory a log node, a controller and a server to rebuild. */
 final class DenseCluster implements AutoCloseable {
     static final String REGION = Layout.REGIONS.getFirst();
 
     private static final String SERVER = REGION + "-server-1";
-    private static final List<String> PEERS = List.of(REGION + "-server-2", REGION + "-server-3");
+    private static final String PEER = REGION + "-server-2";
     private static final Set<String> NODES = Set.of(SERVER, REGION + "-log-1", REGION + "-controller-1");
     private static final Duration START = Duration.ofMinutes(5);
+
+    private static final int CORES_TO_DIVIDE = 8;
 
     private final Path onDisk;
     private final Path inMemory;
@@ -42,14 +45,15 @@ final class DenseCluster implements AutoCloseable {
                 full -> new ClusterConfig(
                         full.id(),
                         full.nodes().stream()
-                                .filter(node -> NODES.contains(node.name()) || PEERS.contains(node.name()))
+                                .filter(node -> NODES.contains(node.name())
+                                        || node.name().equals(PEER))
                                 .toList()));
         cluster.tieToThisProcess();
         // A run that is interrupted would leave gigabytes in memory.
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         for (LocalNode other : cluster.nodes(node -> !node.name().equals(SERVER))) {
             other.setOptions(new NodeOptions(List.of("-Xmx2g"), List.of("env", "-u", "TARN_CROWDED"))
-                    .pinnedTo(Cores.list(cores.others())));
+                    .pinnedTo(Cores.list(halfOfOthers(cores, 0))));
             Files.createDirectories(requireNonNull(dirOf(other).getParent()));
             Files.createSymbolicLink(dirOf(other), Files.createDirectory(inMemory.resolve(other.name())));
         }
@@ -59,7 +63,19 @@ final class DenseCluster implements AutoCloseable {
         server().setOptions(new NodeOptions(List.of(), alone).pinnedTo(Cores.list(cores.servers())));
     }
 
-    /** A cluster is founded only with half of its file's servers, so the peers are added to that afterwards. */
+    /** Apart from the other nodes', since a server that starts or copies would make the reads late. */
+    static List<Integer> generatorsCores(Cores cores) {
+        return halfOfOthers(cores, 1);
+    }
+
+    private static List<Integer> halfOfOthers(Cores cores, int half) {
+        List<Integer> all = cores.others();
+        return all.size() < CORES_TO_DIVIDE
+                ? all
+                : Lists.partition(all, Math.ceilDiv(all.size(), 2)).get(half);
+    }
+
+    /** The cluster is founded without the peer, which is added to its file afterwards. */
     ClusterConfig start() throws IOException {
         ClusterConfig all = cluster.config();
         String whole = Files.readString(cluster.file());
@@ -95,8 +111,8 @@ final class DenseCluster implements AutoCloseable {
         return cluster.node(SERVER);
     }
 
-    List<LocalNode> peers() {
-        return PEERS.stream().map(cluster::node).toList();
+    LocalNode peer() {
+        return cluster.node(PEER);
     }
 
     Path dirOf(LocalNode node) {

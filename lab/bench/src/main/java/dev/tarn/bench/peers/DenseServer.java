@@ -39,7 +39,10 @@ final class DenseServer {
     private static final int PARTITIONS = 12;
     private static final int SWAP_SECONDS = 10;
     private static final int RETIRE_SECONDS = 15;
-    private static final int REBUILD_SECONDS = 30;
+    private static final int REBUILD_SECONDS = 120;
+    private static final int OVERLOAD_SECONDS = 60;
+    private static final int OVERLOAD_TIMES = 4;
+    private static final int SAMPLE_SECONDS = 5;
     private static final int INDEX_BYTES_PER_KEY = 32;
 
     private final DenseCluster cluster;
@@ -106,6 +109,7 @@ final class DenseServer {
                 case CRASH -> add.accept(afterCrash("crash", ""));
                 case PEAK -> add.accept(peak());
                 case REBUILD -> add.accept(rebuild());
+                case OVERLOAD -> add.accept(overload());
                 case MANY_KEYS -> add.accept(manyKeys(plan.manyKeys()));
                 case ROCKSDB, MEMCACHED -> {}
             }
@@ -114,7 +118,7 @@ final class DenseServer {
     }
 
     private DenseStep step(String name, int keysPerSecond, int seconds, Supplier<String> event) {
-        return metered(() -> driver.run(name, keysPerSecond, seconds, event));
+        return metered(() -> driver.runThrough(name, keysPerSecond, seconds, event));
     }
 
     private DenseStep metered(Supplier<DenseStep> run) {
@@ -123,17 +127,15 @@ final class DenseServer {
         DoubleSupplier pauses = growthOf("jvm_gc_pause_seconds_count");
         DoubleSupplier pauseSeconds = growthOf("jvm_gc_pause_seconds_sum");
         DoubleSupplier garbage = growthOf("jvm_gc_memory_allocated_bytes_total");
-        double stolenBefore = Linux.stolenSeconds(Cores.allowed());
         return run.get()
                 .noting(String.format(
                         Locale.ROOT,
-                        "Cache %,.0f MB, %.0f%% from disk; %.1f GB of garbage, %.0f pauses of %.0f ms in all; %.1f s stolen.",
+                        "Cache %,.0f MB, %.0f%% from disk; %.1f GB of garbage, %.0f pauses of %.0f ms in all.",
                         Meters.sum(server, "tarn_server_cache_bytes") / 1e6,
                         100 * cold.getAsDouble() / read.getAsDouble(),
                         garbage.getAsDouble() / 1e9,
                         pauses.getAsDouble(),
-                        1000 * pauseSeconds.getAsDouble(),
-                        Linux.stolenSeconds(Cores.allowed()) - stolenBefore));
+                        1000 * pauseSeconds.getAsDouble()));
     }
 
     private DoubleSupplier growthOf(String metric) {
@@ -185,7 +187,7 @@ final class DenseServer {
                 Poll.until(Duration.ofMinutes(5), this::allReplicasServe) ? "Serving after " + watch : "Not serving";
         cluster.awaitReady(List.of(server));
         String ready = serving + ", ready after " + watch + note;
-        return step(name, shape.usualKeysPerSecond(), 30, () -> ready);
+        return metered(() -> driver.run(name, shape.usualKeysPerSecond(), 30).noting(ready));
     }
 
     private boolean allReplicasServe() {
@@ -198,9 +200,8 @@ final class DenseServer {
 
     private DenseStep peak() {
         Trial best = new RateSearch(shape.targetKeysPerSecond() / DenseShape.KEYS_PER_READ, (rate, length) -> {
-                    Trial trial =
-                            new Trial(driver.run("", (int) (rate * DenseShape.KEYS_PER_READ), length.seconds, () -> "")
-                                    .windows());
+                    Trial trial = new Trial(driver.run("", (int) (rate * DenseShape.KEYS_PER_READ), length.seconds)
+                            .windows());
                     progress.accept(trial.line(1));
                     return trial;
                 })
@@ -209,40 +210,57 @@ final class DenseServer {
     }
 
     /**
-     * Two more servers start during the reads, and copy every replica. The log has a turn for one of them, so the other
-     * copies from this server. They take a share of the reads once they can.
+     * A second server starts during the reads, and copies every replica: the bases from the log, and the streams from this
+     * server. It is timed from its first bytes until all serve, and takes a share of the reads of those that do.
      */
     private DenseStep rebuild() {
+        LocalNode peer = cluster.peer();
         DenseStep step = step("rebuild", shape.rebuildKeysPerSecond(), REBUILD_SECONDS, () -> {
+            cluster.launch(List.of(peer));
+            DoubleSupplier fromLog = () -> Meters.sum(peer, "tarn_server_base_bytes_total", "source=\"log_turn\"");
+            DoubleSupplier fromServer = () -> Meters.sum(peer, "tarn_server_base_bytes_total", "source=\"peer\"")
+                    + Meters.sum(peer, "tarn_server_stream_bytes_total", "source=\"copy\"");
+            Poll.until(Duration.ofSeconds(30), () -> peer.metrics().isPresent() && fromServer.getAsDouble() > 0);
             Stopwatch watch = Stopwatch.createStarted();
-            cluster.launch(cluster.peers());
-            Flow fromLog = new Flow();
-            Flow fromPeers = new Flow();
-            Poll.until(
-                    Duration.ofSeconds(20),
-                    () -> cluster.peers().stream()
-                            .allMatch(peer -> peer.metrics().isPresent()));
-            while (watch.elapsed().toSeconds() < REBUILD_SECONDS - 2) {
-                fromLog.sample(ofPeers("tarn_server_base_bytes_total", "source=\"log_turn\""));
-                fromPeers.sample(ofPeers("tarn_server_base_bytes_total", "source=\"peer\"")
-                        + ofPeers("tarn_server_stream_bytes_total"));
-                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+            DoubleSupplier answered = growthOf("tarn_read_keys_total");
+            Flow logFlow = new Flow(fromLog);
+            Flow serverFlow = new Flow(fromServer);
+            while (Meters.sum(peer, "tarn_server_replicas_serving") < PARTITIONS
+                    && watch.elapsed().toSeconds() < REBUILD_SECONDS) {
+                logFlow.sampleIfDue();
+                serverFlow.sampleIfDue();
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
             }
+            double seconds = (double) watch.elapsed().toMillis() / 1000;
             return String.format(
                     Locale.ROOT,
-                    "MB/s each 2 s from the log %s, from servers %s; the copies answered %,.0f keys",
-                    fromLog,
-                    fromPeers,
-                    ofPeers("tarn_read_keys_total"));
+                    "%.0f MB/s for %.0f s: from the log %s, and from the server %s, which answered %,.0f keys/s",
+                    (fromLog.getAsDouble() + fromServer.getAsDouble()) / 1e6 / seconds,
+                    seconds,
+                    logFlow,
+                    serverFlow,
+                    answered.getAsDouble() / seconds);
         });
-        cluster.kill(cluster.peers());
+        cluster.kill(List.of(peer));
         return step;
     }
 
-    private double ofPeers(String metric, String... labels) {
-        return cluster.peers().stream()
-                .mapToDouble(peer -> Meters.sum(peer, metric, labels))
-                .sum();
+    /** Far more reads than it can answer. The stream must stay fresh, and a push and compaction go on. */
+    private DenseStep overload() {
+        CompletableFuture<TarnTarget.Written> push = CompletableFuture.supplyAsync(
+                () -> target.writePush(corpus, ++version), Thread.ofPlatform().daemon()::start);
+        DenseStep step = step("overload", OVERLOAD_TIMES * shape.targetKeysPerSecond(), OVERLOAD_SECONDS, () -> {
+            Flow loaded = new Flow(() -> Meters.sum(server, "tarn_server_base_bytes_total"));
+            Flow compacted = new Flow(() -> Meters.sum(server, "tarn_server_compacted_bytes_total"));
+            for (int second = SAMPLE_SECONDS; second < OVERLOAD_SECONDS; second += SAMPLE_SECONDS) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(SAMPLE_SECONDS));
+                loaded.sampleIfDue();
+                compacted.sampleIfDue();
+            }
+            return "MB/s that a push brought " + loaded + ", and that compaction wrote " + compacted;
+        });
+        await(push).commit();
+        return step;
     }
 
     private DenseStep manyKeys(int count) {
@@ -286,17 +304,24 @@ final class DenseServer {
     /** The megabytes a second between the samples of a counter. */
     private static final class Flow {
         private final StringJoiner rates = new StringJoiner("/");
-        private final Stopwatch sinceLast = Stopwatch.createUnstarted();
+        private final Stopwatch sinceLast = Stopwatch.createStarted();
+        private final DoubleSupplier counter;
         private double lastBytes;
 
-        void sample(double bytes) {
-            if (sinceLast.isRunning()) {
+        Flow(DoubleSupplier counter) {
+            this.counter = counter;
+            lastBytes = counter.getAsDouble();
+        }
+
+        void sampleIfDue() {
+            if (sinceLast.elapsed().toSeconds() >= SAMPLE_SECONDS) {
+                double bytes = counter.getAsDouble();
                 rates.add(Long.toString(Math.round((bytes - lastBytes)
                         * 1000
                         / (double) sinceLast.elapsed().toNanos())));
+                lastBytes = bytes;
+                sinceLast.reset().start();
             }
-            lastBytes = bytes;
-            sinceLast.reset().start();
         }
 
         @Override

@@ -5,54 +5,84 @@ import dev.tarn.bench.Target;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.client.TarnClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * One step of a dense server's benchmark.
  *
+ * @param stolenSeconds for each window, how long the host kept all of this machine's CPUs waiting, together
  * @param complete whether what was to happen beside the reads ended before they did
  * @param serverThreads nanoseconds of CPU a key, by group of threads
  */
 public record DenseStep(
-        String name, List<WindowReport> windows, boolean complete, Map<String, Double> serverThreads, String note) {
+        String name,
+        List<WindowReport> windows,
+        List<Double> stolenSeconds,
+        boolean complete,
+        Map<String, Double> serverThreads,
+        String note) {
     private static final int WARMUP_SECONDS = 24;
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     /** Reads one store. */
     record Driver(DenseShape shape, Target target, Supplier<ProcessHandle> server, Consumer<String> progress) {
         void warmUp() {
-            run("", shape.usualKeysPerSecond() / 2, WARMUP_SECONDS / 3, () -> "");
-            run("", shape.usualKeysPerSecond(), WARMUP_SECONDS, () -> "");
+            run("", shape.usualKeysPerSecond() / 2, WARMUP_SECONDS / 3);
+            run("", shape.usualKeysPerSecond(), WARMUP_SECONDS);
         }
 
         /** What all stores do alike: reads beside updates. */
         DenseStep usual(String name) {
-            return run(name, shape.usualKeysPerSecond(), 20, () -> "");
+            return run(name, shape.usualKeysPerSecond(), 20);
+        }
+
+        DenseStep run(String name, int keysPerSecond, int seconds) {
+            return run(name, keysPerSecond, seconds, _ -> "");
+        }
+
+        /** The reads end with the window in which the event does, if that is sooner. */
+        DenseStep runThrough(String name, int keysPerSecond, int seconds, Supplier<String> event) {
+            return run(name, keysPerSecond, seconds, load -> {
+                String note = event.get();
+                Thread.ofPlatform().daemon().start(load::endWithWindow);
+                return note;
+            });
         }
 
         /** The event starts with the reads, and gives the step's note. */
-        DenseStep run(String name, int keysPerSecond, int seconds, Supplier<String> event) {
+        private DenseStep run(String name, int keysPerSecond, int seconds, Function<Load, String> event) {
             Load load = new Load(shape.workload(keysPerSecond, seconds), target, PATIENCE);
             CompletableFuture<String> note = new CompletableFuture<>();
             FutureTask<Boolean> complete = load.at(Duration.ofSeconds(seconds), note::isDone);
             FutureTask<CpuSample> first = load.at(Duration.ZERO, this::sample);
             FutureTask<CpuSample> last = load.at(Duration.ofSeconds(seconds), this::sample);
-            List<WindowReport> windows =
-                    load.run(List.of(() -> note.completeAsync(event, Runnable::run), complete, first, last), _ -> {});
+            List<Double> stolen = new ArrayList<>(List.of(Linux.stolenSeconds()));
+            List<WindowReport> windows = load.run(
+                    List.of(() -> note.completeAsync(() -> event.apply(load), Runnable::run), complete, first, last),
+                    _ -> stolen.add(Linux.stolenSeconds()));
             load.errors().forEach(progress);
             Map<String, Double> threads = Usage.growth(
                     first.resultNow().serverThreads(),
                     last.resultNow().serverThreads(),
-                    (double) keysPerSecond * seconds);
-            return new DenseStep(name, windows, complete.resultNow(), threads, TarnClient.await(note));
+                    (double) Load.WINDOW_SECONDS
+                            * windows.stream()
+                                    .mapToLong(WindowReport::keysPerSecond)
+                                    .sum());
+            List<Double> stolenInEach = IntStream.range(1, stolen.size())
+                    .mapToObj(i -> stolen.get(i) - stolen.get(i - 1))
+                    .toList();
+            return new DenseStep(name, windows, stolenInEach, complete.resultNow(), threads, TarnClient.await(note));
         }
 
         private CpuSample sample() {
@@ -61,7 +91,7 @@ public record DenseStep(
     }
 
     DenseStep noting(String more) {
-        return new DenseStep(name, windows, complete, serverThreads, (more + " " + note).strip());
+        return new DenseStep(name, windows, stolenSeconds, complete, serverThreads, (more + " " + note).strip());
     }
 
     boolean held() {
@@ -87,14 +117,13 @@ public record DenseStep(
     String line() {
         return String.format(
                 Locale.ROOT,
-                "%s %,d keys/s, %,d ns a key; p50 %.2f, p99 %s ms, sent %.1f late, lag %d, save p99 %.0f; %d failed, %d wrong%s. %s",
+                "%s %,d keys/s, %,d ns a key; p50 %.2f, p99 %s ms, stolen %s s, sent %.1f late, lag %d, save p99 %.0f; %d failed, %d wrong%s. %s",
                 name,
                 keysPerSecond(),
                 mean(WindowReport::serverNanosPerKey),
                 windows.stream().mapToDouble(WindowReport::p50Ms).max().orElse(0),
-                windows.stream()
-                        .map(one -> String.format(Locale.ROOT, "%.1f", one.p99Ms()))
-                        .collect(Collectors.joining("/")),
+                series(windows.stream().map(WindowReport::p99Ms).toList()),
+                series(stolenSeconds),
                 windows.stream().mapToDouble(WindowReport::lateP99Ms).max().orElse(0),
                 windows.stream().mapToLong(WindowReport::maxLagMs).max().orElse(0),
                 windows.stream().mapToDouble(WindowReport::saveP99Ms).max().orElse(0),
@@ -104,6 +133,12 @@ public record DenseStep(
                 wrongReads(),
                 complete ? "" : ", incomplete",
                 note);
+    }
+
+    private static String series(List<Double> figures) {
+        return figures.stream()
+                .map(one -> String.format(Locale.ROOT, "%.1f", one))
+                .collect(Collectors.joining("/"));
     }
 
     String threadLine() {

@@ -98,6 +98,11 @@ final class Linux {
         return cpus.stream().mapToDouble(cpu -> stolen.getOrDefault(cpu, 0.0)).sum();
     }
 
+    /** The same for all of them. */
+    static double stolenSeconds() {
+        return stolenSeconds(List.copyOf(secondsByCpu().keySet()));
+    }
+
     static Map<Integer, Double> idleSeconds() {
         return secondsByCpu(IDLE_COLUMN, DISK_WAIT_COLUMN);
     }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -38,6 +39,7 @@ public final class MemoryConnection implements Log, LogAdmin {
     private final Loop loop;
     private final Queue<Runnable> inTransit = new ArrayDeque<>();
     private volatile Fault fault = Fault.NONE;
+    private Consumer<Topic> onOpen = topic -> {};
     private volatile LongSupplier delayMs = () -> 0;
     private volatile boolean closed;
 
@@ -66,7 +68,13 @@ public final class MemoryConnection implements Log, LogAdmin {
 
     @Override
     public Cursor open(Topic topic, int partition, long from, int lastEpoch) {
+        onOpen.accept(topic);
         return new MemoryCursor(topic, partition, from, lastEpoch);
+    }
+
+    /** Runs within each later {@link #open}, as another thread might. */
+    public void onOpen(Consumer<Topic> action) {
+        onOpen = action;
     }
 
     @Override

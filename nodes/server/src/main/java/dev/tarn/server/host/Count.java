@@ -14,6 +14,7 @@ public enum Count {
     BASE_FROM_PEER("base.bytes", "source", "peer"),
     /** From the log, for a push that had ended before the replica began on it. */
     BASE_REREAD("base.reread.bytes"),
+    COMPACTED("compacted.bytes"),
     HEARTBEATS_SAVED("heartbeats", "outcome", "saved"),
     /** A log node proved the end of a partition that can save, so none was appended. */
     HEARTBEATS_SPARED("heartbeats", "outcome", "spared"),

@@ -2,6 +2,7 @@ package dev.tarn.server.host;
 
 import com.google.common.collect.ImmutableMap;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.server.delta.DeltaStore;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.Layers.Beneath;
@@ -141,7 +142,7 @@ public final class HostedDeltas {
             if (!deltas.layers().beneath().equals(aim.wanted().get(pushId))) {
                 ready = without(ready, pushId);
                 open = without(open, pushId);
-                writer.detach(deltas);
+                LiveSteps.run(() -> writer.detach(deltas));
                 deltas.close();
             }
         });

@@ -1,6 +1,7 @@
 package dev.tarn.server.host;
 
 import com.google.common.collect.Collections2;
+import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Activity;
@@ -49,7 +50,8 @@ final class Upkeep {
         List<HostedReplica> all = List.copyOf(Collections2.filter(replicas.values(), Upkeep::working));
         CompletableFuture<List<HostedReplica>> due = activity.call(
                 resources.slowWork(),
-                () -> all.stream().filter(Upkeep::mayNeedCompaction).toList());
+                () -> LiveSteps.call(
+                        () -> all.stream().filter(Upkeep::mayNeedCompaction).toList()));
         Runnable rest = () -> activity.onBeat(COMPACTION_ROUND_MS, this::compactAll);
         activity.when(
                 due.thenCompose(this::compactInTurn),
@@ -86,14 +88,16 @@ final class Upkeep {
         }
         List<StreamStore> stores = streamStores(replica);
         return replica.jobs()
-                .change(replica.activity(), resources.slowWork(), () -> compactEach(stores))
+                .change(replica.activity(), resources.slowWork(), () -> compactEach(replica.host(), stores))
                 .exceptionally(failure -> false);
     }
 
-    private static boolean compactEach(List<StreamStore> stores) {
+    private static boolean compactEach(Host host, List<StreamStore> stores) {
         boolean worked = false;
         for (StreamStore store : stores) {
-            worked |= store.needsCompaction() && store.compact();
+            long before = store.compactedBytes();
+            worked |= LiveSteps.call(store::needsCompaction) && store.compact();
+            host.count(Count.COMPACTED, store.compactedBytes() - before);
         }
         return worked;
     }

@@ -9,6 +9,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.delta.CheckpointRows;
 import dev.tarn.server.delta.Layers;
@@ -145,7 +146,7 @@ public final class CheckpointWriter {
     private Step nextBlocks() {
         CheckpointRows from = rows;
         if (from == null) {
-            from = writer.checkpoint(covered(), push.getId(), cut(), resources.sizes());
+            from = LiveSteps.call(() -> writer.checkpoint(covered(), push.getId(), cut(), resources.sizes()));
             snapshotPosition = from.position();
             rows = from;
         }

@@ -61,7 +61,7 @@ public final class Digester {
         replica.waiters()
                 .until(() -> replica.position() >= position, WAIT_MS)
                 .thenCompose(
-                        reached -> replica.jobs().use(activity, resources.bulk().work(), () -> snapshot(version)))
+                        reached -> replica.jobs().use(activity, resources.live().work(), () -> snapshot(version)))
                 .thenCompose(outcome -> outcome)
                 .whenComplete((rows, failure) -> {
                     writer.release(position);

@@ -10,6 +10,7 @@ import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.delta.KeptKeys;
@@ -120,7 +121,7 @@ public final class RowScans {
                 .use(
                         replica.activity(),
                         replica.host().resources().bulk().work(),
-                        () -> writer.snapshot(version.layers(), later, screen));
+                        () -> LiveSteps.call(() -> writer.snapshot(version.layers(), later, screen)));
     }
 
     private static RowPage.Builder standing(HostedReplica replica) {

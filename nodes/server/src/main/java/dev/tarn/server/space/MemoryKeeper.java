@@ -48,6 +48,8 @@ public final class MemoryKeeper {
     private final EntryCache cache = new EntryCache();
     private volatile long directBytes;
     private volatile long indexBytes;
+    private volatile long mappedBytes;
+    private boolean guarding;
 
     // Only the running round touches these.
     private final Set<Residence> loading = new LinkedHashSet<>();
@@ -78,6 +80,9 @@ public final class MemoryKeeper {
         activity.when(
                 activity.call(resources.bulk().work(), () -> round(datasets.values(), nowMs)),
                 more -> {
+                    if (!guarding) {
+                        guard();
+                    }
                     if (more) {
                         activity.after(0, this::start);
                     } else {
@@ -88,6 +93,22 @@ public final class MemoryKeeper {
                     LOG.warn("Can't share out the memory: {}", failure.getMessage());
                     activity.after(CHECK_MS, this::start);
                 });
+    }
+
+    /** While there is a cache. A round can wait long for its thread in an overload, and the memory limit can't. */
+    private void guard() {
+        guarding = cache.bytes() > 0;
+        if (guarding) {
+            Runnable again = () -> activity.onBeat(ROUND_MS, this::guard);
+            activity.when(
+                    activity.run(resources.live().work(), () -> cache.shrinkTo(roomForCache())),
+                    _ -> again.run(),
+                    _ -> again.run());
+        }
+    }
+
+    private long roomForCache() {
+        return directBytes == 0 ? 0 : Math.max(0, memory.forFilesAndCache(cache.bytes(), indexBytes) - mappedBytes);
     }
 
     /** The kernel takes mapped pages back by itself, so without a cache only the files' growth needs a quick answer. */
@@ -128,11 +149,12 @@ public final class MemoryKeeper {
 
     /** True if there is more to load. */
     private boolean round(Collection<MemoryPlan.Files> datasets, long nowMs) {
-        MemoryPlan plan = MemoryPlan.of(datasets, memory.forFiles() - indexBytes);
+        MemoryPlan plan = MemoryPlan.of(
+                datasets, memory.forFiles() - indexBytes, memory.forFilesAndCache(cache.bytes(), indexBytes));
+        mappedBytes = plan.pageCacheBytes();
         directBytes = plan.uncachedBytes();
         plan.direct().forEach(files -> files.leaveMemory(cache));
-        long leftBytes = memory.forFilesAndCache(cache.bytes(), indexBytes) - plan.pageCacheBytes();
-        cache.resize(plan.uncachedBytes() == 0 ? 0 : Math.max(0, leftBytes));
+        cache.resize(roomForCache());
         check(plan, nowMs);
         for (long left = LOAD_STEP_BYTES; left > 0 && !loading.isEmpty(); ) {
             Residence files = loading.iterator().next();

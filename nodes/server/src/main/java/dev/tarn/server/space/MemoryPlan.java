@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Which of a server's files are mapped, and which are read directly. Bases' indexes get memory first, then whole
@@ -17,6 +18,9 @@ import java.util.List;
 record MemoryPlan(List<Residence> mapped, List<Residence> direct, long pageCacheBytes, long uncachedBytes) {
     /** Files that have left memory come back only with this much to spare, so that they don't go to and fro. */
     private static final double RETURN_MARGIN = 1.25;
+
+    /** The hottest rows of a large dataset are worth more than the coldest of small ones, so those leave it this share. */
+    private static final int LEAST_CACHE_DIVISOR = 4;
 
     /** One dataset's files on this server. The other indexes are those of versions that are not current. */
     record Files(
@@ -30,7 +34,20 @@ record MemoryPlan(List<Residence> mapped, List<Residence> direct, long pageCache
         }
     }
 
-    static MemoryPlan of(Collection<Files> datasets, long roomBytes) {
+    /** @param sharedBytes for the files and a cache together, if one is needed */
+    static MemoryPlan of(Collection<Files> datasets, long roomBytes, long sharedBytes) {
+        MemoryPlan plan = pack(datasets, roomBytes, _ -> roomBytes);
+        return plan.uncachedBytes == 0
+                ? plan
+                : pack(
+                        datasets,
+                        roomBytes,
+                        indexBytes -> sharedBytes
+                                - Math.min(plan.uncachedBytes, (sharedBytes - indexBytes) / LEAST_CACHE_DIVISOR));
+    }
+
+    /** @param roomWithValues gives, for the indexes' size, the most that all may take if values are among them */
+    private static MemoryPlan pack(Collection<Files> datasets, long roomBytes, LongUnaryOperator roomWithValues) {
         record Sized(Files files, long bytes) {}
         List<Files> smallestFirst = datasets.stream()
                 .map(files -> new Sized(files, bytes(files.current())))
@@ -45,6 +62,7 @@ record MemoryPlan(List<Residence> mapped, List<Residence> direct, long pageCache
                 .flatMap(files -> files.otherIndexes().stream())
                 .forEach(index -> packing.place(List.of(index)));
         packing.usedBytes += bytes(packing.direct);
+        packing.roomBytes = Math.min(roomBytes, roomWithValues.applyAsLong(packing.usedBytes));
         List<Files> fitting = new ArrayList<>();
         long uncachedBytes = 0;
         for (Files files : smallestFirst) {
@@ -67,7 +85,7 @@ record MemoryPlan(List<Residence> mapped, List<Residence> direct, long pageCache
     private static final class Packing {
         final List<Residence> mapped = new ArrayList<>();
         final List<Residence> direct = new ArrayList<>();
-        final long roomBytes;
+        long roomBytes;
         long usedBytes;
 
         Packing(long roomBytes) {
@@ -78,7 +96,8 @@ record MemoryPlan(List<Residence> mapped, List<Residence> direct, long pageCache
         boolean place(List<Residence> files) {
             long bytes = bytes(files);
             boolean hasLeft = files.stream().anyMatch(file -> file.state() == State.DIRECT);
-            boolean fits = (double) bytes * (hasLeft ? RETURN_MARGIN : 1) <= (double) (roomBytes - usedBytes);
+            boolean fits =
+                    (double) bytes * (hasLeft ? RETURN_MARGIN : 1) <= (double) Math.max(0, roomBytes - usedBytes);
             (fits ? mapped : direct).addAll(files);
             usedBytes += fits ? bytes : 0;
             return fits;

@@ -1,0 +1,38 @@
+package dev.tarn.server.space;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.OffsetBlock;
+import dev.tarn.store.Base;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MemoryPlanTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void smallDatasetsLeaveACacheToOneThatDoesNotFit() {
+        List<MemoryPlan.Files> datasets = List.of(dataset(60_000), dataset(100_000), dataset(230_000));
+        MemoryPlan plan = MemoryPlan.of(datasets, 300_000, 160_000);
+        assertThat(plan.mapped()).isEqualTo(datasets.getFirst().current());
+
+        assertThat(MemoryPlan.of(datasets, 400_000, 160_000).direct())
+                .as("files that all fit need no cache")
+                .isEmpty();
+    }
+
+    private MemoryPlan.Files dataset(int bytes) {
+        MemoryPlan.Files files = new MemoryPlan.Files();
+        try (Base base = Base.open(dir.resolve("" + bytes))) {
+            OffsetBlock.Builder block = OffsetBlock.newBuilder().setBlock(ByteString.copyFrom(new byte[bytes]));
+            base.append(0, BaseFeed.newBuilder().setTo(1).addBlocks(block).build());
+            files.current().add(base.dataResidence());
+        }
+        return files;
+    }
+}
