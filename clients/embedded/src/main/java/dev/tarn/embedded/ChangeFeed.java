@@ -15,6 +15,7 @@ import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells one listener of swaps and changes. It reads the reader's own stream stores from positions of its own, as a
  * follower would, so a slow listener holds up nothing and needs no queue. Compaction drops only writes that a later one
- * replaces, and a trim only those below a newer version's cut, which comes with a swap.
+ * replaces, and a listener that a trim overtakes is told of a swap.
  *
  * <p>The loop starts one job at a time, and the jobs own the positions.
  */
@@ -96,7 +97,7 @@ final class ChangeFeed implements Runnable {
 
     /** Whether there may be more to tell. */
     private boolean step(Serving serving) {
-        if (told == null || !told.hasSameRowsAs(serving)) {
+        if (told == null || !told.hasSameRowsAs(serving) || isBehindTrim(serving)) {
             tellSwap(serving);
             return true;
         }
@@ -106,6 +107,16 @@ final class ChangeFeed implements Runnable {
             more |= tellExpiries(serving, partition);
         }
         return more;
+    }
+
+    private boolean isBehindTrim(Serving serving) {
+        return Arrays.stream(serving.partitions()).anyMatch(partition -> isBehindTrim(serving, partition));
+    }
+
+    private boolean isBehindTrim(Serving serving, int partition) {
+        Expiries due = expiries.get(partition);
+        return Math.min(positions[partition], due == null ? Long.MAX_VALUE : due.position())
+                < serving.held(partition).layers().stream().state().trim();
     }
 
     private void tellSwap(Serving serving) {
@@ -145,6 +156,9 @@ final class ChangeFeed implements Runnable {
                 serving.read(partition, layers -> layers.stream().readFeed(positions[partition], CHUNK_BYTES));
         if (chunk == null) {
             return false;
+        }
+        if (isBehindTrim(serving, partition)) {
+            return true;
         }
         tellKeys(serving, partition, Lists.transform(chunk.entries(WRITES), StreamEntry::key));
         positions[partition] = chunk.to();

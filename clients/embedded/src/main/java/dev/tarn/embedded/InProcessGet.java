@@ -69,11 +69,6 @@ final class InProcessGet implements GetService.Exchange {
     }
 
     @Override
-    public boolean isInProcess() {
-        return true;
-    }
-
-    @Override
     public void fail(TarnException failure) {
         reply.completeExceptionally(failure);
     }

@@ -11,6 +11,7 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.TryPush;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -66,7 +67,12 @@ public final class VersionAdmin {
     /** Discards a push that is held, a canary, or still running, and completes with its name. */
     public CompletableFuture<String> abort(@Nullable String push, String reason) {
         return describe().thenCompose(dataset -> {
-            long id = choose(dataset, push, "held or running", States::running);
+            long id = choose(
+                    dataset,
+                    push,
+                    "held or running",
+                    other -> States.running(other)
+                            && (push != null || PushKind.of(other).makesVersion()));
             AbortPush.Builder abort = AbortPush.newBuilder()
                     .setPushId(id)
                     .setFailure(PushFailure.newBuilder().setMessage(reason));

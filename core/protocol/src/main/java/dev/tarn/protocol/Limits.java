@@ -22,8 +22,8 @@ public final class Limits {
 
     /** Of one dataset. Each has a base on every replica. */
     public static final int KEPT_VERSIONS = 32;
-    /** Over one full push. */
-    public static final int PATCHES = 32;
+    /** Over one full push, and too recent to be merged. */
+    public static final int PATCHES = 256;
 
     public static final int GROUP_MEMBERS = 16;
     public static final int LABEL_BYTES = 128;

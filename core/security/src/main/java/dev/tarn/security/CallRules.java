@@ -60,7 +60,11 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             }
             return;
         }
-        if (command.getBeginPush().hasCheckpointOf() || command.hasResealPush() || command.hasLossMarked()) {
+        if (command.getBeginPush().hasCheckpointOf()
+                || command.getBeginPush().getMergesCount() > 0
+                || command.hasRetireFormer()
+                || command.hasResealPush()
+                || command.hasLossMarked()) {
             caller.requireNode();
         }
         if (command.hasRestoredAsShown()) {

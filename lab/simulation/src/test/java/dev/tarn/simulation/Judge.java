@@ -38,7 +38,7 @@ final class Judge {
     private final Oracle oracle;
     private final List<Long> savedMs = new ArrayList<>();
     private final List<Seen> seen = new ArrayList<>();
-    /** A number that the user was never told, such as a checkpoint's, reads as the one before it. */
+    /** A number that the user was never told, as after an aborted canary, reads as the one before it. */
     private final NavigableMap<Long, List<Version>> numbers = new TreeMap<>(Map.of(0L, List.of(Version.EMPTY)));
 
     Judge(Oracle oracle) {

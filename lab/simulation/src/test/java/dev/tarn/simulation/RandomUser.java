@@ -2,9 +2,14 @@ package dev.tarn.simulation;
 
 import com.google.common.collect.Multiset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.control.PushKind;
+import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Works with a dataset of its own at random, before, through and after faults, and has every answer judged. */
 final class RandomUser {
@@ -21,6 +26,7 @@ final class RandomUser {
     private final UserVersions versions;
     private final UserReads reads;
     private final Multiset<String> done;
+    private final Set<Long> counted = new HashSet<>();
     private boolean calm = true;
 
     /** @param done counts the operations that succeeded, and the answers */
@@ -88,7 +94,16 @@ final class RandomUser {
             // Long enough for a checkpoint to come between two versions.
             choices.add(() -> scheduler.runFor(world.random.nextLong(world.oneIn(3) ? 7_000 : 500)));
             world.pick(choices).run();
+            countServersPushes();
         }
+    }
+
+    private void countServersPushes() {
+        States.requireDataset(world.truth.state(), DATASET, 0).getPushesList().stream()
+                .filter(push -> push.getStage() == Push.Stage.ACTIVATED
+                        && !PushKind.of(push).makesVersion()
+                        && counted.add(push.getId()))
+                .forEach(push -> done.add(PushKind.of(push).name()));
     }
 
     private boolean readOwnWrites(SimClient client) {

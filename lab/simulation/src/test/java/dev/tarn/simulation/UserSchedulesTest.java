@@ -18,7 +18,9 @@ class UserSchedulesTest {
                 simulation -> new RandomUser(simulation, done).run());
         System.out.println(count + " schedules passed, with " + done);
         if (count >= 10) {
-            assertThat(done).contains("answer", "cut", "patch", "hold", "canary", "activate", "abort", "rollback");
+            assertThat(done)
+                    .contains(
+                            "answer", "cut", "patch", "hold", "canary", "activate", "abort", "rollback", "CHECKPOINT");
         }
     }
 }

@@ -86,9 +86,9 @@ class WayBackTest {
             Cut cut = quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET));
             quiet.put(3, 88);
             stream(quiet, 4 * CHECKPOINT_MS);
-            assertThat(States.currentVersion(quiet.dataset()).getNumber())
-                    .as("the version, a checkpoint")
-                    .isEqualTo(2);
+            assertThat(States.currentVersion(quiet.dataset()).hasFormer())
+                    .as("a checkpoint")
+                    .isTrue();
             quiet.push(AsOf.cut(cut), 2);
             assertThat(read(quiet)).containsExactly(2L, 2L, 88L);
 

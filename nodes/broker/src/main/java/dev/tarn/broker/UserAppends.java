@@ -52,7 +52,7 @@ final class UserAppends {
 
     /** An aborted push's topic is deleted, and its pusher learns why from the controller. */
     private static Optional<String> objection(Push push) {
-        if (push.hasCheckpointOf()) {
+        if (push.hasCheckpointOf() || push.getMergesCount() > 0) {
             return Optional.of("Only servers write a checkpoint");
         }
         return push.getStage() == Push.Stage.SEALED || push.getStage() == Push.Stage.ACTIVATED

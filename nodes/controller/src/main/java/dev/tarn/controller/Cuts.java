@@ -78,6 +78,10 @@ final class Cuts {
 
     /** Completes with the request, its cut and its time filled in. Call it on the loop. */
     CompletableFuture<BeginPush> resolve(Dataset dataset, BeginPush begin) {
+        if (begin.getMergesCount() > 0) {
+            // A merge takes the cut of its version.
+            return CompletableFuture.completedFuture(begin);
+        }
         if (resolving.size() >= AT_ONCE || resolving.count(dataset.getId()) >= AT_ONCE_FOR_A_DATASET) {
             return CompletableFuture.failedFuture(
                     new TarnException(ErrorCode.OVERLOADED, "Too many pushes are beginning at once"));

@@ -134,6 +134,9 @@ final class Pushes {
     private void retireOld(ClusterState state, Dataset dataset) {
         DatasetSpec spec = dataset.getSpec();
         long afterMs = spec.getRetireMs() == 0 && spec.getKeep() == 1 ? SWAP_MS : spec.getRetireMs();
+        if (afterMs > 0) {
+            retireFormer(state, dataset, afterMs);
+        }
         if (afterMs == 0 || dataset.getVersionsCount() == 1) {
             return;
         }
@@ -144,6 +147,16 @@ final class Pushes {
                     new Job("retire", dataset.getId()),
                     () -> term.command(about(dataset).setRetireBelow(successor.getNumber())));
         }
+    }
+
+    private void retireFormer(ClusterState state, Dataset dataset, long afterMs) {
+        dataset.getVersionsList().stream()
+                .filter(version -> version.hasFormer()
+                        && mayRetire(state, dataset, version.getFormer().getReplacedHeartbeats(), afterMs))
+                .findFirst()
+                .ifPresent(version -> term.once(
+                        new Job("retire", dataset.getId()),
+                        () -> term.command(about(dataset).setRetireFormer(version.getNumber()))));
     }
 
     private void retireRepeated(ClusterState state, Dataset dataset) {

@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import com.google.common.primitives.Longs;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
@@ -8,6 +9,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.Version;
@@ -15,7 +17,9 @@ import dev.tarn.proto.WriteCheckpoint;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Checkpoints;
 import dev.tarn.protocol.control.KeptVersions;
+import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.Pins;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.replica.Catalog;
@@ -34,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets the log of a dataset that streams but gets no push be trimmed, by pushing what its stream has come to. It is a
+ * Lets the log of a dataset that streams but gets no push be trimmed, by pushing what its stream has come to, and merges the patches that such a checkpoint covers. Each is a
  * push like any other, so a second pusher is refused and a dead one is aborted.
  */
 final class Checkpointer {
@@ -44,6 +48,14 @@ final class Checkpointer {
     private static final long PART_TIMEOUT_MS = Duration.ofHours(1).toMillis();
     private static final long REVIEW_MS = 1_000;
     private static final int PARTITIONS_AT_ONCE = 16;
+
+    /** More patches than this don't wait for the checkpoint age, since each costs reads a filter check. */
+    private static final int FEW_PATCHES = 32;
+
+    /** Such an early checkpoint must cover so many, and still leave room for a nightly push. */
+    private static final int FEWEST_MERGED_EARLY = 8;
+
+    private static final long EARLY_TRAIL_MS = Duration.ofDays(1).toMillis();
 
     private final Errands errands;
     private final Activity activity;
@@ -61,7 +73,7 @@ final class Checkpointer {
                 REVIEW_MS,
                 () -> errands.state().getDatasetsMap().values().stream()
                         .filter(dataset -> !busy.contains(dataset.getId())
-                                && due(errands.state(), dataset).isPresent()
+                                && (due(errands.state(), dataset).isPresent() || isMergeDue(dataset))
                                 && errands.inCharge(dataset))
                         .sorted(Comparator.comparingLong(Dataset::getId))
                         .forEach(this::begin));
@@ -69,13 +81,25 @@ final class Checkpointer {
 
     /** The version to make a checkpoint of. */
     static Optional<Version> due(ClusterState state, Dataset dataset) {
-        if (!dataset.getStreamed()
-                || !States.inFormat(state, 3)
-                || dataset.hasCanary()
-                || dataset.getPushesList().stream().anyMatch(States::running)) {
+        if (!States.inFormat(state, 3) || dataset.hasCanary() || !Checkpoints.mayBegin(dataset)) {
             return Optional.empty();
         }
+        return dueByAge(state, dataset)
+                .or(() -> Optional.of(States.currentVersion(dataset))
+                        .filter(current -> current.getPatchesCount() > FEW_PATCHES));
+    }
+
+    private static boolean isMergeDue(Dataset dataset) {
+        return Checkpoints.mergeable(dataset, States.currentVersion(dataset)).size() > 1
+                && !dataset.hasCanary()
+                && Checkpoints.mayBegin(dataset);
+    }
+
+    private static Optional<Version> dueByAge(ClusterState state, Dataset dataset) {
         Version current = States.currentVersion(dataset);
+        if (!dataset.getStreamed()) {
+            return Optional.empty();
+        }
         if (ageMs(state, current) >= intervalMs(dataset.getSpec())) {
             return Optional.of(current);
         }
@@ -111,8 +135,13 @@ final class Checkpointer {
         if (replica == null || !replica.serving()) {
             return;
         }
-        // An idle partition has no recent record to tell the log's time.
         busy.add(dataset.getId());
+        if (isMergeDue(dataset)) {
+            new Job(dataset, Checkpoints.mergeable(dataset, States.currentVersion(dataset)))
+                    .run(BeginPush.newBuilder());
+            return;
+        }
+        // An idle partition has no recent record to tell the log's time.
         activity.when(
                 StreamMarks.append(errands.resources().log(), dataset, 1).getFirst(),
                 mark -> begin(dataset, mark.appendTimeMs()),
@@ -122,14 +151,22 @@ final class Checkpointer {
     private void begin(Dataset dataset, long logMs) {
         // Leaves room for a later push of older data, and spares the checkpoint the puts that have yet to expire.
         DatasetSpec spec = dataset.getSpec();
-        long trailingMs = Math.max(0, logMs - intervalMs(spec) / 2) - Math.max(spec.getRewindMs(), spec.getTtlMs());
-        long latestMs = Math.min(trailingMs, Pins.latestCheckpointMs(errands.state(), dataset));
+        boolean early = dueByAge(errands.state(), dataset).isEmpty();
+        long trailingMs = Math.max(0, logMs - Math.min(intervalMs(spec) / 2, early ? EARLY_TRAIL_MS : Long.MAX_VALUE))
+                - Math.max(spec.getRewindMs(), spec.getTtlMs());
+        long latestMs =
+                Longs.min(trailingMs, Pins.latestCheckpointMs(errands.state(), dataset), Checkpoints.latestMs(dataset));
         Version current = States.currentVersion(dataset);
         Version source = due(errands.state(), dataset).orElse(current);
         boolean earlier = !source.equals(current);
         long asOfMs = earlier ? Math.min(latestMs, current.getAsOfMs()) : latestMs;
-        if (asOfMs - source.getAsOfMs() >= (earlier ? intervalMs(spec) : 1)) {
-            new Job(dataset).run(source, asOfMs);
+        long covered = Patches.of(dataset, source).stream()
+                .filter(patch -> patch.getAsOfMs() <= asOfMs)
+                .count();
+        if ((!early || covered >= FEWEST_MERGED_EARLY)
+                && asOfMs - source.getAsOfMs() >= (earlier ? intervalMs(spec) : 1)) {
+            new Job(dataset, List.of())
+                    .run(BeginPush.newBuilder().setTimeMs(asOfMs).setCheckpointOf(source.getNumber()));
         } else {
             activity.after(retryMs(spec) / 4, () -> busy.remove(dataset.getId()));
         }
@@ -140,21 +177,22 @@ final class Checkpointer {
     private final class Job {
         private final Dataset dataset;
         private final long pushId;
+
+        /** Empty for a checkpoint. */
+        private final List<Long> merges;
+
         private final Activity touching = activity.child();
 
-        Job(Dataset dataset) {
+        Job(Dataset dataset, List<Long> merges) {
+            this.merges = merges;
             this.dataset = dataset;
             String unique = dataset.getId() + "/" + errands.node().name() + "/"
                     + errands.state().getNextOffset();
             pushId = KeyHash.of(unique.getBytes(StandardCharsets.UTF_8)) | 1;
         }
 
-        void run(Version source, long asOfMs) {
-            BeginPush.Builder begin = BeginPush.newBuilder()
-                    .setPushId(pushId)
-                    .setRegion(errands.node().region())
-                    .setTimeMs(asOfMs)
-                    .setCheckpointOf(source.getNumber());
+        void run(BeginPush.Builder begin) {
+            begin.setPushId(pushId).setRegion(errands.node().region()).addAllMerges(merges);
             CompletableFuture<Reply> sealed = send(Command.newBuilder().setBeginPush(begin))
                     .thenComposeAsync(begun -> writeAll(), errands.resources().loop())
                     .thenCompose(this::seal);
@@ -187,11 +225,23 @@ final class Checkpointer {
                 seal.addMinPosition(task.part().getPosition());
                 seal.setAddedKeys(seal.getAddedKeys() + task.part().getAddedKeys());
             }
+            if (!merges.isEmpty()) {
+                // The newest patch was checked to have the columns of the others.
+                Manifest newest =
+                        States.push(dataset, merges.getLast()).orElseThrow().getManifest();
+                seal.clearMinPosition()
+                        .getManifestBuilder()
+                        .setSchemaId(newest.getSchemaId())
+                        .addAllLackedColumns(newest.getLackedColumnsList());
+            }
             return send(Command.newBuilder().setSealPush(seal));
         }
 
         private void failed(TarnException cause) {
-            LOG.warn("A checkpoint of {} failed: {}", dataset.getSpec().getName(), cause.getMessage());
+            LOG.warn(
+                    "A checkpoint or a merge of {} failed: {}",
+                    dataset.getSpec().getName(),
+                    cause.getMessage());
             errands.abort(dataset, pushId, cause.getMessage());
             end(retryMs(dataset.getSpec()));
         }

@@ -61,7 +61,8 @@ public final class DatasetRows {
                     .put("patches", version.getPatchesCount())
                     .put("canary", version.getCanaryRegion().isEmpty() ? null : version.getCanaryRegion())
                     .put("as_of", version.getAsOfMs() == 0 ? null : time(version.getAsOfMs()))
-                    .put("push", version.getPushId() == 0 ? null : pushId(version.getPushId()));
+                    .put("push", version.getPushId() == 0 ? null : pushId(version.getPushId()))
+                    .put("checkpointed", push(dataset, version).hasCheckpointOf());
             versions.add(withSize(row, dataset, push(dataset, version)));
         }
         return versions;

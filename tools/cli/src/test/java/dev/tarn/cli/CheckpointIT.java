@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -35,6 +37,7 @@ class CheckpointIT {
     private final TestCluster cluster = TestCluster.sharedOneRegion();
     private final HttpClient http = HttpClient.newHttpClient();
     private final Random random = new Random(1);
+    private final Set<String> checkpoints = new HashSet<>();
     private final Map<Integer, Map<String, Integer>> expected = new HashMap<>();
 
     @AfterEach
@@ -43,7 +46,7 @@ class CheckpointIT {
     }
 
     @Test
-    void aDatasetThatOnlyStreamsGetsNewVersionsThatReadTheSame() {
+    void aDatasetThatOnlyStreamsGetsCheckpointsThatReadTheSame() {
         create("streams", "--checkpoint=2s");
         await().atMost(PATIENCE).until(() -> {
             writeAtRandom("streams");
@@ -113,13 +116,17 @@ class CheckpointIT {
         post(dataset + "/write", Map.of("writes", writes));
     }
 
-    /** Returns the version that had the expected values. */
+    /** Returns how many checkpoints had been seen before the read that had the expected values. */
     private int awaitExpected(String dataset) {
         JsonNode values = JSON.valueToTree(KEYS.stream().map(expected::get).toList());
-        return await().atMost(PATIENCE)
-                .until(() -> post(dataset + "/get", Map.of("keys", KEYS)), read -> values.equals(read.get("values")))
-                .get("version")
-                .asInt();
+        JsonNode current = cluster.tarn("versions", dataset).at("/versions/0");
+        if (current.get("checkpointed").asBoolean()) {
+            checkpoints.add(current.get("push").asText());
+        }
+        JsonNode answer = await().atMost(PATIENCE)
+                .until(() -> post(dataset + "/get", Map.of("keys", KEYS)), read -> values.equals(read.get("values")));
+        assertThat(answer.get("version").asInt()).isZero();
+        return checkpoints.size();
     }
 
     private JsonNode post(String path, Object body) {

@@ -26,10 +26,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,7 +86,13 @@ class CompressionIT {
         List<@Nullable ObjectNode> rows = rows(3);
         long pushedBytes = push("kept", rows, "--compress").get("bytes").asLong();
         change("kept", rows);
-        await().atMost(PATIENCE).until(() -> client.records("kept").get(0).version() >= 3);
+        Set<String> bases = new HashSet<>();
+        await("two checkpoints")
+                .atMost(PATIENCE)
+                .until(() -> bases.add(cluster.tarn("versions", "kept")
+                                .at("/versions/0/push")
+                                .asText())
+                        && bases.size() >= 3);
 
         assertReads("kept", rows);
         assertThat(cluster.tarn("versions", "kept").findValues("bytes"))

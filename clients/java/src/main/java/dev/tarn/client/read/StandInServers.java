@@ -40,7 +40,7 @@ final class StandInServers implements Transport {
             out.writeBytes(entry);
         }
         for (byte[] entry : entries) {
-            ReplyCodec.writeEntryHead(out, entry.length, EntryLayout.BASE.headerBytes());
+            ReplyCodec.writeEntryHead(out, entry.length, EntryLayout.BASE.headerBytes(), 0);
         }
     }
 

@@ -237,6 +237,7 @@ public final class ControlFold {
             case ROLL_BACK_FROM -> RollbackRules.rollBack(state, dataset, offset, command);
             case TRY_PUSH -> CanaryRules.request(state, dataset, command.getTryPush());
             case PIN_CUT -> Pins.add(state, dataset, command.getPinCut());
+            case RETIRE_FORMER -> Checkpoints.retireFormer(dataset, command.getRetireFormer());
             case RETIRE_REPEATED -> KeptVersions.retireRepeated(dataset, command.getRetireRepeated());
             case RETIRE_BELOW -> VersionRules.retireBelow(state, dataset, command.getRetireBelow());
             default -> throw new IllegalArgumentException("Not about a dataset: " + command.getActionCase());

@@ -157,8 +157,8 @@ public final class Groups {
                         ? pushes.get(name).getLabel()
                         : States.currentVersion(state.getDatasetsOrThrow(name)).getLabel()));
         pushes.forEach((name, push) -> VersionRules.change(state, offset, name, dataset -> {
-            if (PushKind.of(push) == PushKind.CHECKPOINT) {
-                throw Rejections.invalid("A checkpoint can't be released");
+            if (!PushKind.of(push).makesVersion()) {
+                throw Rejections.invalid("Only a user's push can be released");
             }
             if (release.getCanaryRegion().isEmpty()) {
                 PushRules.release(dataset, push.getId());
@@ -253,13 +253,7 @@ public final class Groups {
     }
 
     private static void follow(ClusterState.Builder state, Dataset.Builder dataset, Version lead) {
-        long before = States.currentVersion(dataset).getNumber();
         dataset.addVersions(following(dataset, lead));
-        for (Push push : List.copyOf(dataset.getPushesList())) {
-            if (States.running(push) && push.hasCheckpointOf() && push.getCheckpointOf() == before) {
-                PushRules.replace(dataset, push.toBuilder().setCheckpointOf(lead.getNumber()));
-            }
-        }
         VersionRules.evict(state, dataset);
         VersionRules.dropUnneeded(dataset);
     }
@@ -268,6 +262,7 @@ public final class Groups {
     private static Version following(DatasetOrBuilder dataset, Version lead) {
         Version current = States.currentVersion(dataset);
         return lead.toBuilder()
+                .clearFormer()
                 .setPushId(current.getPushId())
                 .clearPatches()
                 .addAllPatches(current.getPatchesList())

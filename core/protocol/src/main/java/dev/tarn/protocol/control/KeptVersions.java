@@ -84,7 +84,10 @@ public final class KeptVersions {
 
     /** Of versions that are alike, the newest stays. So does the one that the current one has just replaced. */
     static void evict(Dataset.Builder dataset) {
-        long swappedOut = predecessorAlike(dataset).map(Version::getNumber).orElse(-1L);
+        long swappedOut = predecessorAlike(dataset)
+                .filter(unused -> !States.currentVersion(dataset).hasFormer())
+                .map(Version::getNumber)
+                .orElse(-1L);
         for (Version version : List.copyOf(dataset.getVersionsList())) {
             if (version.getNumber() != swappedOut
                     && newestAlike(dataset, version).getNumber() > version.getNumber()) {
@@ -117,24 +120,18 @@ public final class KeptVersions {
         }
     }
 
-    /** Has a kept version read from a checkpoint of itself, under the same number. Its stream can then be trimmed. */
-    static void rebase(Dataset.Builder dataset, Version version, Push checkpoint) {
-        dataset.getVersionsBuilder(indexOf(dataset, version.getNumber()))
-                .setPushId(checkpoint.getId())
-                .clearCut()
-                .addAllCut(checkpoint.getCutList())
-                .clearMinPosition()
-                .addAllMinPosition(VersionRules.highest(version.getMinPositionList(), States.minPosition(checkpoint)))
-                .setAsOfMs(checkpoint.getAsOfMs());
-        if (version.getFirstNumber() == 0) {
-            redirect(dataset, version.getPushId(), checkpoint.getId());
-        }
+    /** Gives a kept version other layers. Rollbacks still lead to it. */
+    static void replace(Dataset.Builder dataset, int index, Version.Builder relaid) {
+        long before = identity(dataset.getVersions(index));
+        dataset.setVersions(index, relaid);
+        redirect(dataset, before, identity(dataset.getVersions(index)));
     }
 
     /** Version 0, beneath a first push that replaced nothing. It would hold on to the whole stream. */
     private static boolean startIsNoWayBack(Dataset.Builder dataset) {
         Version start = dataset.getVersions(0);
         return start.getNumber() == 0
+                && dataset.getVersionsCount() > 1
                 && !alike(dataset, start, States.currentVersion(dataset))
                 && dataset.getVersionsList().stream()
                         .noneMatch(

@@ -27,7 +27,7 @@ public final class Patches {
     /** The push from whose cut on a patch's keys read the stream: the version's checkpoint if that covers the patch, else the patch. */
     public static Push streamStart(DatasetOrBuilder dataset, Version version, Push patch) {
         return States.push(dataset, version.getPushId())
-                .filter(base -> base.getCoversList().contains(patch.getId()))
+                .filter(base -> base.getCoversList().contains(patch.getId()) || patch.getMergesCount() > 0)
                 .orElse(patch);
     }
 
@@ -43,6 +43,13 @@ public final class Patches {
 
     /** The layers that a running push would have if it were served now. The version has no number. */
     public static Version prospect(DatasetOrBuilder dataset, Push push) {
+        if (push.hasOver() || push.getMergesCount() > 0) {
+            Optional<Version> source =
+                    Checkpoints.source(dataset, push).filter(version -> version.getPatchesCount() > 0);
+            if (source.isPresent()) {
+                return Checkpoints.relaid(source.get(), push).clearNumber().build();
+            }
+        }
         Version current = States.currentVersion(dataset);
         Version.Builder version = Version.newBuilder().setLabel(push.getLabel());
         if (push.getPatch()) {
@@ -55,9 +62,7 @@ public final class Patches {
         }
         switch (PushKind.of(push)) {
             case PATCH -> version.addAllPatches(current.getPatchesList()).addPatches(push.getId());
-            case CHECKPOINT ->
-                States.version(dataset, push.getCheckpointOf())
-                        .ifPresent(source -> version.addAllPatches(source.getPatchesList()));
+            case CHECKPOINT, MERGE -> {}
             case FULL ->
                 of(dataset, current).stream()
                         .filter(patch ->
@@ -117,8 +122,9 @@ public final class Patches {
                 .filter(push -> push.getPatch() && States.running(push))
                 .count();
         if (current.getPatchesCount() + running >= Limits.PATCHES) {
-            throw Rejections.conflict("Dataset " + name + " has " + Limits.PATCHES
-                    + " patches, served or on their way, which is the limit. Push all rows, which drops older patches");
+            throw Rejections.conflict(
+                    "Dataset " + name + " has " + Limits.PATCHES
+                            + " patches that are too recent to be merged, which is the limit. Push all rows, or lower its --checkpoint age");
         }
     }
 
@@ -132,7 +138,7 @@ public final class Patches {
                 : Optional.empty();
     }
 
-    private static boolean reaches(List<Long> cut, List<Long> other) {
+    static boolean reaches(List<Long> cut, List<Long> other) {
         return IntStream.range(0, cut.size()).allMatch(partition -> cut.get(partition) >= other.get(partition));
     }
 

@@ -8,10 +8,20 @@ public enum PushKind {
     FULL,
     /** Some rows and deletes, which lie over a version. */
     PATCH,
+    /** Several patches as one. Servers make it, so that patches don't pile up. */
+    MERGE,
     /** What a version's stream has come to. Servers make it, so that the log can be trimmed. */
     CHECKPOINT;
 
     public static PushKind of(PushOrBuilder push) {
+        if (push.getMergesCount() > 0) {
+            return MERGE;
+        }
         return push.hasCheckpointOf() ? CHECKPOINT : push.getPatch() ? PATCH : FULL;
+    }
+
+    /** Whether it is a user's. The servers' own change no answer. */
+    public boolean makesVersion() {
+        return this == FULL || this == PATCH;
     }
 }

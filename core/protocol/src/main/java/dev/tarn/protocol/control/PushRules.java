@@ -34,6 +34,10 @@ final class PushRules {
             return;
         }
         DatasetRules.checkNewId(state, begin.getPushId());
+        if (begin.getMergesCount() > 0) {
+            Checkpoints.beginMerge(dataset, offset, begin);
+            return;
+        }
         if (!begin.getRun().isEmpty()) {
             JobRuns.begin(state, dataset, offset, begin.getRun());
         }
@@ -73,7 +77,9 @@ final class PushRules {
             throw Rejections.invalid("The push's cut doesn't cover the dataset's partitions");
         }
         // Data that is no older than the current version's reflects all that lies below that version's cut.
-        List<Long> cut = VersionRules.highest(begin.getCutList(), before.getCutList());
+        List<Long> cut = VersionRules.highest(
+                begin.hasCheckpointOf() ? Checkpoints.behindPatches(dataset, begin.getCutList()) : begin.getCutList(),
+                before.getCutList());
         Push.Builder push =
                 Push.newBuilder().setLabel(begin.getPatch() || begin.hasCheckpointOf() ? before.getLabel() : label);
         if (begin.hasCheckpointOf()) {
@@ -86,7 +92,9 @@ final class PushRules {
             if (States.inFormat(state, 4) && !cut.equals(begin.getCutList())) {
                 checkRaise(begin, before);
             }
-            abortCheckpoint(dataset, "A push began");
+            if (!begin.getPatch() || Checkpoints.passes(dataset, cut, asOfMs)) {
+                abortCheckpoint(dataset, "A push began");
+            }
             push.setPatch(begin.getPatch()).setOverStream(States.upgraded(state) && dataset.getStreamed());
         }
         if (States.upgraded(state)) {
@@ -146,9 +154,9 @@ final class PushRules {
         }
     }
 
-    /** A checkpoint runs alone, and gives way to all else, so that it can't undo a push or a rollback. */
+    /** A checkpoint gives way, so that it can't undo a push or a rollback. */
     private static void checkCheckpoint(Dataset.Builder dataset, Version source, long version) {
-        if (source.getNumber() != version || dataset.getPushesList().stream().anyMatch(States::running)) {
+        if (source.getNumber() != version || !Checkpoints.mayBegin(dataset)) {
             throw checkpointOutdated();
         }
     }
@@ -159,7 +167,7 @@ final class PushRules {
 
     static void abortCheckpoint(Dataset.Builder dataset, String reason) {
         dataset.getPushesList().stream()
-                .filter(push -> push.hasCheckpointOf() && States.running(push))
+                .filter(push -> (push.hasCheckpointOf() || push.getMergesCount() > 0) && States.running(push))
                 .findFirst()
                 .ifPresent(push -> markAborted(
                         dataset,

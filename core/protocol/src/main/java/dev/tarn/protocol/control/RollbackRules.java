@@ -34,7 +34,7 @@ final class RollbackRules {
                     + dataset.getCanary().getNumber() + " of " + name(dataset) + ". End that first, with `tarn abort`");
         }
 
-        // First, since checkpoints keep changing the number, and trying again would not help.
+        // First, since trying again would not help.
         Version target = upgraded && command.hasRollBackTo()
                 ? kept(dataset, command.getRollBackTo())
                 : previous(dataset, current).orElseThrow(() -> noEarlierBase(dataset, current));
@@ -66,6 +66,7 @@ final class RollbackRules {
      */
     static void renewAfterLoss(Dataset.Builder dataset, long offset) {
         PushRules.abortCheckpoint(dataset, "A loss of the log was accepted");
+        Checkpoints.revert(dataset);
         long beneath = pushBeneath(dataset, States.currentVersion(dataset));
         retireCheckpointsOfOthers(dataset, beneath);
         List<Version> alike = dataset.getVersionsList().stream()
@@ -189,8 +190,9 @@ final class RollbackRules {
                     + " followed one that is no longer kept. Choose one of `tarn versions` with --to, or push again");
         }
         if (push(dataset, current).hasCheckpointOf()) {
-            return Rejections.conflict(version
-                    + " is a checkpoint of its stream, and no earlier push is kept. Push again to change the data");
+            return Rejections.conflict(
+                    version
+                            + " has only a checkpoint of its stream, and no earlier push is kept. Push again to change the data");
         }
         if (push(dataset, current).getRepeats() != 0 && !current.getRollback()) {
             return Rejections.conflict(

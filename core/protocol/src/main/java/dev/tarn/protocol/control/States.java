@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Questions about a control state. */
 public final class States {
@@ -267,6 +268,13 @@ public final class States {
                 .orElse(true);
     }
 
+    /** The kept versions, each after its former layers if it has those. */
+    public static List<Version> withFormer(DatasetOrBuilder dataset) {
+        return dataset.getVersionsList().stream()
+                .flatMap(version -> version.hasFormer() ? Stream.of(version.getFormer(), version) : Stream.of(version))
+                .toList();
+    }
+
     /** The kept version of that number. */
     public static Optional<Version> version(DatasetOrBuilder dataset, long number) {
         return dataset.getVersionsList().stream()
@@ -314,7 +322,7 @@ public final class States {
      */
     public static List<Push> neededPushes(DatasetOrBuilder dataset) {
         Set<Long> ids = new HashSet<>();
-        for (Version version : dataset.getVersionsList()) {
+        for (Version version : withFormer(dataset)) {
             ids.add(version.getPushId());
             ids.addAll(version.getPatchesList());
         }

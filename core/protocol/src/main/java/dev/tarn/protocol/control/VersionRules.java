@@ -54,11 +54,8 @@ public final class VersionRules {
         }
         Groups.together(state, named, asked)
                 .forEach((name, push) -> change(state, offset, name, dataset -> {
-                    if (push.hasCheckpointOf()
-                            && push.getCheckpointOf()
-                                    != States.currentVersion(dataset).getNumber()
-                            && States.inFormat(state, 4)) {
-                        rebaseEarlier(dataset, push);
+                    if ((push.hasOver() || push.getMergesCount() > 0) && States.inFormat(state, 4)) {
+                        Checkpoints.activate(state, dataset, push);
                     } else {
                         serve(state, dataset, offset, push);
                     }
@@ -73,20 +70,6 @@ public final class VersionRules {
         rule.accept(dataset);
         TopicRules.noteForgotten(state, dataset);
         state.putDatasets(name, stamped(state, dataset, offset).build());
-    }
-
-    private static void rebaseEarlier(Dataset.Builder dataset, Push checkpoint) {
-        Optional<Version> kept = States.version(dataset, checkpoint.getCheckpointOf());
-        if (kept.isEmpty()) {
-            PushRules.abortCheckpoint(dataset, "Its version was retired");
-            return;
-        }
-        KeptVersions.rebase(dataset, kept.get(), checkpoint);
-        PushRules.replace(
-                dataset,
-                checkpoint.toBuilder()
-                        .setStage(Push.Stage.ACTIVATED)
-                        .setVersion(kept.get().getNumber()));
     }
 
     private static void serve(ClusterState.Builder state, Dataset.Builder dataset, long offset, Push sealed) {
@@ -133,7 +116,7 @@ public final class VersionRules {
     private static Version.Builder versionOf(ClusterState.Builder state, Dataset.Builder dataset, Push push) {
         Version current = States.currentVersion(dataset);
         Version.Builder version = Patches.prospect(dataset, push).toBuilder();
-        if (push.getRepeats() != 0 || (push.hasCheckpointOf() && States.inFormat(state, 4))) {
+        if (push.getRepeats() != 0) {
             RollbackRules.previous(dataset, current)
                     .ifPresent(before -> version.setPreviousPush(KeptVersions.identity(before)));
             return version;
@@ -151,9 +134,7 @@ public final class VersionRules {
     private static Version placed(Dataset.Builder dataset, Push push, Version version) {
         Version current = States.currentVersion(dataset);
         boolean grouped = !dataset.getGroup().isEmpty();
-        long first = push.hasCheckpointOf()
-                ? current.getFirstNumber()
-                : grouped || version.getPatchesCount() > 0 ? version.getNumber() : 0;
+        long first = grouped || version.getPatchesCount() > 0 ? version.getNumber() : 0;
         long group = PushKind.of(push) != PushKind.FULL ? current.getGroupNumber() : grouped ? version.getNumber() : 0;
         return version.toBuilder().setFirstNumber(first).setGroupNumber(group).build();
     }
@@ -169,7 +150,8 @@ public final class VersionRules {
     static void abortOvertaken(ClusterState.Builder state, Dataset.Builder dataset, Version served) {
         List<Long> ids = dataset.getPushesList().stream().map(Push::getId).toList();
         for (Push push : List.copyOf(dataset.getPushesList())) {
-            if (!States.running(push)) {
+            if (!States.running(push)
+                    || (States.inFormat(state, 4) && !PushKind.of(push).makesVersion())) {
                 continue;
             }
             Version version = Patches.floor(dataset, served, push.getPatch());
@@ -206,7 +188,8 @@ public final class VersionRules {
 
     /** Makes a kept version current again, as the successor of the newest. It then has only its new number. */
     static Version restore(Dataset.Builder dataset, long offset, Version kept, Version newest) {
-        Version restored = numbered(kept.toBuilder().setRollback(true).clearReplacedHeartbeats(), offset, newest);
+        Version restored =
+                numbered(kept.toBuilder().setRollback(true).clearFormer().clearReplacedHeartbeats(), offset, newest);
         dataset.removeVersions(dataset.getVersionsList().indexOf(kept));
         dataset.addVersions(restored);
         return restored;
@@ -250,7 +233,7 @@ public final class VersionRules {
         dataset.clearPushes().addAllPushes(pushes);
 
         List<List<Long>> cuts = new ArrayList<>();
-        for (Version version : dataset.getVersionsList()) {
+        for (Version version : States.withFormer(dataset)) {
             cuts.add(States.push(dataset, version.getPushId())
                     .map(VersionRules::neededFrom)
                     .orElse(version.getCutList()));

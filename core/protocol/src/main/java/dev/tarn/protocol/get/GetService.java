@@ -13,10 +13,6 @@ public interface GetService {
 
     /** Takes one reply or one failure, from any thread. */
     interface Exchange {
-        /** Whether the caller is an embedded reader, and so of this release. */
-        default boolean isInProcess() {
-            return false;
-        }
 
         /**
          * A buffer with room for this many bytes after its writer index. Reply with it, or release it. Throws OVERLOADED

@@ -69,11 +69,11 @@ public final class ReplyCodec {
         out.writeInt(region.length).writeBytes(region);
     }
 
-    /** The answer that stands for the next entry, whose header has the given size. */
-    public static void writeEntryHead(ByteBuf out, int entryBytes, int headerBytes) {
+    /** The answer that stands for the next entry, whose header has the given size. The position is for one of a base. */
+    public static void writeEntryHead(ByteBuf out, int entryBytes, int headerBytes, long position) {
         // Arithmetic, since a branch on it would be guessed wrong for every other key.
         int inStream = (EntryLayout.BASE.headerBytes() - headerBytes) >>> 31;
-        out.writeInt(entryBytes << LENGTH_SHIFT | (BASE_ENTRY + inStream));
+        writeHead(out, entryBytes << LENGTH_SHIFT | (BASE_ENTRY + inStream), position & (inStream - 1));
     }
 
     public static void writeUnchanged(ByteBuf out) {
@@ -83,7 +83,10 @@ public final class ReplyCodec {
     /** The caller writes the value next. */
     @SuppressWarnings("EnumOrdinal")
     public static void writeAnswerHead(ByteBuf out, Outcome outcome, long position, int valueLength) {
-        int head = valueLength << LENGTH_SHIFT | outcome.ordinal();
+        writeHead(out, valueLength << LENGTH_SHIFT | outcome.ordinal(), position);
+    }
+
+    private static void writeHead(ByteBuf out, int head, long position) {
         if (position == 0) {
             out.writeInt(head);
         } else {

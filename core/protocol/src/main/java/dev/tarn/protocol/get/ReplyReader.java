@@ -56,6 +56,9 @@ final class ReplyReader {
             int code = head & (HAS_POSITION - 1);
             if (code == BASE_ENTRY || code == STREAM_ENTRY) {
                 readEntry(key, head >>> LENGTH_SHIFT, code == STREAM_ENTRY);
+                if ((head & HAS_POSITION) != 0) {
+                    positions[key] = in.getLong();
+                }
             } else if (code == UNCHANGED) {
                 readUnchanged(key);
             } else {

@@ -506,16 +506,16 @@ class ControlFoldTest {
             run(push == 102 ? begin(push, push, push) : patch(push));
             finish(push);
         }
-        assertThatThrownBy(() -> run(patch(200))).hasMessageContaining("Push all rows");
+        assertThatThrownBy(() -> run(patch(500))).hasMessageContaining("Push all rows");
         assertThat(dataset().getVersionsList())
                 .extracting(Version::getPatchesCount)
-                .containsExactly(0, 30, 31, 32);
+                .containsExactly(0, 254, 255, 256);
         assertThat(dataset().getTrim(0)).isEqualTo(101);
-        run(begin(201, 120, 120));
-        finish(201);
-        assertThat(current().getPatchesList()).hasSize(14).startsWith(121L);
-        run(begin(202, 300, 300));
-        finish(202);
+        run(begin(501, 344, 344));
+        finish(501);
+        assertThat(current().getPatchesList()).hasSize(14).startsWith(345L);
+        run(begin(502, 600, 600));
+        finish(502);
         assertThat(current().getPatchesList()).isEmpty();
         assertThat(States.neededPushes(dataset())).hasSize(16);
     }
@@ -546,7 +546,7 @@ class ControlFoldTest {
                 Command.newBuilder().setDataset("group").addMembers("people").addMembers("other");
         run(group.setCreateGroup(NOTHING));
         for (String name : List.of("other", "people")) {
-            long push = 20 + current().getNumber();
+            long push = name.equals("other") ? 20 : 21;
             run(checkpoint(push, current().getNumber()).setDataset(name).clearDatasetId());
             Command.Builder seal = seal(push, 1000).setDataset(name).clearDatasetId();
             seal.getSealPushBuilder().addAllMinPosition(List.of(90L, 90L));
@@ -557,7 +557,7 @@ class ControlFoldTest {
                     Decision.newBuilder()
                             .setActivate(Activate.newBuilder().setDataset(name).setPushId(push))));
         }
-        assertThatThrownBy(() -> run(group.setRollBackFrom(4))).hasMessageContaining("no earlier push");
+        assertThatThrownBy(() -> run(group.setRollBackFrom(2))).hasMessageContaining("no earlier push");
     }
 
     private void startInNewestFormat() {

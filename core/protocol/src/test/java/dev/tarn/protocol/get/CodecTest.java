@@ -104,7 +104,7 @@ class CodecTest {
     private static GetReply readStored(byte[] entry, EntryLayout layout, byte[] key) {
         ByteBuf out = Unpooled.buffer();
         ReplyCodec.writeHeader(out, 4, 0, 1, entry.length);
-        ReplyCodec.writeEntryHead(out.writeBytes(entry), entry.length, layout.headerBytes());
+        ReplyCodec.writeEntryHead(out.writeBytes(entry), entry.length, layout.headerBytes(), 0);
         return ReplyCodec.read(out, get(key));
     }
 

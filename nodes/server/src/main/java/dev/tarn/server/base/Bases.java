@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** A replica's bases: one for each push that its dataset needs. */
 public final class Bases {
@@ -85,7 +86,7 @@ public final class Bases {
         dataset.getPushesList().stream()
                 .filter(States::running)
                 .forEach(push -> layers.putAll(layersOf(Patches.prospect(dataset, push))));
-        dataset.getVersionsList().reversed().forEach(version -> layers.putAll(layersOf(version)));
+        States.withFormer(dataset).reversed().forEach(version -> layers.putAll(layersOf(version)));
         ImmutableMap.Builder<Long, Beneath> wanted = ImmutableMap.builder();
         layers.forEach((id, whole) -> whole.ifPresent(beneath -> wanted.put(id, beneath)));
         return new HostedDeltas.Goal(wanted.buildOrThrow(), Set.copyOf(layers.keySet()));
@@ -123,6 +124,12 @@ public final class Bases {
         return deltas.ready(sealId(version.getPushId()))
                 .filter(_ -> patches.size() == version.getPatchesCount())
                 .map(layers -> layers.under(patches));
+    }
+
+    private Optional<Layers> ready(Push push, HostedDeltas deltas) {
+        return push.getMergesCount() > 0 && States.running(push)
+                ? ready(Patches.prospect(replica.dataset(), push), deltas)
+                : deltas.ready(States.sealId(push)).filter(_ -> hasOtherLayers(push, deltas));
     }
 
     /** Whether the other layers are ready that the push is served with, or would be. */
@@ -170,6 +177,7 @@ public final class Bases {
     public List<HeldVersion> heldVersions(HostedDeltas deltas) {
         int partition = replica.id().partition();
         return States.readableVersions(replica.dataset()).stream()
+                .flatMap(version -> version.hasFormer() ? Stream.of(version, version.getFormer()) : Stream.of(version))
                 .flatMap(version -> ready(version, deltas)
                         .map(layers -> new HeldVersion(version.getNumber(), layers, version.getMinPosition(partition)))
                         .stream())
@@ -183,8 +191,7 @@ public final class Bases {
                 .map(HostedBase::push)
                 .filter(push -> !(replica.halted() && States.running(push)))
                 .filter(push -> replica.hostedStream()
-                        .filter(stream -> hasOtherLayers(push, stream.deltas))
-                        .flatMap(stream -> stream.deltas.ready(States.sealId(push)))
+                        .flatMap(stream -> ready(push, stream.deltas))
                         .isPresent())
                 .filter(push -> replica.canAnswer(
                         push.getCut(partition), States.minPosition(push).get(partition)))

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replica must have passed that position to serve it. It blocks, and is for one thread at a time.
  */
-public final class CheckpointRows implements AutoCloseable {
+public final class CheckpointRows implements LayerRows {
     private static final int PIECE_BYTES = Limits.VALUE_BYTES / 2;
 
     private final Layers snapshot;
@@ -61,11 +61,12 @@ public final class CheckpointRows implements AutoCloseable {
         keys = new StreamedKeys(snapshot, reader, sizes.bulkChunk());
     }
 
+    @Override
     public long position() {
         return snapshot.stream().state().position();
     }
 
-    /** Does a bounded piece of the work, which gives at most one key and value. False if all was done. */
+    @Override
     public boolean step(BiConsumer<byte[], byte[]> output) {
         if (!parts.isEmpty()) {
             PendingPart part = parts.remove();
@@ -80,12 +81,12 @@ public final class CheckpointRows implements AutoCloseable {
         return true;
     }
 
-    /** Whether the next step reads a chunk, which takes much longer than the others. */
+    @Override
     public boolean readsNext() {
         return parts.isEmpty() && entries.isEmpty();
     }
 
-    /** How many more keys there are with the checkpoint than without. A version's count leaves its patches out. */
+    @Override
     public long addedKeys() {
         return addedKeys;
     }

@@ -94,7 +94,9 @@ final class DeltaDraft {
                 && !write.getLabel().equals(layers.beneath().label())) {
             return;
         }
-        if (write.hasEventMs() && write.getEventMs() < layers.beneath().eventsFromMs()) {
+        if (write.hasEventMs()
+                && write.getEventMs() < layers.beneath().eventsFromMs()
+                && write.getEventMs() < reader.eventsFromMs(entry.key())) {
             return;
         }
         if (write.hasRestoredBy() && write.getRestoredBy() != layers.beneath().pushId()) {

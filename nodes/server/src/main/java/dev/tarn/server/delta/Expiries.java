@@ -61,6 +61,11 @@ public final class Expiries {
         return List.copyOf(expired);
     }
 
+    /** It has yet to read the stream from here on. */
+    public long position() {
+        return position;
+    }
+
     /** Moves past those. */
     public void drop() {
         expired.clear();

@@ -3,6 +3,7 @@ package dev.tarn.server.delta;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.Part;
@@ -85,6 +86,15 @@ public final class RowReader {
             lastKey = key;
         }
         return lastOwner;
+    }
+
+    /** An add or an append of an earlier event is in the key's pushed row already. */
+    long eventsFromMs(byte[] key) {
+        Layers layers = owner(key);
+        byte[] note = layers.beneath().patch()
+                ? stored(layers, MergedPatches.noteKey(layers.beneath().pushId(), key))
+                : null;
+        return note == null ? layers.beneath().eventsFromMs() : Longs.fromByteArray(note);
     }
 
     /** For a reader of one patch alone. */

@@ -63,6 +63,7 @@ final class BatchRead {
     private int end;
     private int replyBytes;
     private String label = "";
+    private boolean checkpointed;
     private long controlFreshAsOfMs;
     private long streamFreshAsOfMs;
     /** Of the control state, and of the replicas that lack what the request asks for. */
@@ -101,7 +102,7 @@ final class BatchRead {
     }
 
     private boolean isFromLastRelease() {
-        return request.priority() == Priority.NONE && !exchange().isInProcess();
+        return request.priority() == Priority.NONE;
     }
 
     /** Throws if the read is shed. */
@@ -145,6 +146,7 @@ final class BatchRead {
         }
         end = lookups.count();
         label = partitions.label();
+        checkpointed = partitions.anyCheckpointed();
     }
 
     private int admitKey(int key, long nowMs) {
@@ -253,7 +255,11 @@ final class BatchRead {
         try {
             int start = out.writerIndex();
             out.writerIndex(start + ReplyCodec.HEADER_BYTES);
-            boolean asStored = request.asStored() && view == null && valueBytes <= MAX_STORED_BYTES;
+            // Release 0.3.0 takes no position with an entry.
+            boolean asStored = request.asStored()
+                    && !(checkpointed && isFromLastRelease())
+                    && view == null
+                    && valueBytes <= MAX_STORED_BYTES;
             int storedBytes = asStored ? copyEntries(out, valueBytes) : 0;
             writeAnswers(out, view, storedBytes);
             ReplyCodec.writeTrailer(
@@ -305,7 +311,11 @@ final class BatchRead {
             } else if (lookups.isUnchanged(slot)) {
                 ReplyCodec.writeUnchanged(out);
             } else if (storedBytes > 0 && copier.copiedBytes(slot) > 0) {
-                ReplyCodec.writeEntryHead(out, copier.copiedBytes(slot), copier.headerBytes(slot));
+                ReplyCodec.writeEntryHead(
+                        out,
+                        copier.copiedBytes(slot),
+                        copier.headerBytes(slot),
+                        checkpointed ? requireNonNull(replicas[key]).version().answersFrom() : 0);
             } else {
                 checked.write(slot, requireNonNull(replicas[key]));
             }

@@ -32,6 +32,7 @@ final class CheckedAnswers {
     private long valueBytes;
     private long examinedBytes;
     private boolean hasAbsent;
+    private long lowestPosition;
 
     /** @param storedBytes what the reply holds already */
     CheckedAnswers(
@@ -46,6 +47,7 @@ final class CheckedAnswers {
 
     /** @param lookup the key's number among the look-ups */
     void write(int lookup, Held held) {
+        lowestPosition = held.version().answersFrom();
         byte[] viewed = view == null ? null : view.ofExcerpt(lookup);
         if (view != null && viewed != null) {
             examine(view.excerptBytes());
@@ -158,7 +160,7 @@ final class CheckedAnswers {
     private void writeFound(long position, byte[] bytes, int start, int length) {
         valueBytes += length;
         Limits.check("The size in bytes of a batch-get's values", valueBytes, Limits.REQUEST_BYTES);
-        ReplyCodec.writeAnswerHead(out, Outcome.FOUND, position, length);
+        ReplyCodec.writeAnswerHead(out, Outcome.FOUND, Math.max(position, lowestPosition), length);
         out.writeBytes(bytes, start, length);
     }
 
@@ -168,7 +170,7 @@ final class CheckedAnswers {
 
     private void writeAbsent(long position) {
         hasAbsent = true;
-        ReplyCodec.writeAnswerHead(out, Outcome.ABSENT, position, 0);
+        ReplyCodec.writeAnswerHead(out, Outcome.ABSENT, Math.max(position, lowestPosition), 0);
     }
 
     private void refuseAsDamaged(Held held, @Nullable Base base) {

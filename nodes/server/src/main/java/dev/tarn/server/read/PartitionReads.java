@@ -67,6 +67,15 @@ final class PartitionReads {
         return false;
     }
 
+    boolean anyCheckpointed() {
+        for (int i = 0; i < held.size(); i++) {
+            if (held.get(i).version.answersFrom() > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Of the version that is read. Empty if it has none, or no replica has been found. */
     String label() {
         return held.isEmpty() ? "" : held.getFirst().version.label();

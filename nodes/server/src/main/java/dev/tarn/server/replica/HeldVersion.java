@@ -53,6 +53,11 @@ public final class HeldVersion {
         return minPosition;
     }
 
+    /** The lowest position that an answer may name. A checkpoint shows writes without their offsets, which other replicas of the version may lack. */
+    public long answersFrom() {
+        return layers.beneath().checkpoint() == null ? 0 : minPosition;
+    }
+
     /** Where the keys that no patch names are looked up. All reads share it. Ask after noting the stream's position. */
     public Source source() {
         Source known = source;

@@ -61,11 +61,13 @@ public final class Replica {
         return Arrays.stream(versions).anyMatch(version -> version.source().isCold());
     }
 
-    /** Null unless the version is kept and its base is whole here. */
+    /** Null unless the version is kept and its base is whole here. Its former layers stand in until the stream has reached the new ones. */
     public @Nullable HeldVersion version(long number) {
-        for (HeldVersion version : versions) {
-            if (version.number() == number) {
-                return version;
+        HeldVersion[] held = versions;
+        for (int i = 0; i < held.length; i++) {
+            if (held[i].number() == number) {
+                boolean hasFormer = i + 1 < held.length && held[i + 1].number() == number;
+                return hasFormer && stream.state().position() < held[i].minPosition() ? held[i + 1] : held[i];
             }
         }
         return null;

@@ -8,11 +8,14 @@ import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockBuilder;
+import dev.tarn.protocol.control.Checkpoints;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.LiveSteps;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.base.HostedBase;
-import dev.tarn.server.delta.CheckpointRows;
+import dev.tarn.server.delta.LayerRows;
 import dev.tarn.server.delta.Layers;
+import dev.tarn.server.delta.MergedPatches;
 import dev.tarn.server.feed.StreamWriter;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.replica.HeldVersion;
@@ -24,7 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one partition's {@link CheckpointRows} to a checkpoint's batch log, a step at a time under the budget. */
+/** Writes one partition's checkpoint or merge to its batch log, a step at a time under the budget. */
 public final class CheckpointWriter {
     private static final long PATIENCE_MS = 60_000;
 
@@ -40,7 +43,7 @@ public final class CheckpointWriter {
     private final HeldVersion source;
     private final BlockBuilder builder;
     private final CompletableFuture<CheckpointPart> result = new CompletableFuture<>();
-    private volatile @Nullable CheckpointRows rows;
+    private volatile @Nullable LayerRows rows;
     private volatile long snapshotPosition;
     private long endOffset;
 
@@ -62,7 +65,10 @@ public final class CheckpointWriter {
         batchLog = BatchPartition.of(replica, push.getId());
         // A server of release 0.2.0 would misplace the parts of these deltas in the next checkpoint.
         States.requireFormat(replica.host().state().get(), 3, "A checkpoint");
-        HeldVersion held = push.hasOver() ? replica.view().version(push.getCheckpointOf()) : null;
+        HeldVersion held = Checkpoints.source(replica.dataset(), push)
+                .map(version -> replica.view().version(version.getNumber()))
+                .filter(version -> patchesOf(version).size() == push.getCoversCount() + push.getMergesCount())
+                .orElse(null);
         if (held == null || !replica.view().serving() || replica.position() < Math.max(cut(), held.minPosition())) {
             throw new TarnException(ErrorCode.UNAVAILABLE, replica + " is not ready to write that checkpoint");
         }
@@ -126,7 +132,7 @@ public final class CheckpointWriter {
     }
 
     private void cleanUp() {
-        CheckpointRows opened = rows;
+        LayerRows opened = rows;
         if (opened != null) {
             CompletableFuture.runAsync(opened::close, resources.slowWork());
         }
@@ -144,9 +150,15 @@ public final class CheckpointWriter {
     }
 
     private Step nextBlocks() {
-        CheckpointRows from = rows;
+        LayerRows from = rows;
         if (from == null) {
-            from = LiveSteps.call(() -> writer.checkpoint(covered(), push.getId(), cut(), resources.sizes()));
+            from = push.getMergesCount() > 0
+                    ? new MergedPatches(
+                            covered(),
+                            DatasetCodec.of(replica.dataset()),
+                            push.getId(),
+                            resources.sizes().bulkChunk())
+                    : LiveSteps.call(() -> writer.checkpoint(covered(), push.getId(), cut(), resources.sizes()));
             snapshotPosition = from.position();
             rows = from;
         }
@@ -173,11 +185,15 @@ public final class CheckpointWriter {
 
     /** The version without the patches that go on reading the stream from their own cuts. */
     private Layers covered() {
-        return source.layers()
-                .under(source.layers().patches().stream()
-                        .filter(patch ->
-                                push.getCoversList().contains(patch.beneath().pushId()))
-                        .toList());
+        return source.layers().under(patchesOf(source));
+    }
+
+    /** A version's former layers may lack some. */
+    private List<Layers> patchesOf(HeldVersion version) {
+        List<Long> ids = push.getMergesCount() > 0 ? push.getMergesList() : push.getCoversList();
+        return version.layers().patches().stream()
+                .filter(patch -> ids.contains(patch.beneath().pushId()))
+                .toList();
     }
 
     private long cut() {

@@ -1,0 +1,69 @@
+package dev.tarn.server.delta;
+
+import com.google.common.primitives.Longs;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.store.Checkpoint;
+import dev.tarn.store.Lookup.ColdPagePolicy;
+import java.util.function.BiConsumer;
+
+/**
+ * The rows and deletes of several patches, as one. A checkpoint has given them one cut, but each still has events up to a time of
+ * its own. So a row whose time is not the latest gets a <em>note</em> of it, under a key that no read finds.
+ */
+public final class MergedPatches implements LayerRows {
+    private final long pushId;
+    private final int stepBytes;
+    private final boolean takesEvents;
+    private final long latestEventsFromMs;
+    private final RowReader reader;
+    private final PatchRows rows;
+
+    public MergedPatches(Layers merged, DatasetCodec codec, long pushId, int stepBytes) {
+        this.pushId = pushId;
+        this.stepBytes = stepBytes;
+        takesEvents = !codec.isBytes();
+        latestEventsFromMs = merged.patches().stream()
+                .mapToLong(patch -> patch.beneath().eventsFromMs())
+                .max()
+                .orElseThrow();
+        reader = new RowReader(merged, codec, ColdPagePolicy.MAP);
+        rows = new PatchRows(merged, reader);
+    }
+
+    static byte[] noteKey(long pushId, byte[] key) {
+        return Checkpoint.partKey(~pushId, key, 0);
+    }
+
+    public static boolean isNote(long pushId, byte[] key) {
+        return Checkpoint.isPartKey(~pushId, key);
+    }
+
+    @Override
+    public boolean step(BiConsumer<byte[], byte[]> output) {
+        return rows.step(stepBytes, (key, stored) -> {
+            output.accept(key, stored);
+            long eventsFromMs = reader.eventsFromMs(key);
+            if (takesEvents && eventsFromMs != latestEventsFromMs) {
+                output.accept(noteKey(pushId, key), Longs.toByteArray(eventsFromMs));
+            }
+        });
+    }
+
+    @Override
+    public long position() {
+        return 0;
+    }
+
+    @Override
+    public boolean readsNext() {
+        return true;
+    }
+
+    @Override
+    public long addedKeys() {
+        return 0;
+    }
+
+    @Override
+    public void close() {}
+}
