@@ -21,7 +21,7 @@ ARROW = "application/vnd.apache.arrow.stream"
 
 _ENCODER = json.JSONEncoder(separators=(",", ":"))
 _ON_THE_DATASET = {"describe": "GET", "define": "PUT", "drop": "DELETE"}
-_METHODS = {**_ON_THE_DATASET, "datasets": "GET", "versions": "GET"}
+_METHODS = {**_ON_THE_DATASET, "datasets": "GET", "versions": "GET", "erasures": "GET"}
 # The member by which a gateway's answer is known, where it isn't "session".
 _SESSIONLESS = {
     "describe": "revision",
@@ -33,6 +33,7 @@ _SESSIONLESS = {
     "activate": "version",
     "abort": "aborted",
     "rollback": "version",
+    "erasures": "purged",
 }
 
 
@@ -72,7 +73,7 @@ class Request:
 
     @property
     def writes(self) -> bool:
-        return self.calls[0].action in ("write", "drop", "activate", "abort", "rollback")
+        return self.calls[0].action in ("write", "erase", "drop", "activate", "abort", "rollback")
 
     def message(self) -> Message:
         first = self.calls[0]
@@ -86,6 +87,8 @@ class Request:
         if first.action == "datasets":
             return "/v1/datasets"
         action = "" if first.action in _ON_THE_DATASET else f"/{first.action}"
+        if first.action == "erasures":
+            action += f"/{first.body['erasure']}"
         if len(self.calls) > 1:
             return "/v1/get"
         return f"/v1/{first.collection}/{quote(first.dataset, safe='')}{action}"
@@ -209,6 +212,18 @@ class Calls(Generic[V]):
             ]
         }
         return Call(self.name, "write", body, lambda reply: None)
+
+    def erase(self, keys: Iterable[Key] = (), *, prefixes: Iterable[Key] = ()) -> Call[int]:
+        """Erases these keys, and all that begin with these `place_by` columns, for good. Returns a number."""
+        body = {
+            "keys": [self.encode_key(key) for key in _listed(keys)],
+            "prefixes": [self.encode_key(prefix) for prefix in _listed(prefixes)],
+        }
+        return Call(self.name, "erase", body, lambda reply: int(reply["erasure"]))
+
+    def erasure(self, number: int) -> Call[Document]:
+        """Whether that erasure's bytes are `purged` from the disks, and otherwise what it is `waiting_for`."""
+        return Call(self.name, "erasures", {"erasure": int(number)}, lambda reply: reply)
 
     def cut(self) -> Call[str]:
         """Where the stream ends now. It is right as a push's as-of only if the job's input has every earlier write."""

@@ -37,13 +37,16 @@ import org.slf4j.LoggerFactory;
  */
 final class ChangeFeed implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(ChangeFeed.class);
-    private static final Set<Kind> WRITES = EnumSet.complementOf(EnumSet.of(Kind.ID));
+    private static final Set<Kind> WRITES = EnumSet.complementOf(EnumSet.of(Kind.ERASURE, Kind.ID));
     private static final int CHUNK_BYTES = 256 << 10;
 
     /** A small update can belong to a large row. */
     private static final int CALL_BYTES = 4 << 20;
 
     private static final long RETRY_MS = 1_000;
+
+    /** A listener scans all rows at a swap, and erasures may come all day. */
+    private static final long ERASURE_SWAPS_APART_MS = 60_000;
 
     private final Follower follower;
     private final ChangeListener listener;
@@ -52,6 +55,12 @@ final class ChangeFeed implements Runnable {
 
     private boolean running;
     private boolean due;
+
+    /** Only an erased key's hash is known, so an erasure is told as a swap. */
+    private volatile boolean erasuresUntold;
+
+    private volatile boolean mayTellErasures = true;
+    private boolean resting;
 
     /** Null until the first swap has been told. */
     private @Nullable Serving told;
@@ -90,6 +99,14 @@ final class ChangeFeed implements Runnable {
 
     private void ended(boolean more) {
         running = false;
+        if (!mayTellErasures && !resting) {
+            resting = true;
+            activity.after(ERASURE_SWAPS_APART_MS, () -> {
+                resting = false;
+                mayTellErasures = true;
+                run();
+            });
+        }
         if (more || due) {
             run();
         }
@@ -99,6 +116,11 @@ final class ChangeFeed implements Runnable {
     private boolean step(Serving serving) {
         if (told == null || !told.hasSameRowsAs(serving) || isBehindTrim(serving)) {
             tellSwap(serving);
+            return true;
+        }
+        if (erasuresUntold && mayTellErasures) {
+            tellSwap(serving);
+            mayTellErasures = false;
             return true;
         }
         boolean more = false;
@@ -133,6 +155,7 @@ final class ChangeFeed implements Runnable {
         positions = now;
         expiries = unexpired;
         told = serving;
+        erasuresUntold = false;
     }
 
     private static Expiries pastExpired(Layers layers, long ttlMs) {
@@ -161,6 +184,9 @@ final class ChangeFeed implements Runnable {
             return true;
         }
         tellKeys(serving, partition, Lists.transform(chunk.entries(WRITES), StreamEntry::key));
+        if (!chunk.entries(Set.of(Kind.ERASURE)).isEmpty()) {
+            erasuresUntold = true;
+        }
         positions[partition] = chunk.to();
         return true;
     }

@@ -9,7 +9,7 @@ import java.util.List;
  */
 public interface ChangeListener {
     /**
-     * Any row may have changed, since the reader now answers from this version. It is also the first call. Rows from
+     * Any row may have changed, since the reader now answers from this version, or keys were erased. It is also the first call. Rows from
      * {@link EmbeddedReader#scan}, followed by the changes after this call, make a whole copy.
      */
     void onSwap(long version);

@@ -242,6 +242,11 @@ public final class Admin {
         return versions(dataset, SERVED_TIMEOUT).rollBack(version);
     }
 
+    /** Erases keys for good. The handle is cheap. */
+    public ErasureAdmin erasures(String dataset) {
+        return new ErasureAdmin(this, commands, dataset);
+    }
+
     /** Activates, aborts and rolls back. Past the timeout, a change fails with OUTCOME_UNKNOWN. */
     public VersionAdmin versions(String dataset, Duration timeout) {
         return new VersionAdmin(this, dataset, timeout, null);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Admin;
 import dev.tarn.client.TarnClient;
+import dev.tarn.log.Ledger;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
@@ -12,6 +13,7 @@ import dev.tarn.proto.Delta;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
+import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
@@ -68,7 +70,7 @@ public final class PushJob {
     private volatile @Nullable PushColumns columns;
     private volatile ExpectedRows expected = ExpectedRows.ANY;
 
-    private PushJob(TarnClient client, Dataset dataset, long pushId) {
+    private PushJob(TarnClient client, Dataset dataset, long pushId, ErasedKeys erased) {
         this.client = client;
         this.admin = client.admin();
         this.dataset = dataset;
@@ -79,7 +81,8 @@ public final class PushJob {
                 KeyPlacement.of(dataset.getSpec()),
                 null,
                 patch,
-                patch && dataset.getSpec().getKeyColumnsCount() > 0);
+                patch && dataset.getSpec().getKeyColumnsCount() > 0,
+                erased);
         long windowBytes = Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
         this.sender = new BlockSender(client.log(), target.topic(), windowBytes);
         this.restored = new RestoredWriter(
@@ -121,12 +124,19 @@ public final class PushJob {
                                         .setPatch(options.patch())
                                         .setLabel(options.label())
                                         .setRun(options.run())
+                                        .setOmitsThrough(0)
                                         .build()))
-                .thenApply(begun -> {
-                    PushJob job = new PushJob(client, begun, pushId);
-                    job.keepAlive();
-                    return job;
-                });
+                .thenCompose(begun -> start(client, begun, pushId));
+    }
+
+    private static CompletableFuture<PushJob> start(TarnClient client, Dataset begun, long pushId) {
+        long omitsThrough =
+                States.push(begun, pushId).map(Push::getOmitsThrough).orElse(0L);
+        return Ledger.of(client.log(), begun).keys(omitsThrough).thenApply(erased -> {
+            PushJob job = new PushJob(client, begun, pushId, erased);
+            job.keepAlive();
+            return job;
+        });
     }
 
     /**
@@ -140,7 +150,7 @@ public final class PushJob {
                         .thenApply(served ->
                                 new PushResult(done.getPushId(), done.getVersion(), done.getKeys(), done.getBytes())))
                 .or(() -> JobRuns.sealed(dataset, run)
-                        .map(push -> new PushJob(client, dataset, push.getId()).awaitDone()));
+                        .map(push -> new PushJob(client, dataset, push.getId(), ErasedKeys.NONE).awaitDone()));
     }
 
     /** The dataset as it was when the push began. */
@@ -177,7 +187,10 @@ public final class PushJob {
                         target.datasetId(),
                         target.pushId(),
                         target.placement(),
-                        coding.dictionary().orElseThrow()));
+                        coding.dictionary().orElseThrow(),
+                        false,
+                        false,
+                        target.erased()));
     }
 
     /** Starts an attempt at a task in this process, which buffers up to about {@code bufferBytes}. */
@@ -234,12 +247,17 @@ public final class PushJob {
     /** Throws if the seal would be refused for its key count. Call it before registering schemas, which keep their ids for good. */
     public void checkKeyCount(Collection<TaskResult> results, Option... options) {
         Manifest manifest = TaskResult.manifest(target, results);
-        expected.check(States.keys(manifest));
-        if (!List.of(options).contains(Option.CONFIRM)) {
+        expected.check(States.keys(manifest) + TaskResult.erasedRows(results));
+        if (!isConfirmed(results, options)) {
             States.checkKeyCount(
                     States.requireDataset(admin.state(), name(), target.datasetId()), target.patch(), manifest);
             TarnClient.await(checkStreamedKeys(manifest));
         }
+    }
+
+    /** A patch is only ever refused for being empty, which is no mistake if its keys are erased. */
+    private boolean isConfirmed(Collection<TaskResult> results, Option... options) {
+        return List.of(options).contains(Option.CONFIRM) || (target.patch() && TaskResult.erasedRows(results) > 0);
     }
 
     /** The fold knows the size of a pushed version, but not that of one that was only streamed. */
@@ -263,9 +281,10 @@ public final class PushJob {
                 .setPushId(target.pushId())
                 .setManifest(checked == null ? manifest : checked.describe(manifest))
                 .setHold(List.of(options).contains(Option.HOLD))
-                .setConfirmed(List.of(options).contains(Option.CONFIRM))
+                .setConfirmed(isConfirmed(results, options))
                 .build();
-        CompletableFuture<Void> counted = CompletableFuture.completedFuture(States.keys(manifest))
+        CompletableFuture<Void> counted = CompletableFuture.completedFuture(
+                        States.keys(manifest) + TaskResult.erasedRows(results))
                 .thenAccept(expected::check)
                 .thenCompose(unused -> seal.getConfirmed()
                         ? CompletableFuture.completedFuture(null)

@@ -2,6 +2,7 @@ package dev.tarn.push;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.log.Topic;
+import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.batch.Coding;
 import java.io.Serializable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dictionary set if the push is compressed
  * @param takesDeletes whether it is a patch of records. No opaque value could stand for a delete
+ * @param erased the keys that the push leaves out
  */
 public record PushTarget(
         long datasetId,
@@ -19,10 +21,11 @@ public record PushTarget(
         KeyPlacement placement,
         @Nullable ByteString dictionary,
         boolean patch,
-        boolean takesDeletes)
+        boolean takesDeletes,
+        ErasedKeys erased)
         implements Serializable {
     public PushTarget(long datasetId, long pushId, KeyPlacement placement, @Nullable ByteString dictionary) {
-        this(datasetId, pushId, placement, dictionary, false, false);
+        this(datasetId, pushId, placement, dictionary, false, false, ErasedKeys.NONE);
     }
 
     public PushTarget(long datasetId, long pushId, int partitions) {

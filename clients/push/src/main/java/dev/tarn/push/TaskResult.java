@@ -13,11 +13,16 @@ import java.util.List;
  * What one attempt at a task wrote, all of it saved. It counts only if it is handed to {@link PushJob#seal}.
  *
  * @param rowsChecksum the same for the same rows, in any order and under any dictionary
+ * @param erasedRows how many it left out because their keys are erased
  */
-public record TaskResult(long attempt, boolean compressed, long rowsChecksum, List<Written> partitions)
+public record TaskResult(long attempt, boolean compressed, long rowsChecksum, long erasedRows, List<Written> partitions)
         implements Serializable {
     /** The attempt's blocks in a partition lie below {@code endOffset}. */
     public record Written(int partition, BlockTotals totals, long endOffset) implements Serializable {}
+
+    static long erasedRows(Collection<TaskResult> results) {
+        return results.stream().mapToLong(result -> result.erasedRows).sum();
+    }
 
     static Manifest manifest(PushTarget target, Collection<TaskResult> results) {
         int partitions = target.partitions();

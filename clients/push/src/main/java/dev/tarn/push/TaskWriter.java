@@ -52,6 +52,7 @@ public final class TaskWriter {
     /** Of the rows before compression. A dictionary is trained on a sample, so two runs store the same rows differently. */
     private final LongAdder rawChecksum = new LongAdder();
 
+    private final LongAdder erasedRows = new LongAdder();
     private final AtomicLongArray endOffsets;
     /** Blocks that aren't saved yet, plus one until {@link #finish}. */
     private final AtomicInteger unsaved = new AtomicInteger(1);
@@ -134,6 +135,10 @@ public final class TaskWriter {
         checkState(!finished, "The task is finished");
         if (allSaved.isCompletedExceptionally()) {
             return allSaved.copy();
+        }
+        if (target.erased().contains(placement, key)) {
+            erasedRows.increment();
+            return ROOM;
         }
         int partition = placement.partition(key);
         byte[] stored = target.patch() ? PackedValues.escapeForAnyBase(value) : coding.encode(value);
@@ -235,6 +240,6 @@ public final class TaskWriter {
         long checksum = compressed
                 ? rawChecksum.sum()
                 : written.stream().mapToLong(part -> part.totals().checksum()).sum();
-        return new TaskResult(attempt, compressed, checksum, List.copyOf(written));
+        return new TaskResult(attempt, compressed, checksum, erasedRows.sum(), List.copyOf(written));
     }
 }

@@ -49,7 +49,8 @@ public final class KafkaLayout {
             "max.message.bytes", String.valueOf(MAX_BATCH_BYTES));
 
     private static final String UNKNOWN = "broker ";
-    private static final String NAMES = "(?:control|stream-([0-9a-f]{16})|batch-([0-9a-f]{16})-([0-9a-f]{16}))";
+    private static final String NAMES =
+            "(?:control|stream-([0-9a-f]{16})|batch-([0-9a-f]{16})-([0-9a-f]{16})|ledger-(?<ledger>[0-9a-f]{16}))";
     private static final Pattern ANY_CLUSTERS = Pattern.compile("tarn-.*-" + NAMES);
     private static final Pattern BATCH = Pattern.compile("tarn-.*-batch-[0-9a-f]{16}-[0-9a-f]{16}");
 
@@ -114,6 +115,7 @@ public final class KafkaLayout {
         return prefix
                 + switch (topic.kind()) {
                     case CONTROL -> "control";
+                    case LEDGER -> "ledger-%016x".formatted(topic.datasetId());
                     case STREAM -> "stream-%016x".formatted(topic.datasetId());
                     case BATCH -> "batch-%016x-%016x".formatted(topic.datasetId(), topic.pushId());
                 };
@@ -132,6 +134,9 @@ public final class KafkaLayout {
     private static Optional<Topic> parse(Matcher match) {
         if (!match.matches()) {
             return Optional.empty();
+        }
+        if (match.group("ledger") != null) {
+            return Optional.of(Topic.ledger(Long.parseUnsignedLong(match.group("ledger"), 16)));
         }
         if (match.group(1) != null) {
             return Optional.of(Topic.stream(id(match, 1)));

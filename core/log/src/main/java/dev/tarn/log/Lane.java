@@ -32,7 +32,7 @@ enum Lane {
 
     static Lane of(Topic topic) {
         return switch (topic.kind()) {
-            case CONTROL -> CONTROL;
+            case CONTROL, LEDGER -> CONTROL;
             case STREAM -> LIVE;
             case BATCH -> BULK;
         };

@@ -2,8 +2,10 @@ package dev.tarn.log;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ExpiryLimit;
+import dev.tarn.proto.KeyPrints;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.control.States;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,9 @@ public final class StreamMarks {
 
     /** The control format from which streams record the steps of the log's time. */
     public static final int STEP_FORMAT = 4;
+
+    /** How every record of erasures begins, up to the tag of its prints. */
+    private static final ByteBuffer ERASING = withoutLastByte(erasing(KeyPrints.getDefaultInstance()));
 
     private StreamMarks() {}
 
@@ -75,6 +80,27 @@ public final class StreamMarks {
     /** Whether a record, parsed from these bytes, is a {@link #step}. Log nodes keep users from sending exactly these. */
     public static boolean isTrueStep(StreamRecord record, byte[] bytes) {
         return record.getSkippedMs() > 0 && Arrays.equals(bytes, step(record.getSkippedMs()));
+    }
+
+    /** A record that erases these keys, and expires nothing. */
+    public static byte[] erasing(KeyPrints keys) {
+        return StreamRecord.newBuilder()
+                .setFormat(4)
+                .setExpiry(ExpiryLimit.getDefaultInstance())
+                .setErased(keys)
+                .build()
+                .toByteArray();
+    }
+
+    /** Replicas take erasures only from a record that begins so, and log nodes keep users from sending one without parsing it. */
+    public static boolean isErasing(ByteBuffer record) {
+        int length = ERASING.remaining();
+        return record.remaining() >= length
+                && record.slice(record.position(), length).equals(ERASING);
+    }
+
+    private static ByteBuffer withoutLastByte(byte[] bytes) {
+        return ByteBuffer.wrap(bytes, 0, bytes.length - 1);
     }
 
     private static StreamRecord.Builder mark(Dataset dataset) {

@@ -14,7 +14,9 @@ public record Topic(Kind kind, long datasetId, long pushId, long identity) {
     public enum Kind {
         CONTROL,
         STREAM,
-        BATCH
+        BATCH,
+        /** A dataset's erasures. It has one partition, and is never trimmed or deleted. */
+        LEDGER
     }
 
     public static Topic stream(long datasetId) {
@@ -24,6 +26,10 @@ public record Topic(Kind kind, long datasetId, long pushId, long identity) {
     /** The very topic that was made for the dataset. Append through this. */
     public static Topic stream(Dataset dataset) {
         return stream(dataset.getId()).withIdentity(dataset.getTopicId());
+    }
+
+    public static Topic ledger(long datasetId) {
+        return new Topic(Kind.LEDGER, datasetId, 0, 0);
     }
 
     public static Topic batch(long datasetId, long pushId) {

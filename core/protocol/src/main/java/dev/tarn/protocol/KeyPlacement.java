@@ -43,7 +43,7 @@ public record KeyPlacement(int partitions, int columns) implements Serializable 
     }
 
     /** A composite key's columns are joined by commas, and a backslash escapes the byte after it. */
-    private int prefixLength(byte[] bytes, int offset, int length) {
+    int prefixLength(byte[] bytes, int offset, int length) {
         int left = columns;
         for (int i = 0; left > 0 && i < length; i++) {
             if (bytes[offset + i] == '\\') {

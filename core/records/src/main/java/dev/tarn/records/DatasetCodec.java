@@ -3,6 +3,7 @@ package dev.tarn.records;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class DatasetCodec {
     private DatasetCodec(Definition definition) {
         this.definition = definition;
         schemas = new Schemas(definition.spec, definition.schemas, definition.unshown, definition.newestOnly);
-        keys = new KeyCodec(schemas, definition.spec.getCountsDurations());
+        keys = new KeyCodec(schemas, schemas.keyColumns(), definition.spec.getCountsDurations());
         values = new ValueCodec(schemas);
         updates = new UpdateCodec(schemas);
     }
@@ -91,8 +92,22 @@ public final class DatasetCodec {
         return schemas;
     }
 
+    public KeyPlacement placement() {
+        return KeyPlacement.of(definition.spec);
+    }
+
     public KeyCodec keys() {
         return keys;
+    }
+
+    /** Encodes the columns that place a row, as its key begins with them. */
+    public KeyCodec prefixes() {
+        int columns = definition.spec.getPlacingColumns();
+        if (columns == 0) {
+            throw new Misfit("Dataset " + definition.spec.getName()
+                    + " was created without --place-by, so its keys have no prefix. Give whole keys");
+        }
+        return new KeyCodec(schemas, schemas.keyColumns().subList(0, columns), definition.spec.getCountsDurations());
     }
 
     public ValueCodec values() {

@@ -37,15 +37,18 @@ public final class KeyCodec {
 
     private final List<String> columns;
     private final boolean countsDurations;
+    private final boolean composite;
     /** Found late, so that making a codec parses nothing. */
     private final Supplier<List<Schema.Field>> fields;
 
     /** A column's value, and its type at its source if it has one. */
     private record Given(@Nullable Object value, @Nullable Schema source) {}
 
-    KeyCodec(Schemas schemas, boolean countsDurations) {
+    /** @param columns the key's, or its leading ones for a prefix */
+    KeyCodec(Schemas schemas, List<String> columns, boolean countsDurations) {
         this.countsDurations = countsDurations;
-        columns = schemas.keyColumns();
+        this.columns = columns;
+        composite = schemas.keyColumns().size() > 1;
         fields = Suppliers.memoize(() -> {
             // A dataset without a schema has no rows, so any text will do for a read. See DatasetCodec.requireKeyTypes.
             Schema row = schemas.currentId() == 0
@@ -278,8 +281,8 @@ public final class KeyCodec {
         return number == null ? TextNode.valueOf(part) : LongNode.valueOf(number);
     }
 
-    private static String join(List<String> parts) {
-        return parts.size() == 1
+    private String join(List<String> parts) {
+        return !composite
                 ? parts.get(0)
                 : parts.stream()
                         .map(part -> part.replace("\\", "\\\\").replace(",", "\\,"))

@@ -31,7 +31,7 @@ public final class StreamRecords {
         if (record.hasDeletesUpTo() || !record.getLabelBytes().isEmpty()) {
             return 4;
         }
-        if (record.getSkippedMs() != 0) {
+        if (record.getSkippedMs() != 0 || record.hasErased()) {
             return 4;
         }
         if (record.getIfPresent() || record.hasRestored() || record.getTiesSchemaId() != 0) {
@@ -151,7 +151,7 @@ public final class StreamRecords {
                     codec.requireKeyTypes();
                 }
             }
-            case HEARTBEAT, CHANGE_NOT_SET -> {}
+            case HEARTBEAT, ERASED, CHANGE_NOT_SET -> {}
         }
     }
 

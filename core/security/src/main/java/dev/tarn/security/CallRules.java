@@ -24,6 +24,10 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             case FETCH_BASE -> checkRead(caller, call.getFetchBase().getDatasetId());
             case FETCH_CODING -> checkRead(caller, call.getFetchCoding().getDatasetId());
             case SCAN_ROWS -> check(caller, call.getScanRows());
+            case FIND_LEDGER_END -> checkRead(caller, call.getFindLedgerEnd());
+            case ERASE -> check(caller, Right.ADMIN, call.getErase().getDatasetId());
+            case DESCRIBE_ERASURE ->
+                check(caller, Right.ADMIN, call.getDescribeErasure().getDatasetId());
             case DIGEST -> checkRead(caller, call.getDigest().getDatasetId());
             default -> caller.requireNode();
         }
@@ -82,6 +86,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     RELEASE_PUSH,
                     TRY_PUSH,
                     ABORT_PUSH -> caller.require(Right.WRITE, command.getDataset());
+            case ADVANCE_LEDGER, CARRIED_ERASURES, BEGIN_REWRITE -> caller.requireNode();
             case CREATE_DATASET -> {
                 caller.require(Right.ADMIN, command.getDataset());
                 caller.require(Right.ADMIN, command.getCreateDataset().getSpec().getName());

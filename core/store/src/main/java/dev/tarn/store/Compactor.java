@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ final class Compactor {
         return writtenBytes;
     }
 
-    /** The segments to merge next, or none. Call it holding the table's lock, like the five below. */
+    /** The segments to merge next, or none. Call it holding the table's lock, like the six below. */
     List<Segment> choose(long trim) {
         List<Segment> trimmed = CompactionPolicy.trimmed(table.segments(), trim);
         return trimmed.isEmpty() ? policy.choose(table, this::shortOfRoom) : trimmed;
@@ -44,6 +45,11 @@ final class Compactor {
 
     boolean hasChores() {
         return withoutHints().isPresent() || retired.stream().anyMatch(this::isUnused);
+    }
+
+    boolean keepsEntriesBelow(long offset) {
+        return Stream.concat(table.segments().stream(), retired.stream())
+                .anyMatch(segment -> segment.summary.firstOffset() < offset);
     }
 
     int snapshots() {

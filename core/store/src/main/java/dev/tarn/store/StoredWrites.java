@@ -111,7 +111,8 @@ public final class StoredWrites {
                 whole.setExpiresAtMs(number(entry))
                         .setRow(inline(afterNumber(entry)))
                         .build();
-            case SET, UPDATE, ID, PART -> throw new IllegalArgumentException("Not a key's state: " + entry.kind());
+            case SET, UPDATE, ID, PART, ERASURE ->
+                throw new IllegalArgumentException("Not a key's state: " + entry.kind());
         };
     }
 

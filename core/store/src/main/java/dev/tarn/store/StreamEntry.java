@@ -18,7 +18,9 @@ public record StreamEntry(byte[] key, long offset, Kind kind, byte[] value) {
         /** In a store of deltas. The value is a Delta. */
         DELTA(7, Identity.KEY),
         /** In a store of deltas. The value is {@code number:8}, then the bytes. */
-        PART(8, Identity.QUALIFIED_KEY);
+        PART(8, Identity.QUALIFIED_KEY),
+        /** See {@link StreamErasures}. */
+        ERASURE(12, Identity.QUALIFIED_KEY);
 
         final byte code;
         final Identity identity;

@@ -236,6 +236,15 @@ public final class StreamStore implements AutoCloseable {
         }
     }
 
+    /** Whether its files have an entry below the offset. It waits for a running compaction step. */
+    public boolean keepsEntriesBelow(long offset) {
+        synchronized (compactor) {
+            synchronized (table) {
+                return compactor.keepsEntriesBelow(offset);
+            }
+        }
+    }
+
     /** Whether {@link #compact} has work to do. Cheap. */
     public boolean needsCompaction() {
         synchronized (table) {

@@ -42,6 +42,9 @@ final class StreamTable {
     /** Holds a segment at its id modulo the length. Ids come round only after a million, so a stale one finds nothing. */
     private volatile @Nullable Segment[] byId = new Segment[4];
 
+    /** The kinds of all entries that it has had since it was opened. */
+    private volatile int kindsSeen;
+
     private int lastId;
     private long purgedBelow;
 
@@ -80,6 +83,7 @@ final class StreamTable {
         StreamTable copy = new StreamTable(hasher, index, index.snapshot(position));
         copy.segments = segments;
         copy.byId = byId;
+        copy.kindsSeen = kindsSeen;
         return copy;
     }
 
@@ -190,6 +194,7 @@ final class StreamTable {
     void add(FeedChunk chunk, Segment segment, long position) {
         byte[] bytes = chunk.bytes();
         segment.summary = segment.summary.then(chunk);
+        noteKinds(segment);
         segment.unsavedHints =
                 Segment.withChunk(position == 0 ? new HintBuffer() : segment.unsavedHints, chunk, position, hasher);
         // The index doesn't show a partial update between two puts, so the earlier put may not be what the key read as.
@@ -233,6 +238,7 @@ final class StreamTable {
 
     /** Points the index to a segment's entries, from their saved hints. */
     void putAll(ByteBuffer hints, Segment segment) {
+        noteKinds(segment);
         index.reserve(hints.remaining() / HintBuffer.HINT_BYTES);
         for (int at = hints.position(); at < hints.limit(); at += TOUCHED_HINT_BYTES) {
             ByteBuffer part = hints.slice(at, Math.min(TOUCHED_HINT_BYTES, hints.limit() - at))
@@ -256,6 +262,15 @@ final class StreamTable {
                 put(hash, check, size, offset, merged, position);
             }
         });
+    }
+
+    boolean hasSeen(Kind kind) {
+        return (kindsSeen & (1 << kind.code)) != 0;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Changes hold the lock.
+    private void noteKinds(Segment segment) {
+        kindsSeen |= segment.summary.kinds();
     }
 
     boolean needsPurge(long trim) {

@@ -28,7 +28,9 @@ final class Oracle {
         DELETE,
         SET,
         ADD,
-        APPEND
+        APPEND,
+        /** It counts whatever the cut is, and no later write does. */
+        ERASE
     }
 
     /** A put, set or delete has an order among its fields. An addition has a sum, and an append a list. */
@@ -42,7 +44,16 @@ final class Oracle {
     record Cut(int writes, int rank) {}
 
     /** A patch's row deletes its key if it has nothing but an order. */
-    record Push(String name, boolean patch, String label, Cut cut, Map<Integer, Map<String, Object>> rows) {}
+    record Push(String name, boolean patch, String label, Cut cut, Map<Integer, Map<String, Object>> rows) {
+        /** Of two with the same cut, the one that began later. Its name ends with a higher number. */
+        boolean isNewerThan(Push other) {
+            return cut.rank != other.cut.rank ? cut.rank > other.cut.rank : number() > other.number();
+        }
+
+        private int number() {
+            return Integer.parseInt(name.substring(name.indexOf(' ') + 1));
+        }
+    }
 
     /**
      * A full push and the patches on top of it. A rollback serves an earlier version again.
@@ -60,7 +71,7 @@ final class Oracle {
                         Stream.concat(pushes.stream(), Stream.of(next)).toList(), replaced);
             }
             Stream<Push> kept = pushes.stream()
-                    .filter(push -> push.patch && push.label.equals(next.label) && push.cut.rank > next.cut.rank);
+                    .filter(push -> push.patch && push.label.equals(next.label) && push.isNewerThan(next));
             return new Version(Stream.concat(Stream.of(next), kept).toList(), this);
         }
 
@@ -113,6 +124,9 @@ final class Oracle {
 
     /** What the key reads as in a version after so many writes, or null if it is absent. */
     Map<String, Object> read(Version version, int key, int upTo) {
+        if (writes.subList(0, upTo).contains(new Write(key, Change.ERASE, Map.of()))) {
+            return null;
+        }
         Map<String, Object> fields = state(version, key, upTo).fields();
         return fields != null && fields.containsKey("required") ? fields : null;
     }
@@ -150,7 +164,7 @@ final class Oracle {
         return new State(
                 switch (write.change()) {
                     case PUT -> with(DEFAULTS, given);
-                    case DELETE -> null;
+                    case DELETE, ERASE -> null;
                     case SET -> with(had, given);
                     case ADD -> with(had, Map.of("sum", (long) had.get("sum") + (long) given.get("sum")));
                     case APPEND -> with(had, Map.of("list", lastOf(had.get("list"), given.get("list"))));
@@ -159,7 +173,7 @@ final class Oracle {
                 switch (write.change()) {
                     case PUT -> NEVER;
                     case DELETE -> order;
-                    case SET, ADD, APPEND -> state.deleted();
+                    case SET, ADD, APPEND, ERASE -> state.deleted();
                 });
     }
 

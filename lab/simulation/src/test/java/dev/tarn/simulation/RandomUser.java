@@ -1,6 +1,7 @@
 package dev.tarn.simulation;
 
 import com.google.common.collect.Multiset;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.control.PushKind;
@@ -27,10 +28,16 @@ final class RandomUser {
     private final UserReads reads;
     private final Multiset<String> done;
     private final Set<Long> counted = new HashSet<>();
+    private final boolean erases;
     private boolean calm = true;
 
     /** @param done counts the operations that succeeded, and the answers */
     RandomUser(Simulation simulation, Multiset<String> done) {
+        this(simulation, done, false);
+    }
+
+    RandomUser(Simulation simulation, Multiset<String> done, boolean erases) {
+        this.erases = erases;
         this.simulation = simulation;
         this.done = done;
         world = simulation.world;
@@ -64,6 +71,11 @@ final class RandomUser {
         }
         reads.stop();
         done.add("answer", judge.check());
+        Dataset after = States.requireDataset(someClient().admin().state(), DATASET, 0);
+        done.add("rewrite", (int) after.getPushesList().stream()
+                .filter(push -> push.getStoredAs() != 0)
+                .count());
+        done.add("trimmed erasure", Long.signum(after.getLedger().getTrimmedThrough()));
     }
 
     private DatasetSpec someSpec() {
@@ -72,6 +84,7 @@ final class RandomUser {
                 .addKeyColumns("id")
                 .setPartitions(world.random.nextInt(1, 3))
                 .setOrderBy(oracle.ordered() ? "order" : "")
+                .setPurgeMs(erases ? world.random.nextLong(4_000, 40_000) : 0)
                 .setKeep(world.pick(List.of(1, 2, 2, 4)))
                 .setCheckpointMs(world.oneIn(2) ? world.random.nextLong(2_000, 6_000) : 0)
                 .setRetireMs(world.oneIn(4) ? world.random.nextLong(500, 5_000) : 0)
@@ -90,6 +103,9 @@ final class RandomUser {
             }
             List<Runnable> choices = new ArrayList<>(versions.choices());
             choices.add(writes::replay);
+            if (erases) {
+                choices.add(writes::erase);
+            }
             choices.add(() -> readOwnWrites(someClient()));
             // Long enough for a checkpoint to come between two versions.
             choices.add(() -> scheduler.runFor(world.random.nextLong(world.oneIn(3) ? 7_000 : 500)));

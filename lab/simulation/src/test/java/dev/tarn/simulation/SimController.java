@@ -35,7 +35,14 @@ final class SimController extends SimNode {
                 world.cluster,
                 config,
                 new Controller.Environment(
-                        started, wallClock, ClockDoubts.NONE, log, log, Runnable::run, new SimpleMeterRegistry()),
+                        started,
+                        wallClock,
+                        ClockDoubts.NONE,
+                        world.network.transport(started),
+                        log,
+                        log,
+                        Runnable::run,
+                        new SimpleMeterRegistry()),
                 RebuildBudget.DEFAULT);
     }
 

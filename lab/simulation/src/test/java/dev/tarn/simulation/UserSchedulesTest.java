@@ -8,6 +8,21 @@ import org.junit.jupiter.api.Test;
 
 class UserSchedulesTest {
     @Test
+    void anErasedKeyNeverComesBack() {
+        long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 50);
+        Multiset<String> done = ConcurrentHashMultiset.create();
+        Schedules.check(
+                Long.getLong("simulation.seed", 1),
+                count,
+                _ -> Shape.of(3, 1),
+                simulation -> new RandomUser(simulation, done, true).run());
+        System.out.println(count + " schedules passed, with " + done);
+        if (count >= 10) {
+            assertThat(done).contains("answer", "patch", "rollback", "rewrite", "trimmed erasure");
+        }
+    }
+
+    @Test
     void everyAnswerIsTheOracles() {
         long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 20);
         Multiset<String> done = ConcurrentHashMultiset.create();

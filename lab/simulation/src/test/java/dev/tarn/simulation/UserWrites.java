@@ -39,6 +39,11 @@ final class UserWrites {
         send(new Write(write.key(), write.change(), write.fields(), mayBeLabelled ? someLabel() : ""));
     }
 
+    /** At most half of the keys are erased, so that the others still test the rest. */
+    void erase() {
+        send(new Write(2 * world.random.nextInt(Oracle.KEYS / 2), Change.ERASE, Map.of()));
+    }
+
     String someLabel() {
         return world.pick(labels);
     }
@@ -91,8 +96,23 @@ final class UserWrites {
 
     private void save(int index) {
         Write write = oracle.writes().get(index);
+        if (write.change() == Change.ERASE) {
+            world.scheduler.await(
+                    RandomUser.PATIENCE_MS,
+                    () -> world.scheduler.await(
+                            RandomUser.PATIENCE_MS,
+                            "An erasure",
+                            world.pick(clients)
+                                    .admin()
+                                    .erasures(RandomUser.DATASET)
+                                    .erase(List.of(write.key()), session)
+                                    .handle((_, failure) ->
+                                            Optional.ofNullable(failure).map(Throwable::getMessage))));
+            return;
+        }
         Map<String, Object> fields = write.fields();
         RecordWrite plain = switch (write.change()) {
+            case ERASE -> throw new AssertionError();
             case PUT -> RecordWrite.put(write.key(), fields);
             case DELETE ->
                 oracle.ordered()

@@ -13,6 +13,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.CompareDisks;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
+import dev.tarn.proto.FindRemains;
 import dev.tarn.proto.KnownBroker;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
@@ -93,6 +94,7 @@ public final class BrokerNode implements RunningNode {
     private final ExecutorService fileWork = Executors.newFixedThreadPool(
             2, Thread.ofPlatform().name("tarn-log-files").daemon().factory());
 
+    private final Supplier<ClusterState> state;
     private volatile @Nullable KafkaRunner runner;
     /** Those of the cluster file may all be retired in time. */
     private volatile Collection<Server> recordedServers = List.of();
@@ -114,7 +116,7 @@ public final class BrokerNode implements RunningNode {
         standIn = new StandIn(cluster, node, roster, timekeeper::awaitTime);
         transport = new NettyTransport(cluster, 1);
         toServers = new NettyTransport(cluster, 1);
-        Supplier<ClusterState> state = followState();
+        state = followState();
         if (cluster.security() != null) {
             LogAuthorizer.install(new LogRights(Keyring.of(cluster.security()), layout, state));
         }
@@ -298,9 +300,17 @@ public final class BrokerNode implements RunningNode {
                         () -> reply.setCopyPart(parts.copies().read(call.getReadCopy()))
                                 .build(),
                         fileWork);
+            case FIND_REMAINS ->
+                supplyAsync(
+                        () -> reply.setRemains(remains(call.getFindRemains())).build(), fileWork);
             case OVERRIDE_GUARD -> supplyAsync(() -> reply.setDone(override()).build(), fileWork);
             default -> CompletableFuture.failedFuture(new TarnException(ErrorCode.INVALID, "This is a log node"));
         };
+    }
+
+    private String remains(FindRemains call) {
+        return runner().map(run -> run.remains().find(state.get(), call).orElse(""))
+                .orElse("its broker isn't running");
     }
 
     private NodeReport.Builder report() {

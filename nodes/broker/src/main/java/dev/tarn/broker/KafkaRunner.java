@@ -8,6 +8,7 @@ import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;
+import dev.tarn.protocol.control.PurgeGoals;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class KafkaRunner implements AutoCloseable {
     private final Trims trims;
     private final Refusals refusals;
     private final Scrubber scrubber;
+    private final PurgeGoals purgeGoals = new PurgeGoals();
     private final CatchUp catchUp;
     private final LossWatch losses;
     private volatile Stage stage = Stage.CATCHING_UP;
@@ -185,6 +187,10 @@ final class KafkaRunner implements AutoCloseable {
                     .putAllConfirmedEpochs(node.confirmations().stillNeeded(logs));
         });
         return stamp;
+    }
+
+    LogRemains remains() {
+        return new LogRemains(node, scrubber::erasedTo, purgeGoals);
     }
 
     @Override

@@ -61,6 +61,14 @@ record LogRights(Keyring keyring, KafkaLayout layout, Supplier<ClusterState> sta
         if (topic.kind() == Topic.Kind.CONTROL) {
             return false;
         }
+        if (topic.kind() == Topic.Kind.LEDGER) {
+            // A pusher reads it too, to leave erased keys out.
+            return right == Right.READ && (allow(caller, Right.READ, topic) || allow(caller, Right.WRITE, topic));
+        }
+        return allow(caller, right, topic);
+    }
+
+    private boolean allow(Caller caller, Right right, Topic topic) {
         if (caller.may(right, Rights.EVERYTHING)) {
             return true;
         }
@@ -68,7 +76,8 @@ record LogRights(Keyring keyring, KafkaLayout layout, Supplier<ClusterState> sta
         Optional<Dataset> dataset = States.dataset(known, topic.datasetId());
         if (dataset.isEmpty() && !known.getRetiredIdsList().contains(topic.datasetId())) {
             // A refusal would be final. This fails the request in a way that Kafka's clients retry.
-            throw new NotLeaderOrFollowerException("This log node has not yet heard of the dataset of " + topicName);
+            throw new NotLeaderOrFollowerException(
+                    "This log node has not yet heard of the dataset of " + layout.name(topic));
         }
         return dataset.isPresent() && caller.may(right, dataset.get().getSpec().getName());
     }

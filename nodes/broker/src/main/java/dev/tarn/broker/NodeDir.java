@@ -50,7 +50,7 @@ record NodeDir(Path root) {
         Utils.flushDir(kept());
     }
 
-    private Path kept() {
+    Path kept() {
         return root.resolve("kept");
     }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +41,7 @@ final class Scrubber implements AutoCloseable {
             2, Thread.ofPlatform().name("tarn-log-scrub").daemon().factory());
     private final Pace scrubPace;
     private final Pace erasePace = new Pace(ERASE_BYTES_PER_SECOND);
-    private final Map<TopicPartition, Long> erasedTo = new HashMap<>();
+    private final Map<TopicPartition, Long> erasedTo = new ConcurrentHashMap<>();
     // Only the scrubbing thread touches these.
     private final Stopwatch sinceFollowersSeen = Stopwatch.createStarted();
     private Map<Standing, Integer> followers = Map.of();
@@ -200,6 +201,11 @@ final class Scrubber implements AutoCloseable {
                 }
             }
         });
+    }
+
+    /** The copy's first segment has no record below this offset. */
+    long erasedTo(TopicPartition partition) {
+        return erasedTo.getOrDefault(partition, 0L);
     }
 
     @Override

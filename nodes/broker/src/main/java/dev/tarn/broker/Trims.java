@@ -39,7 +39,7 @@ record Trims(NodeParts node, Optional<Supplier<ClusterState>> state) {
                         .filter(dataset -> partition.partition() < dataset.getTrimCount())
                         .map(dataset -> Math.min(asked, dataset.getTrim(partition.partition())))
                         .orElse(0L);
-            case BATCH -> 0;
+            case BATCH, LEDGER -> 0;
         };
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
@@ -37,6 +38,9 @@ final class UserAppends {
             if (LossFence.endsAHold(records) || AcceptedLosses.acceptedBy(records) > 0) {
                 return Optional.of("Only a controller may accept a loss");
             }
+            if (Streams.stream(records.records()).anyMatch(UserAppends::erases)) {
+                return Optional.of("Only a controller may erase keys");
+            }
             if (claimsAStep(records)) {
                 return Optional.of("Only a log node may record a step of the log's time");
             }
@@ -54,6 +58,9 @@ final class UserAppends {
     private static Optional<String> objection(Push push) {
         if (push.hasCheckpointOf() || push.getMergesCount() > 0) {
             return Optional.of("Only servers write a checkpoint");
+        }
+        if (push.getRewrites() != 0) {
+            return Optional.of("Only servers rewrite a push");
         }
         return push.getStage() == Push.Stage.SEALED || push.getStage() == Push.Stage.ACTIVATED
                 ? Optional.of("The push is sealed")
@@ -75,6 +82,10 @@ final class UserAppends {
             }
         }
         return true;
+    }
+
+    static boolean erases(Record record) {
+        return record.hasValue() && StreamMarks.isErasing(record.value());
     }
 
     private static boolean claimsAStep(MemoryRecords records) {

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import com.google.common.collect.Iterables;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
@@ -56,6 +57,7 @@ final class WriteRates {
         boolean taken = quota == 0
                 || ((user.isEmpty() || bytes <= USERS_HEARTBEAT_BYTES)
                         && LostOffsets.areAll(records, StreamRecord::hasHeartbeat))
+                || (user.isEmpty() && Iterables.any(records.records(), UserAppends::erases))
                 || take(dataset, bytes);
         String name = dataset.getSpec().getName();
         Tags tags = Tags.of("dataset", name, "user", user);

@@ -2,7 +2,9 @@ package dev.tarn.controller;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import dev.tarn.log.LogAdmin;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.log.TopicStatus;
 import dev.tarn.proto.ClusterState;
@@ -55,6 +57,7 @@ final class Auditor {
 
     private final Map<Topic, String> dangers = new HashMap<>();
     private final Set<Topic> moving = new HashSet<>();
+    private Set<Topic> ledgers = Set.of();
     /** Those that the log was last seen to have arrived at. */
     private @Nullable Members reached;
 
@@ -94,7 +97,9 @@ final class Auditor {
             Members members = log.state().getMembers();
             term.once(
                     "members",
-                    () -> admin.hasReached(members, audited(log.state()))
+                    () -> admin.topics()
+                            .thenCompose(all ->
+                                    admin.hasReached(members, Sets.union(audited(log.state()), ledgersAmong(all))))
                             .thenAcceptAsync(done -> reached = done ? members : reached, loop));
         }
     }
@@ -104,14 +109,20 @@ final class Auditor {
         for (Dataset dataset : state.getDatasetsMap().values()) {
             if (dataset.getLogFault().getKind() != LogFault.Kind.STREAM_LOST) {
                 topics.add(Topic.stream(dataset.getId()));
-                States.neededPushes(dataset).forEach(push -> topics.add(Topic.batch(dataset.getId(), push.getId())));
+                States.storedPushes(dataset).forEach(push -> topics.add(Topic.batch(dataset.getId(), push.getId())));
             }
         }
         return topics;
     }
 
+    /** A ledger outlives its dataset, so the control state doesn't name them all. */
+    private static Set<Topic> ledgersAmong(Set<Topic> topics) {
+        return Set.copyOf(Sets.filter(topics, topic -> topic.kind() == Topic.Kind.LEDGER));
+    }
+
     /** Forgets the topics that have been deleted. */
     void retain(Set<Topic> topics) {
+        ledgers = ledgersAmong(topics);
         moving.retainAll(topics);
         dangers.keySet().retainAll(topics);
     }
@@ -132,8 +143,10 @@ final class Auditor {
             suspected.keySet().removeIf(id -> States.dataset(state, id).isEmpty());
             term.once(
                     new Job(0),
-                    () -> admin.describe(Topic.CONTROL)
-                            .thenAcceptAsync(status -> status.ifPresent(found -> repair(Topic.CONTROL, found)), loop));
+                    () -> StreamMarks.all(Sets.union(Set.of(Topic.CONTROL), ledgers).stream()
+                            .map(topic -> admin.describe(topic)
+                                    .thenAcceptAsync(status -> status.ifPresent(found -> repair(topic, found)), loop))
+                            .toList()));
         }
     }
 
@@ -141,7 +154,7 @@ final class Auditor {
         running++;
         Map<Long, CompletableFuture<Finding>> findings = new HashMap<>();
         findings.put(dataset.getId(), check(Topic.stream(dataset), dataset.getTrimList(), List.of()));
-        for (Push push : States.neededPushes(dataset)) {
+        for (Push push : States.storedPushes(dataset)) {
             Topic batch = Topic.batch(dataset.getId(), push.getId()).withIdentity(push.getTopicId());
             List<Long> ends = push.getManifest().getPartitionsList().stream()
                     .map(PartitionManifest::getEndOffset)

@@ -281,6 +281,7 @@ final class Commands {
                         disks, begin.getExpectedBytes(), dataset.getSpec().getPartitions()));
         return cuts.resolve(dataset, begin)
                 .thenCombine(fits, (resolved, _) -> resolved)
+                .thenCompose(resolved -> withLedgerEnd(dataset, resolved))
                 .thenComposeAsync(
                         resolved -> {
                             Command command = asked.toBuilder()
@@ -295,6 +296,21 @@ final class Commands {
                                             .build());
                         },
                         loop);
+    }
+
+    /** An end that is too low only has the push keep some rows that no read shows. */
+    private CompletableFuture<BeginPush> withLedgerEnd(Dataset known, BeginPush begin) {
+        boolean omits = begin.hasOmitsThrough()
+                && States.dataset(log.state(), known.getId())
+                        .filter(Dataset::hasLedger)
+                        .isPresent();
+        return omits
+                ? admin.endOffsets(Topic.ledger(known.getId()), 1)
+                        .thenApply(ends -> begin.toBuilder()
+                                .setOmitsThrough(ends.getFirst())
+                                .build())
+                : CompletableFuture.completedFuture(
+                        begin.toBuilder().clearOmitsThrough().build());
     }
 
     private CompletableFuture<Command> checkPositions(Command command, SealPush seal) {

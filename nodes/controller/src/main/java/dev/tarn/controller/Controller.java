@@ -9,6 +9,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.ClaimRegion;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
+import dev.tarn.proto.ErasureReport;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
@@ -29,12 +30,14 @@ import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.CallHandler;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +65,8 @@ public final class Controller implements CallHandler, AutoCloseable {
     private final ControlLog log;
     private final Commands commands;
     private final Padding padding;
+    private final Erasures erasures;
+    private final Purges purges;
     private final Standby standby;
     private final long notedOffset;
 
@@ -78,6 +83,7 @@ public final class Controller implements CallHandler, AutoCloseable {
             Loop loop,
             InstantSource wallClock,
             ClockDoubts clockDoubts,
+            Transport transport,
             Log log,
             LogAdmin admin,
             Executor schemaChecks,
@@ -104,6 +110,8 @@ public final class Controller implements CallHandler, AutoCloseable {
                 new Founding(environment.log(), admin, witnesses, Memberships.of(cluster), new CompletableFuture<>()));
         wallClock = environment.wallClock();
         padding = new Padding(loop, environment.log());
+        erasures = new Erasures(environment, log);
+        purges = new Purges(cluster, erasures);
         commands = new Commands(
                 loop,
                 new Cuts(cluster, environment, log),
@@ -189,6 +197,9 @@ public final class Controller implements CallHandler, AutoCloseable {
         return switch (call.getKindCase()) {
             case SYNC_STATE -> log.feed().answer(call.getSyncState());
             case COMMAND -> execute(call.getCommand());
+            case FIND_LEDGER_END -> onLoop(call.getFindLedgerEnd(), erasures::ledgerEnd);
+            case ERASE -> onLoop(call.getErase(), erasures::erase);
+            case DESCRIBE_ERASURE -> onLoop(call.getDescribeErasure(), purges::describe);
             case CHECK_IN -> CompletableFuture.completedFuture(CheckIns.answer(state(), call.getCheckIn()));
             case REPORT -> CompletableFuture.supplyAsync(() -> take(call.getReport()), loop);
             default ->
@@ -216,6 +227,13 @@ public final class Controller implements CallHandler, AutoCloseable {
                 .whenComplete((offset, failure) ->
                         ControllerMeters.commands(meters, failure).increment())
                 .thenApply(offset -> Reply.newBuilder().setCommandOffset(offset).build());
+    }
+
+    private <T> CompletableFuture<Reply> onLoop(T call, Function<T, CompletableFuture<ErasureReport>> answer) {
+        return CompletableFuture.completedFuture(call)
+                .thenComposeAsync(answer, loop)
+                .thenApply(
+                        erasure -> Reply.newBuilder().setErasureReport(erasure).build());
     }
 
     private long logNodesHere() {
@@ -310,7 +328,12 @@ public final class Controller implements CallHandler, AutoCloseable {
                 Term term = new Term(node.region(), number, loop, log);
                 Auditor auditor = new Auditor(term, loop, log, admin, ControllerMeters.repairs(meters));
                 manager = new RegionManager(
-                        term, loop, log, new Janitor(term, loop, log, admin, auditor, padding), budget, servers);
+                        term,
+                        loop,
+                        log,
+                        new Janitor(term, loop, log, admin, auditor, padding, new LedgerKeeper(term, erasures)),
+                        budget,
+                        servers);
             } else if (States.upgraded(state())) {
                 // The control log may need more copies in sync than it has. Only a controller with a term would see
                 // that.

@@ -56,6 +56,7 @@ public final class ControllerNode implements RunningNode {
                         loop,
                         InstantSource.system(),
                         ClockDoubts.of(admin::logNodes, transport),
+                        transport,
                         log,
                         admin,
                         schemaChecks,

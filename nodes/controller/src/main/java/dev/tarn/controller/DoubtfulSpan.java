@@ -121,7 +121,7 @@ final class DoubtfulSpan {
             cutBefore(logged, partition);
         }
         if (logged.offset() < current.getCut(partition)) {
-            if (!record.hasHeartbeat() && logged.appendTimeMs() > timeMs) {
+            if (!record.hasHeartbeat() && !record.hasErased() && logged.appendTimeMs() > timeMs) {
                 throw refusal("which is before the cut of version " + current.getNumber()
                         + ". Give a later --as-of; only a rollback brings older data back");
             }

@@ -62,7 +62,7 @@ final class HorizonKeeper {
 
     private void noteTheRest(ClusterState state, long nowMs) {
         List<Dataset> unnoted = state.getDatasetsMap().values().stream()
-                .filter(dataset -> dataset.getStreamed()
+                .filter(dataset -> States.usesStream(dataset)
                         && dataset.getSpec().getPartitions() > HorizonRules.POSITIONS_ALWAYS_NAMED)
                 .filter(dataset -> notes.stream().noneMatch(note -> note.datasetId == dataset.getId()))
                 .toList();

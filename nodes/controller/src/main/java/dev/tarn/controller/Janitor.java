@@ -43,6 +43,7 @@ final class Janitor {
     private final Set<Topic> strays = new HashSet<>();
     private final Auditor auditor;
     private final Padding padding;
+    private final LedgerKeeper ledgers;
     private long sweptMs;
 
     /** Of topics: those with records that nothing in the state accounts for, and those whose copies are moving. */
@@ -52,7 +53,15 @@ final class Janitor {
 
     private record Job(String action, Topic topic) {}
 
-    Janitor(Term term, Loop loop, ControlLog log, LogAdmin admin, Auditor auditor, Padding padding) {
+    Janitor(
+            Term term,
+            Loop loop,
+            ControlLog log,
+            LogAdmin admin,
+            Auditor auditor,
+            Padding padding,
+            LedgerKeeper ledgers) {
+        this.ledgers = ledgers;
         this.padding = padding;
         this.auditor = auditor;
         this.term = term;
@@ -70,6 +79,7 @@ final class Janitor {
             return;
         }
         auditor.tick();
+        ledgers.tick();
         if (loop.nowMs() - sweptMs < SWEEP_MS) {
             return;
         }
@@ -133,7 +143,7 @@ final class Janitor {
         Map<Long, Dataset> datasets =
                 Maps.uniqueIndex(log.state().getDatasetsMap().values(), Dataset::getId);
         topics.stream()
-                .filter(topic -> topic.kind() != Topic.Kind.CONTROL)
+                .filter(topic -> topic.kind() != Topic.Kind.CONTROL && topic.kind() != Topic.Kind.LEDGER)
                 .forEach(topic -> sweep(topic, datasets.get(topic.datasetId()), retired));
     }
 
@@ -147,7 +157,7 @@ final class Janitor {
             retireIfAbandoned(topic, id);
         } else if (batch) {
             Optional<Push> push = States.push(dataset, topic.pushId());
-            if (push.isPresent() && !States.neededPushes(dataset).contains(push.get())) {
+            if (push.isPresent() && !States.storedPushes(dataset).contains(push.get())) {
                 delete(topic);
             } else if (push.isEmpty() && !dataset.getForgottenPushesList().contains(id)) {
                 retireIfAbandoned(topic, id);

@@ -126,7 +126,7 @@ final class Pushes {
         });
     }
 
-    private static Command.Builder abortion(Dataset dataset, long pushId, PushFailure failure) {
+    static Command.Builder abortion(Dataset dataset, long pushId, PushFailure failure) {
         return about(dataset)
                 .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure));
     }
@@ -170,13 +170,16 @@ final class Pushes {
 
     /** Age is counted in heartbeats, which need no clock and are never early. A region that is behind may need the old base. */
     private static boolean mayRetire(ClusterState state, Dataset dataset, long sinceHeartbeats, long afterMs) {
-        long ageMs = (state.getHeartbeats() - sinceHeartbeats) * States.HEARTBEAT_MS / state.getRegionsCount();
-        return ageMs >= afterMs
+        return ageMs(state, sinceHeartbeats) >= afterMs
                 && States.served(
                         state, dataset.getId(), States.currentVersion(dataset).getActivatedOffset() + 1);
     }
 
-    private static Command.Builder about(Dataset dataset) {
+    static long ageMs(ClusterState state, long sinceHeartbeats) {
+        return (state.getHeartbeats() - sinceHeartbeats) * States.HEARTBEAT_MS / state.getRegionsCount();
+    }
+
+    static Command.Builder about(Dataset dataset) {
         return Command.newBuilder().setDataset(dataset.getSpec().getName()).setDatasetId(dataset.getId());
     }
 }

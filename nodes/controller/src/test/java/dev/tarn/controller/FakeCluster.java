@@ -198,6 +198,7 @@ final class FakeCluster implements Transport {
                         .addAllSteps(steps)
                         .addAllErrors(clockErrors)
                         .build())),
+                Reflection.newProxy(Transport.class, (_, _, _) -> new CompletableFuture<>()),
                 connection,
                 Reflection.newProxy(
                         LogAdmin.class,

@@ -1,5 +1,6 @@
 package dev.tarn.gateway;
 
+import dev.tarn.client.ErasureAdmin;
 import dev.tarn.client.GroupAdmin;
 import dev.tarn.client.VersionAdmin;
 import dev.tarn.proto.ClusterState;
@@ -28,6 +29,8 @@ interface Catalog {
     VersionAdmin versions(String dataset);
 
     GroupAdmin group(String name);
+
+    ErasureAdmin erasures(String dataset);
 
     /** The JSON that the status page shows. It names every node and dataset. Don't change the array. */
     CompletableFuture<byte[]> overview(Caller viewer);

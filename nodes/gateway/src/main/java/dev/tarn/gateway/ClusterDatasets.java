@@ -1,6 +1,7 @@
 package dev.tarn.gateway;
 
 import dev.tarn.client.Cut;
+import dev.tarn.client.ErasureAdmin;
 import dev.tarn.client.GroupAdmin;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
@@ -97,6 +98,11 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletion
     @Override
     public VersionAdmin versions(String dataset) {
         return client.admin().versions(dataset, Duration.ofSeconds(30));
+    }
+
+    @Override
+    public ErasureAdmin erasures(String dataset) {
+        return client.admin().erasures(dataset);
     }
 
     @Override

@@ -137,14 +137,14 @@ record HttpCalls(Datasets datasets) {
         return body.flag("trace") ? options.withTrace(new ReadTrace()) : options;
     }
 
-    private static Session session(JsonObject body) {
+    static Session session(JsonObject body) {
         return !body.has("session") || body.text("session").isEmpty()
                 ? new Session()
                 : Session.fromToken(body.text("session"));
     }
 
     /** Converts an array's items, and says which one failed. */
-    private static <T> List<T> each(String array, List<JsonNode> items, Function<JsonNode, T> convert) {
+    static <T> List<T> each(String array, List<JsonNode> items, Function<JsonNode, T> convert) {
         List<T> converted = new ArrayList<>(items.size());
         try {
             items.forEach(item -> converted.add(convert.apply(item)));

@@ -30,7 +30,8 @@ import java.util.regex.Pattern;
 final class HttpRouter {
     private static final String STATUS_PATH = "/v1/status";
     private static final Pattern CALL_PATH = Pattern.compile(
-            "/v1/(?:datasets/([^/]+)(?:/(get|score|write|cut|versions|activate|abort|rollback))?|get|groups/([^/]+)/(activate|rollback))");
+            "/v1/(?:datasets/([^/]+)(?:/(get|score|write|erase|cut|versions|activate|abort|rollback))?|get|groups/([^/]+)/(activate|rollback))");
+    private static final Pattern ERASURE_PATH = Pattern.compile("/v1/datasets/([^/]+)/erasures/([0-9]{1,18})");
     private static final Map<HttpMethod, String> ON_A_DATASET =
             Map.of(HttpMethod.GET, "describe", HttpMethod.PUT, "define", HttpMethod.DELETE, "delete");
 
@@ -114,6 +115,16 @@ final class HttpRouter {
         }
         Matcher match = CALL_PATH.matcher(path);
         if (!match.matches()) {
+            Matcher erasure = ERASURE_PATH.matcher(path);
+            if (erasure.matches()) {
+                call = "erasure";
+                return onlyGet(
+                        head,
+                        () -> read(
+                                () -> new ErasureCalls(catalog, caller)
+                                        .status(erasure.group(1), Long.parseLong(erasure.group(2))),
+                                Content::json));
+            }
             throw new TarnException(
                     ErrorCode.NOT_FOUND,
                     "There is nothing at " + Inputs.quote(path) + "; see " + StaticFile.OPENAPI_PATH);
@@ -152,6 +163,7 @@ final class HttpRouter {
             case "get" -> read(() -> calls.get(dataset, body), get -> arrow ? arrow(List.of(get)) : Content.json(get));
             case "get_several" -> read(() -> calls.getSeveral(body), gets -> arrow ? arrow(gets) : several(gets));
             case "score" -> read(() -> calls.score(dataset, body), Content::json);
+            case "erase" -> change(new ErasureCalls(catalog, caller).erase(dataset, body));
             case "cut" -> change(changes.cut(dataset, body));
             case "activate_group" -> change(new GroupCalls(catalog, caller).activate(dataset, body));
             case "rollback_group" -> change(new GroupCalls(catalog, caller).rollBack(dataset, body));

@@ -3,6 +3,7 @@ package dev.tarn.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.client.ErasureAdmin;
 import dev.tarn.client.GroupAdmin;
 import dev.tarn.client.OutdatedRevisionException;
 import dev.tarn.client.ReadOptions;
@@ -215,6 +216,11 @@ final class MemoryDatasets implements Datasets, Catalog {
     @Override
     public VersionAdmin versions(String dataset) {
         throw new TarnException(ErrorCode.NOT_FOUND, dataset + " has no pushes");
+    }
+
+    @Override
+    public ErasureAdmin erasures(String dataset) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

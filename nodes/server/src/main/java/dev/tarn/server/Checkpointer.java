@@ -18,6 +18,7 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Checkpoints;
+import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.KeptVersions;
 import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.Pins;
@@ -100,14 +101,14 @@ final class Checkpointer {
         if (!dataset.getStreamed()) {
             return Optional.empty();
         }
-        if (ageMs(state, current) >= intervalMs(dataset.getSpec())) {
+        if (ageMs(state, current) >= intervalMs(dataset)) {
             return Optional.of(current);
         }
         // Checkpoints and repeats evict nothing, so the way back would hold on to the stream for good.
         return dataset.getVersionsList().stream()
                 .filter(_ -> States.inFormat(state, 4) && KeptVersions.addsNoRows(dataset, current))
                 .filter(earlier -> !KeptVersions.alike(dataset, earlier, current))
-                .filter(earlier -> current.getAsOfMs() - earlier.getAsOfMs() >= intervalMs(dataset.getSpec()))
+                .filter(earlier -> current.getAsOfMs() - earlier.getAsOfMs() >= intervalMs(dataset))
                 .min(Comparator.comparingLong(Version::getAsOfMs));
     }
 
@@ -121,12 +122,14 @@ final class Checkpointer {
         return heartbeats * States.HEARTBEAT_MS / Math.max(1, state.getRegionsCount());
     }
 
-    private static long intervalMs(DatasetSpec spec) {
-        return spec.getCheckpointMs() > 0 ? spec.getCheckpointMs() : DEFAULT_INTERVAL_MS;
+    /** About 2.5 intervals of the stream are kept, and with them the writes of erased keys. */
+    private static long intervalMs(Dataset dataset) {
+        long chosen = dataset.getSpec().getCheckpointMs();
+        return Math.min(chosen > 0 ? chosen : DEFAULT_INTERVAL_MS, ErasureRules.purgeMs(dataset) / 4);
     }
 
-    private static long retryMs(DatasetSpec spec) {
-        return Math.min(intervalMs(spec), LONGEST_RETRY_MS);
+    private static long retryMs(Dataset dataset) {
+        return Math.min(intervalMs(dataset), LONGEST_RETRY_MS);
     }
 
     private void begin(Dataset dataset) {
@@ -152,8 +155,9 @@ final class Checkpointer {
         // Leaves room for a later push of older data, and spares the checkpoint the puts that have yet to expire.
         DatasetSpec spec = dataset.getSpec();
         boolean early = dueByAge(errands.state(), dataset).isEmpty();
-        long trailingMs = Math.max(0, logMs - Math.min(intervalMs(spec) / 2, early ? EARLY_TRAIL_MS : Long.MAX_VALUE))
-                - Math.max(spec.getRewindMs(), spec.getTtlMs());
+        long trailingMs =
+                Math.max(0, logMs - Math.min(intervalMs(dataset) / 2, early ? EARLY_TRAIL_MS : Long.MAX_VALUE))
+                        - Math.max(spec.getRewindMs(), spec.getTtlMs());
         long latestMs =
                 Longs.min(trailingMs, Pins.latestCheckpointMs(errands.state(), dataset), Checkpoints.latestMs(dataset));
         Version current = States.currentVersion(dataset);
@@ -164,11 +168,11 @@ final class Checkpointer {
                 .filter(patch -> patch.getAsOfMs() <= asOfMs)
                 .count();
         if ((!early || covered >= FEWEST_MERGED_EARLY)
-                && asOfMs - source.getAsOfMs() >= (earlier ? intervalMs(spec) : 1)) {
+                && asOfMs - source.getAsOfMs() >= (earlier ? intervalMs(dataset) : 1)) {
             new Job(dataset, List.of())
                     .run(BeginPush.newBuilder().setTimeMs(asOfMs).setCheckpointOf(source.getNumber()));
         } else {
-            activity.after(retryMs(spec) / 4, () -> busy.remove(dataset.getId()));
+            activity.after(retryMs(dataset) / 4, () -> busy.remove(dataset.getId()));
         }
     }
 
@@ -243,7 +247,7 @@ final class Checkpointer {
                     dataset.getSpec().getName(),
                     cause.getMessage());
             errands.abort(dataset, pushId, cause.getMessage());
-            end(retryMs(dataset.getSpec()));
+            end(retryMs(dataset));
         }
 
         private void end(long restMs) {

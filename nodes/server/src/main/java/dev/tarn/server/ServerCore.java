@@ -16,6 +16,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.PurgeGoals;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.StateSources;
@@ -34,6 +35,7 @@ import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.space.MemoryKeeper;
 import dev.tarn.server.space.Room;
 import dev.tarn.server.space.ServerDisk;
+import dev.tarn.server.space.ServerRemains;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.LogTurn;
@@ -86,6 +88,8 @@ public final class ServerCore implements CallHandler {
     private final FeedServer feeds;
     private final Checkpointer checkpointer;
     private final Resealer resealer;
+    private final Rewriter rewriter;
+    private final ServerRemains remains;
     private final long startedMs;
     private volatile ServerReport lastReport = ServerReport.getDefaultInstance();
     private volatile boolean ready;
@@ -132,7 +136,7 @@ public final class ServerCore implements CallHandler {
         relay = StateSources.isRelay(cluster, node);
         logNodes = new LogNodes(cluster);
         logEnds = new LogEnds(resources, logNodes.get());
-        replicas = new Replicas(new Host(
+        Host host = new Host(
                 new Holder.Server(node.name(), node.region()),
                 resources,
                 control::state,
@@ -144,11 +148,15 @@ public final class ServerCore implements CallHandler {
                 logTurn,
                 logEnds,
                 reporter::sendSoon,
-                control::refresh));
+                control::refresh);
+        replicas = new Replicas(host);
+        remains = new ServerRemains(host, activity, replicas, new PurgeGoals());
         feeds = new FeedServer(resources, replicas, outbound, embedded);
         Errands errands = new Errands(node, resources, control::state);
         checkpointer = new Checkpointer(
                 errands, activity.child(cause -> LOG.error("A checkpoint failed unexpectedly", cause)), catalog);
+        rewriter = new Rewriter(
+                errands, activity.child(cause -> LOG.error("Rewriting a push failed unexpectedly", cause)));
         resealer = new Resealer(
                 errands, activity.child(cause -> LOG.error("Resealing a push failed unexpectedly", cause)));
     }
@@ -207,6 +215,7 @@ public final class ServerCore implements CallHandler {
         reporter.start();
         checkpointer.start();
         resealer.start();
+        rewriter.start();
     }
 
     @Override
@@ -402,6 +411,10 @@ public final class ServerCore implements CallHandler {
             case SCAN_ROWS -> feeds.answer(call.getScanRows());
             case DIGEST -> feeds.answer(call.getDigest());
             case WRITE_CHECKPOINT -> feeds.answer(call.getWriteCheckpoint());
+            case WRITE_REWRITE -> feeds.rewrite(call.getWriteRewrite());
+            case FIND_REMAINS ->
+                remains.find(call.getFindRemains())
+                        .thenApply(found -> Reply.newBuilder().setRemains(found).build());
             case KEEP_NOTE ->
                 activity.run(resources.live().work(), () -> disk.keep(call.getKeepNote()))
                         .thenApply(_ -> asWitness()

@@ -40,6 +40,7 @@ public final class DatasetRows {
                 .put("rewind_ms", spec.hasRewindMs() ? Long.valueOf(spec.getRewindMs()) : null)
                 .put("keep", spec.getKeep() == 0 ? 2 : spec.getKeep())
                 .put("checkpoint_ms", spec.getCheckpointMs() == 0 ? null : Long.valueOf(spec.getCheckpointMs()))
+                .put("purge_within_ms", spec.getPurgeMs() == 0 ? null : Long.valueOf(spec.getPurgeMs()))
                 .put("retire_after_ms", spec.getRetireMs() == 0 ? null : Long.valueOf(spec.getRetireMs()))
                 .put("home", spec.getHomeRegion().isEmpty() ? null : spec.getHomeRegion())
                 .put("ttl_ms", spec.getTtlMs())

@@ -15,6 +15,7 @@ import dev.tarn.cli.dataset.RollbackCommand;
 import dev.tarn.cli.dataset.VerifyCommand;
 import dev.tarn.cli.dataset.VersionsCommand;
 import dev.tarn.cli.demo.DemoCommand;
+import dev.tarn.cli.erase.EraseCommand;
 import dev.tarn.cli.export.ExportCommand;
 import dev.tarn.cli.load.CutCommand;
 import dev.tarn.cli.load.IngestCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.ScopeType;
             WriteCommand.class,
             IngestCommand.class,
             ExportCommand.class,
+            EraseCommand.class,
             GroupCommand.class,
             StatusCommand.class,
             VersionsCommand.class,

@@ -5,6 +5,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Lineage;
@@ -57,13 +58,22 @@ public final class Commands {
         Call call = Call.newBuilder()
                 .setCommand(command.toBuilder().setId(newId()).setSeen(Lineage.position(control.state())))
                 .build();
-        CompletableFuture<Long> offset = lifetime.bound(new CompletableFuture<>());
-        new Submission(call, control.controllers(), loop.nowMs() + timeoutMs, offset).send();
-        return offset.thenCompose(next -> control.await(state -> state.getNextOffset() >= next, TIMEOUT_MS)
-                .exceptionally(failure -> {
-                    throw new TarnException(
-                            ErrorCode.OUTCOME_UNKNOWN, "The change was accepted, but no server shows it yet", failure);
-                }));
+        return call(call, timeoutMs)
+                .thenApply(Reply::getCommandOffset)
+                .thenCompose(next -> control.await(state -> state.getNextOffset() >= next, TIMEOUT_MS)
+                        .exceptionally(failure -> {
+                            throw new TarnException(
+                                    ErrorCode.OUTCOME_UNKNOWN,
+                                    "The change was accepted, but no server shows it yet",
+                                    failure);
+                        }));
+    }
+
+    /** For a call that any controller answers, and that may be carried out twice. */
+    public CompletableFuture<Reply> call(Call call, long timeoutMs) {
+        CompletableFuture<Reply> reply = lifetime.bound(new CompletableFuture<>());
+        new Submission(call, control.controllers(), loop.nowMs() + timeoutMs, reply).send();
+        return reply;
     }
 
     /** Sends an action on this very dataset, and completes with the dataset after it. */
@@ -77,23 +87,23 @@ public final class Commands {
         private final Call call;
         private final List<String> controllers;
         private final long deadlineMs;
-        private final CompletableFuture<Long> offset;
+        private final CompletableFuture<Reply> answer;
         private int attempts;
         private int passed;
         private long callTimeoutMs = FIRST_CALL_TIMEOUT_MS;
 
-        Submission(Call call, List<String> controllers, long deadlineMs, CompletableFuture<Long> offset) {
+        Submission(Call call, List<String> controllers, long deadlineMs, CompletableFuture<Reply> answer) {
             this.call = call;
             this.controllers = controllers;
             this.deadlineMs = deadlineMs;
-            this.offset = offset;
+            this.answer = answer;
         }
 
         synchronized void send() {
             if (controllers.isEmpty()) {
-                offset.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "The cluster has no controller"));
+                answer.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "The cluster has no controller"));
             }
-            if (offset.isDone()) {
+            if (answer.isDone()) {
                 return;
             }
             String address = controllers.get(attempts++ % controllers.size());
@@ -105,7 +115,7 @@ public final class Commands {
                     .whenComplete((reply, failure) -> {
                         slow.cancel();
                         if (failure == null) {
-                            offset.complete(reply.getCommandOffset());
+                            answer.complete(reply);
                         } else {
                             onFailure(attempt, TarnException.from(failure));
                         }
@@ -115,9 +125,9 @@ public final class Commands {
         private void onFailure(int attempt, TarnException failure) {
             ErrorCode code = failure.code();
             if (code != ErrorCode.UNAVAILABLE && code != ErrorCode.OUTCOME_UNKNOWN && code != ErrorCode.OVERLOADED) {
-                offset.completeExceptionally(failure);
+                answer.completeExceptionally(failure);
             } else if (loop.nowMs() + PAUSE_MS >= deadlineMs) {
-                offset.completeExceptionally(new TarnException(
+                answer.completeExceptionally(new TarnException(
                         ErrorCode.OUTCOME_UNKNOWN,
                         "No controller confirmed the change in time. The last failure was: " + failure.getMessage(),
                         failure));

@@ -109,6 +109,11 @@ public final class Checkpoints {
                 .mapToLong(Push::getEventsFromMs)
                 .max()
                 .ifPresent(merge::setEventsFromMs);
+        Patches.of(dataset, current).stream()
+                .limit(begin.getMergesCount())
+                .mapToLong(patch -> Rewrites.storage(dataset, patch).getOmitsThrough())
+                .min()
+                .ifPresent(merge::setOmitsThrough);
         dataset.addPushes(merge);
     }
 

@@ -236,6 +236,9 @@ public final class ControlFold {
             case ABORT_PUSH -> PushRules.abort(state, dataset, offset, command.getAbortPush());
             case ROLL_BACK_FROM -> RollbackRules.rollBack(state, dataset, offset, command);
             case TRY_PUSH -> CanaryRules.request(state, dataset, command.getTryPush());
+            case ADVANCE_LEDGER -> ErasureRules.advance(state, dataset, command.getAdvanceLedger());
+            case CARRIED_ERASURES -> ErasureRules.carried(dataset, command.getCarriedErasures());
+            case BEGIN_REWRITE -> Rewrites.begin(state, dataset, offset, command);
             case PIN_CUT -> Pins.add(state, dataset, command.getPinCut());
             case RETIRE_FORMER -> Checkpoints.retireFormer(dataset, command.getRetireFormer());
             case RETIRE_REPEATED -> KeptVersions.retireRepeated(dataset, command.getRetireRepeated());

@@ -104,6 +104,12 @@ final class DatasetRules {
         if (spec.getKeep() != 0 || spec.getRetireMs() != 0) {
             States.requireUpgraded(state, "Choosing which versions are kept");
         }
+        if (spec.getPurgeMs() != 0) {
+            States.requireFormat(state, 4, "Choosing how soon erasures are purged");
+        }
+        if (spec.getPurgeMs() < 0) {
+            throw Rejections.invalid("The time within which erasures are purged can't be negative");
+        }
         if (spec.getKeep() < 0 || spec.getKeep() > Limits.KEPT_VERSIONS || spec.getRetireMs() < 0) {
             throw Rejections.invalid(
                     "A dataset keeps 1 to " + Limits.KEPT_VERSIONS + " versions, for a time that isn't negative");

@@ -22,6 +22,9 @@ public final class DatasetSettings {
         if (given.hasRetireMs()) {
             spec.setRetireMs(given.getRetireMs());
         }
+        if (given.hasPurgeMs()) {
+            spec.setPurgeMs(given.getPurgeMs());
+        }
         if (given.hasHomeRegion()) {
             spec.setHomeRegion(given.getHomeRegion());
         }

@@ -62,7 +62,7 @@ public final class Patches {
         }
         switch (PushKind.of(push)) {
             case PATCH -> version.addAllPatches(current.getPatchesList()).addPatches(push.getId());
-            case CHECKPOINT, MERGE -> {}
+            case CHECKPOINT, MERGE, REWRITE -> {}
             case FULL ->
                 of(dataset, current).stream()
                         .filter(patch ->

@@ -38,7 +38,8 @@ public final class Pins {
             throw Rejections.invalid(
                     "A cut can be kept valid for more than 0 s, and up to " + Limits.PIN_DAYS + " days");
         }
-        long heartbeats = (asked.getValidMs() / States.HEARTBEAT_MS + 1) * Math.max(1, state.getRegionsCount());
+        long validMs = Math.min(asked.getValidMs(), ErasureRules.purgeMs(dataset) / 2);
+        long heartbeats = (validMs / States.HEARTBEAT_MS + 1) * Math.max(1, state.getRegionsCount());
         Pin pin = Pin.newBuilder()
                 .addAllCut(asked.getCutList())
                 .setTimeMs(asked.getTimeMs())

@@ -11,9 +11,14 @@ public enum PushKind {
     /** Several patches as one. Servers make it, so that patches don't pile up. */
     MERGE,
     /** What a version's stream has come to. Servers make it, so that the log can be trimmed. */
-    CHECKPOINT;
+    CHECKPOINT,
+    /** Another push's rows without the erased ones. See {@link Rewrites}. */
+    REWRITE;
 
     public static PushKind of(PushOrBuilder push) {
+        if (push.getRewrites() != 0) {
+            return REWRITE;
+        }
         if (push.getMergesCount() > 0) {
             return MERGE;
         }

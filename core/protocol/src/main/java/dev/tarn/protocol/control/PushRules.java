@@ -115,6 +115,7 @@ final class PushRules {
         }
         dataset.addPushes(push.setId(begin.getPushId())
                 .setRun(begin.getRun())
+                .setOmitsThrough(States.inFormat(state, 4) ? begin.getOmitsThrough() : 0)
                 .setStage(Push.Stage.WRITING)
                 .addAllCut(cut)
                 .setAsOfMs(asOfMs)
@@ -271,10 +272,17 @@ final class PushRules {
             States.requireLabelKept(dataset, push);
             checkKeyCount(dataset, push.getPatch(), States.keys(seal.getManifest()));
         }
+        // It has positions already if it carries erasures.
+        List<Long> minPosition = !positioned
+                ? push.getMinPositionList()
+                : push.getMinPositionCount() == 0
+                        ? seal.getMinPositionList()
+                        : VersionRules.highest(seal.getMinPositionList(), push.getMinPositionList());
         Push.Builder sealed = push.toBuilder()
                 .setStage(Push.Stage.SEALED)
                 .setManifest(seal.getManifest())
-                .addAllMinPosition(seal.getMinPositionList())
+                .clearMinPosition()
+                .addAllMinPosition(minPosition)
                 .setAddedKeys(push.hasOver() ? seal.getAddedKeys() : 0)
                 .setRestored(restored)
                 .setHeld(seal.getHold()

@@ -317,8 +317,8 @@ public final class States {
     }
 
     /**
-     * The pushes whose bases replicas hold: those that run, those of kept versions, and those beneath any of these
-     * that is a checkpoint. Oldest first.
+     * The pushes that run, those of kept versions, those beneath any of these that is a checkpoint, and the rewrites that store
+     * any of them. Oldest first.
      */
     public static List<Push> neededPushes(DatasetOrBuilder dataset) {
         Set<Long> ids = new HashSet<>();
@@ -330,9 +330,24 @@ public final class States {
                 .filter(push -> running(push) || ids.contains(push.getId()))
                 .toList()
                 .forEach(push -> ids.addAll(List.of(push.getId(), push.getOver())));
+        dataset.getPushesList().stream()
+                .filter(push -> push.getStoredAs() != 0 && ids.contains(push.getId()))
+                .forEach(push -> ids.add(push.getStoredAs()));
         return dataset.getPushesList().stream()
                 .filter(push -> ids.contains(push.getId()))
                 .toList();
+    }
+
+    /** Those of the needed pushes that have a topic and files, which a rewritten one hasn't. */
+    public static List<Push> storedPushes(DatasetOrBuilder dataset) {
+        return neededPushes(dataset).stream()
+                .filter(push -> push.getStoredAs() == 0)
+                .toList();
+    }
+
+    /** Whether its stream may change an answer. Only writes make a dataset count as streamed. */
+    public static boolean usesStream(DatasetOrBuilder dataset) {
+        return dataset.getStreamed() || dataset.hasLedger();
     }
 
     /** Of a sealed push. A checkpoint's include those beneath it. */

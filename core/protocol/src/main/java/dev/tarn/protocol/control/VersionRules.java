@@ -37,6 +37,7 @@ public final class VersionRules {
     private static boolean isReady(ClusterStateOrBuilder state, Dataset dataset, Push push) {
         return PushState.of(push) == PushState.LOADING
                 && !PushSchemas.outdated(dataset, push)
+                && !ErasureRules.awaitsErasures(dataset, push)
                 && States.readyToActivate(state, push)
                 && (PushKind.of(push) == PushKind.FULL
                         || !dataset.hasCanary()
@@ -54,7 +55,9 @@ public final class VersionRules {
         }
         Groups.together(state, named, asked)
                 .forEach((name, push) -> change(state, offset, name, dataset -> {
-                    if ((push.hasOver() || push.getMergesCount() > 0) && States.inFormat(state, 4)) {
+                    if (push.getRewrites() != 0) {
+                        Rewrites.finish(dataset, push);
+                    } else if ((push.hasOver() || push.getMergesCount() > 0) && States.inFormat(state, 4)) {
                         Checkpoints.activate(state, dataset, push);
                     } else {
                         serve(state, dataset, offset, push);

@@ -68,6 +68,11 @@ public final class Trash {
         }
     }
 
+    /** Whether every deleted file's blocks are free. */
+    public static boolean isEmpty() {
+        return BACKLOG_BYTES.get() == 0;
+    }
+
     /** One that has a second name, as in a backup, must stay whole. */
     private static boolean isLarge(Path path) throws IOException {
         return Files.isRegularFile(path, NOFOLLOW_LINKS)

@@ -6,7 +6,9 @@ import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.Patches;
+import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.Layers.Beneath;
@@ -39,7 +41,7 @@ public final class Bases {
 
     public void update(Dataset dataset) {
         Map<Long, HostedBase> unneeded = new LinkedHashMap<>(byPush);
-        for (Push push : States.neededPushes(dataset)) {
+        for (Push push : States.storedPushes(dataset)) {
             unneeded.remove(push.getId());
             byPush.computeIfAbsent(push.getId(), _ -> new HostedBase(replica, push))
                     .update(push);
@@ -84,7 +86,7 @@ public final class Bases {
         Dataset dataset = replica.dataset();
         Map<Long, Optional<Beneath>> layers = new LinkedHashMap<>(layersOf(States.currentVersion(dataset)));
         dataset.getPushesList().stream()
-                .filter(States::running)
+                .filter(push -> States.running(push) && push.getRewrites() == 0)
                 .forEach(push -> layers.putAll(layersOf(Patches.prospect(dataset, push))));
         States.withFormer(dataset).reversed().forEach(version -> layers.putAll(layersOf(version)));
         ImmutableMap.Builder<Long, Beneath> wanted = ImmutableMap.builder();
@@ -150,7 +152,7 @@ public final class Bases {
 
     /** Deltas rest on the deletes that a push carries, so those of an earlier seal are of no use. */
     private long sealId(long pushId) {
-        return get(pushId).map(hosted -> States.sealId(hosted.push())).orElse(pushId);
+        return States.push(replica.dataset(), pushId).map(States::sealId).orElse(pushId);
     }
 
     /** Empty until the push's bases are whole here. */
@@ -159,14 +161,25 @@ public final class Bases {
             return Optional.of(Beneath.of(null, cut));
         }
         // After a restart the saved control state may be older than a sealed base.
-        return get(pushId)
-                .filter(hosted -> hosted.push().hasManifest())
-                .flatMap(hosted -> hosted.whole().flatMap(base -> beneath(hosted.push(), base, cut)));
+        return States.push(replica.dataset(), pushId)
+                .filter(Push::hasManifest)
+                .flatMap(push -> rowsOf(push).flatMap(base -> beneath(push, base, cut)));
+    }
+
+    /** Empty until the push's base, or that of its rewrite, is whole here. */
+    public Optional<Base> rowsOf(Push push) {
+        return get(Rewrites.storage(replica.dataset(), push).getId()).flatMap(HostedBase::whole);
     }
 
     private Optional<Beneath> beneath(Push push, Base base, long cut) {
         if (!push.hasOver()) {
-            return Optional.of(Beneath.of(push, replica.id().partition(), base, cut));
+            Push stored = push.getStoredAs() == 0
+                    ? push
+                    : push.toBuilder()
+                            .setManifest(
+                                    Rewrites.storage(replica.dataset(), push).getManifest())
+                            .build();
+            return Optional.of(Beneath.of(stored, replica.id().partition(), base, cut));
         }
         long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
         Checkpoint checkpoint = new Checkpoint(base, push.getId());
@@ -190,9 +203,11 @@ public final class Bases {
         return whole().stream()
                 .map(HostedBase::push)
                 .filter(push -> !(replica.halted() && States.running(push)))
-                .filter(push -> replica.hostedStream()
-                        .flatMap(stream -> ready(push, stream.deltas))
-                        .isPresent())
+                .filter(push -> !ErasureRules.awaitsErasures(replica.dataset(), push))
+                .filter(push -> push.getRewrites() != 0
+                        || replica.hostedStream()
+                                .flatMap(stream -> ready(push, stream.deltas))
+                                .isPresent())
                 .filter(push -> replica.canAnswer(
                         push.getCut(partition), States.minPosition(push).get(partition)))
                 .flatMap(push -> States.readyIds(push).stream())

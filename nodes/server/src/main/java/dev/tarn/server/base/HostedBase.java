@@ -6,6 +6,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.host.Halt;
 import dev.tarn.server.host.Host;
@@ -69,7 +70,7 @@ public final class HostedBase {
     /** @param first prepares its directory, in the job */
     private void open(Runnable first) {
         long pushId = push.getId();
-        Optional<SpareBase> spare = States.running(push) && !push.hasOver() && !push.getPatch()
+        Optional<SpareBase> spare = States.running(push) && PushKind.of(push) == PushKind.FULL
                 ? replica.owner().spares().take(replica.id())
                 : Optional.empty();
         activity.when(
@@ -153,6 +154,12 @@ public final class HostedBase {
             return Optional.of(bad.failure());
         }
         base.warm(WARM_BYTES);
+        if (States.push(replica.dataset(), push.getRewrites())
+                .filter(Push::getPatch)
+                .isPresent()) {
+            // Here it blocks neither the loop nor a read.
+            var _ = base.filter();
+        }
         return Optional.empty();
     }
 

@@ -83,6 +83,11 @@ public final class SpareBases {
         });
     }
 
+    public boolean isWiped(ReplicaId id, long pushId) {
+        Spare spare = spares.get(id);
+        return spare != null && spare.pushId == pushId && spare.wiped();
+    }
+
     public void forget(ReplicaId id) {
         spares.remove(id);
     }

@@ -59,10 +59,17 @@ public final class CarriedDeletes {
         return beneath.deletesFrom() >= 0 && Checkpoint.isPartKey(beneath.pushId(), key);
     }
 
+    public static byte[] deletedKey(byte[] stored) {
+        return parse(stored).getDeletedKey().toByteArray();
+    }
+
+    private static ComposedValue parse(byte[] stored) {
+        return StoredWrites.parse(ComposedValue.parser(), unsafeWrap(stored).substring(1));
+    }
+
     /** As a checkpoint would have the delete, or null if it keeps no write out. */
     static @Nullable StreamEntry entry(byte[] stored) {
-        ComposedValue delete =
-                StoredWrites.parse(ComposedValue.parser(), unsafeWrap(stored).substring(1));
+        ComposedValue delete = parse(stored);
         if (delete.getDeletedOrder() == PushedDeletes.NO_ORDER) {
             return null;
         }

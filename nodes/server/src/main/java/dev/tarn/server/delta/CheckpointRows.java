@@ -93,6 +93,9 @@ public final class CheckpointRows implements LayerRows {
 
     private void write(StreamEntry entry, BiConsumer<byte[], byte[]> output) {
         byte[] key = entry.key();
+        if (reader.isErased(key)) {
+            return;
+        }
         boolean pushed = reader.seemsPushed(key);
         // A patch's deltas are folded without the full push's dictionary, and its rows are read with it.
         Layers.Beneath owner = reader.owner(key).beneath();

@@ -20,7 +20,7 @@ public final class DeltaStore implements AutoCloseable {
     private static final int MAX_INLINE_BYTES = 512;
 
     private final StreamStore store;
-    private final Layers layers;
+    private volatile Layers layers;
     private final Sizes sizes;
     /** Ahead of the store's position if the last writes changed no delta. */
     private long position;
@@ -52,6 +52,14 @@ public final class DeltaStore implements AutoCloseable {
 
     public Layers layers() {
         return layers;
+    }
+
+    /** Goes on over a rewrite of its base, if that is what this is. Any thread may call. */
+    public void moveTo(Beneath beneath) {
+        Layers before = layers;
+        if (before.beneath().hasSameRowsAs(beneath)) {
+            layers = new Layers(before.stream(), store, beneath);
+        }
     }
 
     public StreamStore store() {

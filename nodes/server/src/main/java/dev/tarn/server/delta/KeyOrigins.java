@@ -12,6 +12,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
+import dev.tarn.store.StreamErasures;
 
 /** Looks a key up in each layer of a version, for `tarn explain`. It may wait for the disk. */
 public final class KeyOrigins {
@@ -23,6 +24,10 @@ public final class KeyOrigins {
     /** The page has the replica's position from before this call, which moves up to the value's if that is later. */
     public static RowPage addTo(RowPage.Builder page, Layers layers, DatasetCodec codec, byte[] key) {
         KeyOrigin.Builder origin = page.getOriginBuilder();
+        if (new StreamErasures(layers.stream(), codec.placement()).contains(key)) {
+            origin.setErased(true);
+            return page.build();
+        }
         try {
             RowReader.Resolved now = new RowReader(layers, codec, ColdPagePolicy.LOAD).read(key);
             page.setPosition(Math.max(page.getPosition(), now.position()));

@@ -88,6 +88,20 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
             return new Beneath(base, over, laterCut, laterEventsFromMs, copiedBelow, pushId, deletesFrom, patch, label);
         }
 
+        /** Whether the other differs at most in which files hold the push's rows, as after a rewrite. */
+        public boolean hasSameRowsAs(Beneath other) {
+            return equals(new Beneath(
+                    base,
+                    other.checkpoint,
+                    other.cut,
+                    other.eventsFromMs,
+                    other.copiedBelow,
+                    other.pushId,
+                    deletesFrom,
+                    other.patch,
+                    other.label));
+        }
+
         public static Beneath of(@Nullable Base base, long cut) {
             return new Beneath(base, null, cut, Long.MIN_VALUE);
         }

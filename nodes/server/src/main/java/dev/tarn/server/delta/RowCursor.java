@@ -83,12 +83,12 @@ public final class RowCursor implements AutoCloseable {
         for (StreamEntry entry : chunk.entries()) {
             if (StoredWrites.FOLDED.contains(entry.kind())) {
                 draft.add(entry);
-            } else if (entry.kind() != Kind.ID) {
+            } else if (entry.kind() != Kind.ID && entry.kind() != Kind.ERASURE) {
                 draft.replace(entry);
             }
         }
         later = draft.entries();
-        next.addAll(later.values());
+        later.values().stream().filter(entry -> !reader.isErased(entry.key())).forEach(next::add);
     }
 
     public long position() {
@@ -171,7 +171,7 @@ public final class RowCursor implements AutoCloseable {
     }
 
     private void add(StreamEntry entry) {
-        if (!later.containsKey(unsafeWrap(entry.key()))) {
+        if (!later.containsKey(unsafeWrap(entry.key())) && !reader.isErased(entry.key())) {
             next.add(entry);
         }
     }

@@ -21,6 +21,7 @@ import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.StreamErasures;
 import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ public final class RowReader {
     private final Layers version;
     private final DatasetCodec codec;
     private final Lookup lookup;
+    private final StreamErasures erasures;
 
     /** The steps for one key all ask for its owner. */
     private byte @Nullable [] lastKey;
@@ -72,6 +74,12 @@ public final class RowReader {
         lastOwner = layers;
         this.codec = codec;
         lookup = new Lookup(coldPages);
+        erasures = new StreamErasures(layers.stream(), codec.placement());
+    }
+
+    /** Only {@link #read} checks this by itself. */
+    public boolean isErased(byte[] key) {
+        return erasures.contains(key);
     }
 
     /** The newest patch that names the key, or else the version itself. */
@@ -105,6 +113,10 @@ public final class RowReader {
 
     public Resolved read(byte[] key) {
         StreamState state = version.stream().state();
+        long erasedAt = erasures.offsetOf(key);
+        if (erasedAt >= 0) {
+            return new Resolved(null, erasedAt + 1);
+        }
         StreamEntry entry = find(key);
         return entry == null ? Resolved.of(pushedRow(key), 0) : resolve(entry, state, null, _ -> {});
     }

@@ -100,7 +100,7 @@ public final class WriteEncoder {
             case SET -> StoredWrites.setting(record.getSet(), name -> column(record.getSet(), name));
             case ADD -> adding(record.getAdd());
             case APPEND -> appending(record.getAppend(), record.getKeepLast());
-            case RESTORED, HEARTBEAT, CHANGE_NOT_SET -> throw new IllegalArgumentException("Not a write");
+            case RESTORED, HEARTBEAT, ERASED, CHANGE_NOT_SET -> throw new IllegalArgumentException("Not a write");
         };
     }
 

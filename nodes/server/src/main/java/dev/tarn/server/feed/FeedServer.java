@@ -2,6 +2,7 @@ package dev.tarn.server.feed;
 
 import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.CheckpointPart;
 import dev.tarn.proto.Digest;
 import dev.tarn.proto.FetchBase;
 import dev.tarn.proto.FetchCoding;
@@ -26,6 +27,7 @@ import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.scan.CheckpointWriter;
 import dev.tarn.server.scan.Digester;
+import dev.tarn.server.scan.RewriteWriter;
 import dev.tarn.server.scan.RowScans;
 import dev.tarn.server.source.LossWitnesses;
 import dev.tarn.server.work.Budget;
@@ -226,6 +228,16 @@ public final class FeedServer {
                 .thenApply(known -> replica.base(write.getPushId()).orElseThrow(() -> lacks("that checkpoint")))
                 .thenCompose(target -> new CheckpointWriter(replica, target, write.getAttempt()).run())
                 .thenApply(part -> Reply.newBuilder().setCheckpointPart(part).build());
+    }
+
+    public CompletableFuture<Reply> rewrite(WriteCheckpoint write) {
+        HostedReplica replica = require(write.getDatasetId(), write.getPartition());
+        return replica.waiters()
+                .until(() -> RewriteWriter.canStart(replica, write.getPushId()), Timing.STALE_MS)
+                .thenCompose(_ -> new RewriteWriter(replica, write.getPushId(), write.getAttempt()).run())
+                .thenApply(saved -> Reply.newBuilder()
+                        .setCheckpointPart(CheckpointPart.newBuilder().setManifest(saved))
+                        .build());
     }
 
     /** What a halted replica holds must not spread, nor pass a comparison. */

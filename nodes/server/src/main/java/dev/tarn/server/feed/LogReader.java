@@ -160,7 +160,7 @@ public final class LogReader {
 
     /** The control state vouches for a dataset that is only pushed, except while the controllers are away. */
     private boolean needsDating() {
-        return replica.dataset().getStreamed()
+        return States.usesStream(replica.dataset())
                 || replica.dataset().getPushesList().stream()
                         .anyMatch(push -> push.getRestored() && States.running(push))
                 || replica.lagMs() > CONTROL_AWAY_MS;

@@ -13,6 +13,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Origin;
 import dev.tarn.records.StreamRecords;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.OptionalInt;
 
@@ -55,6 +56,10 @@ public final class RecordScreen {
             // What follows an accepted loss must be read under the version that came with it.
             boolean unheard = record.getLossesAccepted() > dataset.getLossesAccepted() && !schemasCurrent;
             return unheard ? Optional.empty() : Optional.of(record);
+        }
+        if (record.hasErased()) {
+            require(StreamMarks.isErasing(ByteBuffer.wrap(bytes)), "is no controller's erasure");
+            return Optional.of(record);
         }
         byte[] key = record.getKey().toByteArray();
         require(placement.partition(key) == partition, "is misplaced");

@@ -6,6 +6,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.records.DatasetCodec;
@@ -22,6 +23,7 @@ import dev.tarn.store.LogClock;
 import dev.tarn.store.RecentIds;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.StreamErasures;
 import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
 import java.util.ArrayList;
@@ -250,6 +252,8 @@ public final class StreamWriter {
     private final class Draft {
         final FeedChunkBuilder chunk = new FeedChunkBuilder(store.state());
         private final WriteEncoder encoder;
+        private final StreamErasures erasures =
+                new StreamErasures(store, KeyPlacement.of(dataset.get().getSpec()));
         /** The last record in this chunk with each key and id. */
         private final Map<Map.Entry<ByteString, ByteString>, LogRecord> withIds = new HashMap<>();
 
@@ -275,9 +279,13 @@ public final class StreamWriter {
             if (schemaId != 0 && (schemaId != run.schemaId() || encoder.needsEarlierSets(record))) {
                 run = new Run(schemaId, logged.offset());
             }
-            if (!record.hasHeartbeat()
+            if (record.hasErased()) {
+                record.getErased().getPrintsList().forEach(print -> StreamErasures.add(chunk, print, logged.offset()));
+            } else if (!record.hasHeartbeat()
                     && record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET
                     && AppendWindows.admit(record, logged.appendTimeMs())
+                    // Reads hide the key anyway. This only keeps its later writes off the servers' disks.
+                    && (erasures.isEmpty() || !erasures.contains(record.getKey().toByteArray()))
                     && (record.getIdBytes().isEmpty() || addId(record, logged))) {
                 encoder.add(chunk, record, logged.offset(), clock, run.start());
             }

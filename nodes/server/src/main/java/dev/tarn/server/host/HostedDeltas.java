@@ -41,15 +41,15 @@ public final class HostedDeltas {
     private final Activity activity;
     private final Resources resources;
 
-    /** On the loop, as is the flag. */
-    private Goal goal = new Goal(ImmutableMap.of(), Set.of());
+    /** The loop sets it, and the flag. */
+    private volatile Goal goal = new Goal(ImmutableMap.of(), Set.of());
 
     private boolean working;
 
     /** By push. The jobs replace these two, and any thread reads them. */
     private volatile ImmutableMap<Long, DeltaStore> open = ImmutableMap.of();
 
-    private volatile ImmutableMap<Long, Layers> ready = ImmutableMap.of();
+    private volatile ImmutableMap<Long, DeltaStore> ready = ImmutableMap.of();
     /** The jobs' own, as is the next. */
     private Optional<Set<Long>> sweptFor = Optional.empty();
     /** By the last step. It is charged before the next, so that a full disk stops no store that has little to fold. */
@@ -74,13 +74,22 @@ public final class HostedDeltas {
     void aimAt(Goal next) {
         if (!next.equals(goal)) {
             goal = next;
+            // All replicas move to a rewrite at once, so none may stop serving for it.
+            open.forEach((pushId, deltas) ->
+                    Optional.ofNullable(next.wanted().get(pushId)).ifPresent(deltas::moveTo));
             work();
         }
     }
 
     public Optional<Layers> ready(long pushId) {
         return Optional.ofNullable(ready.get(pushId))
+                .map(DeltaStore::layers)
                 .filter(layers -> layers.beneath().equals(goal.wanted().get(pushId)));
+    }
+
+    /** Whether it has reached its goal, and so deleted the stores that it doesn't need. */
+    public boolean isSettled() {
+        return !working && !goal.kept().isEmpty();
     }
 
     List<StreamStore> stores() {
@@ -98,7 +107,7 @@ public final class HostedDeltas {
         }
         working = true;
         Goal aim = goal;
-        Map<Long, Layers> readyBefore = ready;
+        Map<Long, DeltaStore> readyBefore = ready;
         activity.when(
                 nextJob(aim),
                 stepped -> {
@@ -127,7 +136,7 @@ public final class HostedDeltas {
                     && deltas.isCloseBehind()) {
                 return replica.jobs().change(activity, resources.live().work(), () -> {
                     if (writer.attach(deltas)) {
-                        ready = with(ready, wanted.getKey(), deltas.layers());
+                        ready = with(ready, wanted.getKey(), deltas);
                     }
                     return true;
                 });
@@ -139,7 +148,9 @@ public final class HostedDeltas {
     /** False if the goal was reached already. */
     private boolean step(Goal aim, Dataset dataset) {
         open.forEach((pushId, deltas) -> {
-            if (!deltas.layers().beneath().equals(aim.wanted().get(pushId))) {
+            Beneath beneath = deltas.layers().beneath();
+            if (!beneath.equals(aim.wanted().get(pushId))
+                    && !beneath.equals(goal.wanted().get(pushId))) {
                 ready = without(ready, pushId);
                 open = without(open, pushId);
                 LiveSteps.run(() -> writer.detach(deltas));

@@ -267,7 +267,7 @@ public final class HostedReplica {
     /** A writer marks a dataset as streamed before its first write. Until then the control state vouches for all. */
     void controlFreshAsOf(long asOfMs) {
         HostedStream stream = open;
-        if (stream != null && !dataset.getStreamed() && !halted()) {
+        if (stream != null && !States.usesStream(dataset) && !halted()) {
             stream.view.freshness().advanceTo(asOfMs);
             if (!stream.view.caughtUp()) {
                 life.guard(this::advanced);
@@ -277,7 +277,7 @@ public final class HostedReplica {
 
     /** Whether it has none of a stream that exists, and so couldn't tell an absent key from one that it lacks. */
     public boolean blank() {
-        return position() == 0 && dataset.getStreamed();
+        return position() == 0 && States.usesStream(dataset);
     }
 
     /** The dataset's, when its store was last known to match the log. An embedded reader starts afresh at each. */

@@ -28,6 +28,7 @@ import dev.tarn.store.EntryCopier;
 import dev.tarn.store.Lookup;
 import dev.tarn.store.LookupBatch;
 import dev.tarn.store.Source;
+import dev.tarn.store.StreamErasures;
 import io.netty.buffer.ByteBuf;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -53,6 +54,9 @@ final class BatchRead {
     private final EntryCopier copier;
     /** By partition, the position that would let a refused key be answered. */
     private final Map<Integer, Long> awaitedPositions = new HashMap<>();
+
+    /** By key: the position that shows its erasure. Such a key is not looked up. */
+    private final Map<Integer, Long> erased = new HashMap<>();
     /** Per key, its number among the look-ups, or the complement of its refusal's ordinal. */
     private int[] slots = {};
 
@@ -163,6 +167,11 @@ final class BatchRead {
         if (held.state().position() < needed) {
             return refuseAsBehind(held, needed);
         }
+        StreamErasures erasures = held.erasures();
+        Outcome instead = erasures == null ? null : checkErased(key, held, erasures);
+        if (instead != null) {
+            return refused(instead);
+        }
         Source from = held.version().hasPatches() ? ownersSource(held, key) : held.source();
         if (from == null) {
             return refused(Outcome.NOT_SERVING);
@@ -175,6 +184,26 @@ final class BatchRead {
                 : request.heldPosition(key);
         lookups.setConditions(lookup, Math.max(needed, held.shownBelow()), heldPosition);
         return lookup;
+    }
+
+    /** Null if the key is not erased. */
+    private @Nullable Outcome checkErased(int key, Held held, StreamErasures erasures) {
+        long offset;
+        try {
+            offset = erasures.offsetOf(request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key]);
+        } catch (TarnException closed) {
+            return Outcome.NOT_SERVING;
+        }
+        if (offset < 0) {
+            return null;
+        }
+        erased.put(key, offset + 1);
+        streamFreshAsOfMs = Math.min(streamFreshAsOfMs, held.freshAsOfMs());
+        return Outcome.ABSENT;
+    }
+
+    private boolean answersNoKey() {
+        return first == end && erased.isEmpty();
     }
 
     /** Null if a patch can't be read. */
@@ -264,7 +293,7 @@ final class BatchRead {
             writeAnswers(out, view, storedBytes);
             ReplyCodec.writeTrailer(
                     out,
-                    first == end ? lagMs(nowMs) : Math.max(0, nowMs + 1 - streamFreshAsOfMs),
+                    answersNoKey() ? lagMs(nowMs) : Math.max(0, nowMs + 1 - streamFreshAsOfMs),
                     load == null ? null : load.worked());
             if (!label.isEmpty() && request.priority() != Priority.NONE) {
                 ReplyCodec.writeLabel(out, label);
@@ -291,7 +320,7 @@ final class BatchRead {
 
     /** A request doesn't say from which other region it comes. */
     private @Nullable CanaryAbroad callersPossibleCanary() {
-        return first < end && request.abroad() ? source().canaryAbroadAfter(request.version()) : null;
+        return !answersNoKey() && request.abroad() ? source().canaryAbroadAfter(request.version()) : null;
     }
 
     private int copyEntries(ByteBuf out, int room) {
@@ -307,7 +336,7 @@ final class BatchRead {
         for (int key = 0; key < request.count(); key++) {
             int slot = slots[key];
             if (slot < 0) {
-                ReplyCodec.writeAnswerHead(out, OUTCOMES[~slot], 0, 0);
+                ReplyCodec.writeAnswerHead(out, OUTCOMES[~slot], erased.getOrDefault(key, 0L), 0);
             } else if (lookups.isUnchanged(slot)) {
                 ReplyCodec.writeUnchanged(out);
             } else if (storedBytes > 0 && copier.copiedBytes(slot) > 0) {
@@ -326,12 +355,12 @@ final class BatchRead {
     }
 
     private long lagMs(long nowMs) {
-        if (first == end && !isAhead()) {
+        if (answersNoKey() && !isAhead()) {
             return 0;
         }
         // One is added for the clock's rounding.
         return Math.max(
-                0, nowMs + 1 - (first == end ? behindFreshAsOfMs : Math.min(controlFreshAsOfMs, streamFreshAsOfMs)));
+                0, nowMs + 1 - (answersNoKey() ? behindFreshAsOfMs : Math.min(controlFreshAsOfMs, streamFreshAsOfMs)));
     }
 
     /** Adds it to its dataset's traffic, if it was a read and was answered. */
@@ -346,6 +375,7 @@ final class BatchRead {
         Arrays.fill(replicas, 0, Math.min(replicas.length, request.count()), null);
         partitions.clear();
         awaitedPositions.clear();
+        erased.clear();
         dataset = null;
         exchange = null;
     }

@@ -6,6 +6,7 @@ import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.Shown;
 import dev.tarn.store.Source;
+import dev.tarn.store.StreamErasures;
 import dev.tarn.store.StreamState;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ final class PartitionReads {
     /**
      * @param shownBelow later writes are left out, unless the session asks for them
      * @param source where its keys are looked up
+     * @param erasures null if it has none
      */
     record Held(
             int partition,
@@ -28,7 +30,8 @@ final class PartitionReads {
             StreamState state,
             long shownBelow,
             long freshAsOfMs,
-            Source source) {}
+            Source source,
+            @Nullable StreamErasures erasures) {}
 
     private static final int RECENT = 128;
 
@@ -114,7 +117,16 @@ final class PartitionReads {
         Source source = version.source();
         // An earlier write could have expired by now, though a later one renewed it in time.
         long shownBelow = dataset.expires() ? Long.MAX_VALUE : Math.max(shown.position(), state.completeAt());
-        Held opened = new Held(partition, replica, version, state, shownBelow, shown.freshAsOfMs(), source);
+        StreamErasures erasures = new StreamErasures(replica.stream(), dataset.placement());
+        Held opened = new Held(
+                partition,
+                replica,
+                version,
+                state,
+                shownBelow,
+                shown.freshAsOfMs(),
+                source,
+                erasures.isEmpty() ? null : erasures);
         recent[partition & (RECENT - 1)] = opened;
         held.add(opened);
         return opened;

@@ -128,7 +128,7 @@ public final class Sweeper {
     private List<Path> unneededBases(Stored stored, Dataset dataset) {
         Set<Long> unneeded = new HashSet<>(stored.pushes());
         unneeded.removeAll(openBases.apply(stored.id()));
-        States.neededPushes(dataset).forEach(push -> unneeded.remove(push.getId()));
+        States.storedPushes(dataset).forEach(push -> unneeded.remove(push.getId()));
         return unneeded.stream()
                 .sorted()
                 .map(push -> host.disk().baseDir(stored.id(), push))

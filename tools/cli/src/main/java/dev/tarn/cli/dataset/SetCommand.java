@@ -40,7 +40,15 @@ final class SetCommand extends AdminCommand {
                         : admin.setSettings(name, change)));
         print(
                 summary,
-                new Listing("settings", "name", "keep", "rewind_ms", "checkpoint_ms", "retire_after_ms", "home")
+                new Listing(
+                                "settings",
+                                "name",
+                                "keep",
+                                "rewind_ms",
+                                "checkpoint_ms",
+                                "retire_after_ms",
+                                "purge_within_ms",
+                                "home")
                         .addAll(List.of(summary)));
     }
 }

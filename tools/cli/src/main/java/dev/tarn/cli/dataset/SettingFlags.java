@@ -36,6 +36,13 @@ final class SettingFlags {
     @Nullable
     Duration retireAfter;
 
+    @Option(
+            names = "--purge-within",
+            paramLabel = "AGE",
+            description = "How soon the bytes of erased keys should leave the disks. Default: 30d.")
+    @Nullable
+    Duration purgeWithin;
+
     /**
      * It about halves a save's time from that region, and sends each write between regions 2 times in place of 2.67. It is off
      * since writers elsewhere then always have a far leader. Turn it on where one region does most of the writing. See
@@ -57,6 +64,7 @@ final class SettingFlags {
         Optional.ofNullable(rewind).map(Duration::toMillis).ifPresent(settings::setRewindMs);
         Optional.ofNullable(checkpoint).map(Duration::toMillis).ifPresent(settings::setCheckpointMs);
         Optional.ofNullable(retireAfter).map(Duration::toMillis).ifPresent(settings::setRetireMs);
+        Optional.ofNullable(purgeWithin).map(Duration::toMillis).ifPresent(settings::setPurgeMs);
         Optional.ofNullable(home).ifPresent(settings::setHomeRegion);
         return settings.build();
     }

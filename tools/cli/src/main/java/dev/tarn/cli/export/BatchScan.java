@@ -1,15 +1,18 @@
 package dev.tarn.cli.export;
 
 import dev.tarn.client.TarnClient;
+import dev.tarn.log.Ledger;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
+import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import java.util.Objects;
@@ -25,6 +28,7 @@ public final class BatchScan {
     private final Dataset dataset;
     private final DatasetCodec codec;
     private final ExportFile out;
+    private final ErasedKeys erased;
     private final LongAdder deletes = new LongAdder();
 
     public BatchScan(TarnClient client, Dataset dataset, ExportFile out) {
@@ -32,11 +36,17 @@ public final class BatchScan {
         this.dataset = dataset;
         this.codec = DatasetCodec.of(dataset);
         this.out = out;
+        erased = dataset.hasLedger()
+                ? TarnClient.await(client.admin()
+                        .erasures(dataset.getSpec().getName())
+                        .ledgerEnd(dataset.getId())
+                        .thenCompose(Ledger.of(client.log(), dataset)::keys))
+                : ErasedKeys.NONE;
     }
 
     /** For a checkpoint, those of the push beneath it. Returns how many deletes it passed over. */
     public long run(Push push) {
-        Optional<Push> pushed = States.pushBeneath(dataset, push.getId());
+        Optional<Push> pushed = States.pushBeneath(dataset, push.getId()).map(rows -> Rewrites.storage(dataset, rows));
         pushed.ifPresent(rows -> IntStream.range(0, dataset.getSpec().getPartitions())
                 .parallel()
                 .forEach(partition -> scan(rows, partition)));
@@ -56,10 +66,10 @@ public final class BatchScan {
                     if (attempts.contains(block.attempt())) {
                         totals.accumulateAndGet(block.totals(), BlockTotals::plus);
                         block.forEach((key, value) -> {
-                            if (!codec.updates().isUnfinished(value, 0, value.length)) {
-                                out.add(codec, key, known.decode(value));
-                            } else {
+                            if (codec.updates().isUnfinished(value, 0, value.length)) {
                                 deletes.increment();
+                            } else if (!erased.contains(codec.placement(), key)) {
+                                out.add(codec, key, known.decode(value));
                             }
                         });
                     }

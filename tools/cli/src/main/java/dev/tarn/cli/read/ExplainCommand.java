@@ -43,6 +43,9 @@ public final class ExplainCommand extends Subcommand {
     }
 
     private static String text(JsonNode found) {
+        if (found.has("erased")) {
+            return "Key " + found.get("key") + " is erased, so it is absent in every version.";
+        }
         List<String> lines = new ArrayList<>();
         JsonNode value = found.get("value");
         lines.add("In version %s%s, key %s %s"

@@ -58,6 +58,13 @@ public final class Explanation {
         byte[] key = DatasetCodec.of(dataset).keys().fromText(keyText);
         int partition = KeyPlacement.of(dataset.getSpec()).partition(key);
         RowPage page = client.admin().scan(dataset, partition).origin(client.region(), key);
+        if (page.getOrigin().getErased()) {
+            return JsonNodeFactory.instance
+                    .objectNode()
+                    .put("erased", true)
+                    .putNull("value")
+                    .set("key", DatasetCodec.of(dataset).keys().toJson(key));
+        }
         // The replica may have applied a write under a schema that was added meanwhile.
         DatasetCodec codec = DatasetCodec.of(await(client.admin().describe(name)));
         Explanation explanation =

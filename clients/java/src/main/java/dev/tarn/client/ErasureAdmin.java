@@ -1,0 +1,104 @@
+package dev.tarn.client;
+
+import com.google.common.collect.Lists;
+import dev.tarn.client.control.Commands;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DescribeErasure;
+import dev.tarn.proto.Erase;
+import dev.tarn.proto.ErasureReport;
+import dev.tarn.proto.KeyPrint;
+import dev.tarn.proto.KeyPrints;
+import dev.tarn.proto.Reply;
+import dev.tarn.protocol.ErasedKeys;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.control.States;
+import dev.tarn.records.DatasetCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Erases keys of one dataset. An erased key is absent in every version from then on, whatever is pushed or written, and that can't be
+ * undone. No method blocks. An erasure completes with its number, and may safely be repeated.
+ */
+public final class ErasureAdmin {
+    private final Admin admin;
+    private final Commands commands;
+    private final String name;
+
+    /** @param waitingFor what may still hold the keys' bytes */
+    public record Status(List<String> waitingFor) {
+        public boolean purged() {
+            return waitingFor.isEmpty();
+        }
+    }
+
+    ErasureAdmin(Admin admin, Commands commands, String name) {
+        this.admin = admin;
+        this.commands = commands;
+        this.name = name;
+    }
+
+    /** Keys are given as for a read. Later reads in the session find them absent at once, and all others within their lag. */
+    public CompletableFuture<Long> erase(List<?> keys, Session session) {
+        List<Object> copy = new ArrayList<>(keys);
+        return erase(codec -> Lists.transform(copy, codec.keys()::fromJava), session);
+    }
+
+    /** Erases all keys that begin with one of these. A prefix has a part for each column that the dataset is placed by. */
+    public CompletableFuture<Long> erasePrefixes(List<?> prefixes, Session session) {
+        List<Object> copy = new ArrayList<>(prefixes);
+        return erase(codec -> Lists.transform(copy, codec.prefixes()::fromJava), session);
+    }
+
+    /** For callers that encode the keys and prefixes themselves. */
+    public CompletableFuture<Long> erase(Function<DatasetCodec, List<byte[]>> keys, Session session) {
+        return admin.describe(name).thenCompose(dataset -> {
+            DatasetCodec codec = DatasetCodec.of(dataset);
+            codec.requireKeyTypes();
+            return erase(
+                    dataset,
+                    Lists.transform(keys.apply(codec), key -> {
+                        Limits.checkKey(key);
+                        return ErasedKeys.print(codec.placement(), key);
+                    }),
+                    session);
+        });
+    }
+
+    /** For the erasures of another ledger, whose dataset must have the same key and be placed by the same columns. */
+    public CompletableFuture<Long> erase(Dataset dataset, List<KeyPrint> prints, Session session) {
+        States.requireFormat(admin.state(), 4, "An erasure");
+        Limits.check("The number of an erasure's keys", prints.size(), Limits.KEYS_PER_REQUEST);
+        session.bind(dataset);
+        Erase.Builder erase = Erase.newBuilder()
+                .setDatasetId(dataset.getId())
+                .setKeys(KeyPrints.newBuilder().addAllPrints(prints));
+        return call(Call.newBuilder().setErase(erase)).thenApply(report -> {
+            report.getPositionsMap()
+                    .forEach((partition, position) -> session.observe(dataset.getLossVersion(), partition, position));
+            return report.getNumber();
+        });
+    }
+
+    /** Whether the bytes of an erasure's keys have left the cluster's disks. */
+    public CompletableFuture<Status> status(long erasure) {
+        return admin.describe(name)
+                .thenCompose(dataset -> call(Call.newBuilder()
+                        .setDescribeErasure(DescribeErasure.newBuilder()
+                                .setDatasetId(dataset.getId())
+                                .setNumber(erasure))))
+                .thenApply(report -> new Status(List.copyOf(report.getWaitingForList())));
+    }
+
+    /** No erasure that was saved before this call has a higher number. The dataset of that id may have been deleted. */
+    public CompletableFuture<Long> ledgerEnd(long datasetId) {
+        return call(Call.newBuilder().setFindLedgerEnd(datasetId)).thenApply(ErasureReport::getNumber);
+    }
+
+    private CompletableFuture<ErasureReport> call(Call.Builder call) {
+        return commands.call(call.build(), Commands.TIMEOUT_MS).thenApply(Reply::getErasureReport);
+    }
+}

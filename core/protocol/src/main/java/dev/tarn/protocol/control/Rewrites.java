@@ -1,0 +1,66 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.BeginRewrite;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.Push;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The rules for a <em>rewrite</em>: a push, made by the servers, of another push's rows without the erased ones. It takes the place
+ * of that push's topic and files, and of nothing else. So versions, deltas and rollbacks go on naming the original.
+ */
+public final class Rewrites {
+    private Rewrites() {}
+
+    /** The push whose topic and files have this one's rows. */
+    public static Push storage(DatasetOrBuilder dataset, Push push) {
+        return push.getStoredAs() == 0
+                ? push
+                : States.push(dataset, push.getStoredAs()).orElseThrow();
+    }
+
+    /** The pushes of rows that the dataset needs. A checkpoint's keys come from the stream, and so go with a trim. */
+    public static List<Push> layers(DatasetOrBuilder dataset) {
+        return States.neededPushes(dataset).stream()
+                .filter(push -> !push.hasOver() && push.getRewrites() == 0)
+                .toList();
+    }
+
+    public static Optional<Push> running(DatasetOrBuilder dataset) {
+        return dataset.getPushesList().stream()
+                .filter(push -> push.getRewrites() != 0 && States.running(push))
+                .findFirst();
+    }
+
+    static void begin(ClusterState.Builder state, Dataset.Builder dataset, long offset, Command command) {
+        BeginRewrite begin = command.getBeginRewrite();
+        DatasetRules.checkNewId(state, begin.getPushId());
+        if (running(dataset).isPresent()
+                || original(dataset, begin.getRewrites()).isEmpty()) {
+            throw Rejections.conflict("Another rewrite is running, or the push is no longer kept");
+        }
+        dataset.addPushes(Push.newBuilder()
+                .setId(begin.getPushId())
+                .setRewrites(begin.getRewrites())
+                .setTopicId(command.getTopicId())
+                .setStage(Push.Stage.WRITING)
+                .addAllCut(States.currentVersion(dataset).getCutList())
+                .setTouchedOffset(offset));
+    }
+
+    static void finish(Dataset.Builder dataset, Push rewrite) {
+        original(dataset, rewrite.getRewrites())
+                .ifPresent(push -> PushRules.replace(dataset, push.toBuilder().setStoredAs(rewrite.getId())));
+        PushRules.replace(dataset, rewrite.toBuilder().setStage(Push.Stage.ACTIVATED));
+    }
+
+    private static Optional<Push> original(DatasetOrBuilder dataset, long id) {
+        return layers(dataset).stream()
+                .filter(push -> push.getId() == id && push.getStage() == Push.Stage.ACTIVATED)
+                .findFirst();
+    }
+}

@@ -1,0 +1,52 @@
+package dev.tarn.store;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.KeyPrint;
+import dev.tarn.protocol.ErasedKeys;
+import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.store.StreamEntry.Kind;
+
+/**
+ * The erasures in a stream store, which count whatever a version's cut is. They are found from the index alone, so no read waits
+ * for the disk. Each is two entries under its screen: one with the qualifier 0, and one with its digest.
+ */
+public record StreamErasures(StreamStore store, KeyPlacement placement) implements ErasedKeys.Index {
+    public static void add(FeedChunkBuilder chunk, KeyPrint print, long offset) {
+        ByteString key = ByteString.copyFrom(Longs.toByteArray(print.getScreen()));
+        chunk.add(key, offset, Kind.ERASURE, StoredWrites.numbered(print.getDigest(), ByteString.EMPTY));
+        chunk.add(key, offset, Kind.ERASURE, StoredWrites.numbered(0, ByteString.EMPTY));
+    }
+
+    /** Ask after noting the stream's position. */
+    public boolean isEmpty() {
+        return !store.table().hasSeen(Kind.ERASURE);
+    }
+
+    public boolean contains(byte[] key) {
+        return offsetOf(key) >= 0;
+    }
+
+    /** The offset of a record that erases the key, or -1. */
+    public long offsetOf(byte[] key) {
+        return isEmpty() ? -1 : offsetOf(key, 0, key.length, KeyHash.of(key));
+    }
+
+    public long offsetOf(byte[] bytes, int start, int length, long keyHash) {
+        return ErasedKeys.find(this, placement, bytes, start, length, keyHash);
+    }
+
+    @Override
+    public boolean hasScreen(long screen) {
+        return find(screen, 0) >= 0;
+    }
+
+    @Override
+    public long find(long screen, long digest) {
+        byte[] key = Longs.toByteArray(screen);
+        IndexHasher hasher = store.table().hasher;
+        return store.table()
+                .offsetOf(hasher.qualified(hasher.ofKey(key, 0, key.length), digest), (int) KeyHash.of(key));
+    }
+}

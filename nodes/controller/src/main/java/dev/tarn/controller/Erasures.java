@@ -1,0 +1,112 @@
+package dev.tarn.controller;
+
+import com.google.common.collect.Maps;
+import dev.tarn.log.Ledger;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Erase;
+import dev.tarn.proto.ErasureReport;
+import dev.tarn.proto.KeyPrint;
+import dev.tarn.proto.KeyPrints;
+import dev.tarn.proto.LedgerRecord;
+import dev.tarn.proto.LedgerState;
+import dev.tarn.protocol.ErasedKeys;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.States;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Carries out users' erasures. The ledger gets each first, so the {@link LedgerKeeper} finishes one that is cut short. Call it on the loop. */
+record Erasures(Controller.Environment world, ControlLog control) {
+    CompletableFuture<ErasureReport> erase(Erase call) {
+        if (call.getKeys().getPrintsCount() == 0) {
+            throw new TarnException(ErrorCode.INVALID, "An erasure needs at least one key");
+        }
+        Limits.check("The number of an erasure's keys", call.getKeys().getPrintsCount(), Limits.KEYS_PER_REQUEST);
+        return withLedger(call.getDatasetId())
+                .thenCompose(dataset -> Ledger.of(world.log(), dataset)
+                        .append(LedgerRecord.newBuilder().setErasure(call.getKeys()))
+                        .thenCompose(number -> announce(dataset, call.getKeys().getPrintsList().stream())
+                                .thenApply(ends -> ErasureReport.newBuilder()
+                                        .setNumber(number)
+                                        .putAllPositions(ends)
+                                        .build())
+                                .exceptionally(failure -> {
+                                    throw new TarnException(
+                                            ErrorCode.OUTCOME_UNKNOWN,
+                                            "Erasure " + number
+                                                    + " is saved, but shows only once the dataset's stream takes records again: "
+                                                    + TarnException.from(failure)
+                                                            .getMessage(),
+                                            failure);
+                                })));
+    }
+
+    /** Appends the keys to the stream, and completes with the position after them in each partition that has any. */
+    CompletableFuture<Map<Integer, Long>> announce(Dataset dataset, Stream<KeyPrint> keys) {
+        int partitions = dataset.getSpec().getPartitions();
+        Map<Integer, CompletableFuture<Long>> offsets = new TreeMap<>();
+        keys.distinct()
+                .collect(Collectors.groupingBy(print -> ErasedKeys.partition(print, partitions)))
+                .forEach((partition, prints) -> offsets.put(
+                        partition,
+                        world.log()
+                                .append(
+                                        Topic.stream(dataset),
+                                        partition,
+                                        StreamMarks.erasing(KeyPrints.newBuilder()
+                                                .addAllPrints(prints)
+                                                .build()))));
+        return StreamMarks.all(List.copyOf(offsets.values()))
+                .thenApply(_ -> Maps.transformValues(offsets, offset -> offset.join() + 1));
+    }
+
+    /** It is 0 if there is no ledger. */
+    CompletableFuture<ErasureReport> ledgerEnd(long datasetId) {
+        Topic topic = Topic.ledger(datasetId);
+        return world.admin()
+                .describe(topic)
+                .thenCompose(found ->
+                        found.isEmpty() ? CompletableFuture.completedFuture(0L) : new Ledger(world.log(), topic).end())
+                .thenApply(end -> ErasureReport.newBuilder().setNumber(end).build());
+    }
+
+    /** As of a moment after this call. */
+    CompletableFuture<Dataset> current(long datasetId) {
+        return control.catchUp().thenApply(_ -> require(datasetId));
+    }
+
+    CompletableFuture<Long> advance(Dataset dataset, LedgerState.Builder reached) {
+        return control.append(ControlFold.record(
+                Pushes.about(dataset).setAdvanceLedger(reached).build()));
+    }
+
+    private CompletableFuture<Dataset> withLedger(long datasetId) {
+        return States.dataset(control.state(), datasetId)
+                .filter(Dataset::hasLedger)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> current(datasetId).thenCompose(this::openLedger));
+    }
+
+    private CompletableFuture<Dataset> openLedger(Dataset dataset) {
+        States.requireFormat(control.state(), 4, "An erasure");
+        return world.admin()
+                .create(Topic.ledger(dataset.getId()), 1)
+                .thenComposeAsync(
+                        topicId -> advance(dataset, LedgerState.newBuilder().setTopicId(topicId)), world.loop())
+                .thenApply(_ -> require(dataset.getId()));
+    }
+
+    private Dataset require(long datasetId) {
+        return States.dataset(control.state(), datasetId)
+                .orElseThrow(() -> new TarnException(ErrorCode.NOT_FOUND, "The dataset has been deleted"));
+    }
+}

@@ -1,0 +1,158 @@
+package dev.tarn.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.tarn.log.Ledger;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DescribeErasure;
+import dev.tarn.proto.ErasureReport;
+import dev.tarn.proto.FindRemains;
+import dev.tarn.proto.LedgerState;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Server;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.LogNodes;
+import dev.tarn.protocol.control.Rewrites;
+import dev.tarn.protocol.control.Servers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds out whether an erasure's bytes have left the disks. First the control state must need nothing that can hold them. Then every
+ * node must say that it has deleted what the state doesn't need. Call it on the loop.
+ */
+final class Purges {
+    private static final long NODE_TIMEOUT_MS = 2_000;
+    private static final int NODES_AT_ONCE = 256;
+
+    private final ClusterConfig cluster;
+    private final Erasures erasures;
+    private final Controller.Environment world;
+
+    private record Node(String title, String address) {}
+
+    Purges(ClusterConfig cluster, Erasures erasures) {
+        this.cluster = cluster;
+        this.erasures = erasures;
+        world = erasures.world();
+    }
+
+    CompletableFuture<ErasureReport> describe(DescribeErasure call) {
+        long number = call.getNumber();
+        return erasures.current(call.getDatasetId())
+                .thenCompose(dataset -> requireErasure(dataset, number)
+                        .thenComposeAsync(_ -> waitingFor(dataset, number), world.loop()))
+                .thenApply(holders -> ErasureReport.newBuilder()
+                        .setNumber(number)
+                        .addAllWaitingFor(holders)
+                        .build());
+    }
+
+    private CompletableFuture<Void> requireErasure(Dataset dataset, long number) {
+        TarnException unknown = new TarnException(
+                ErrorCode.NOT_FOUND, "Dataset " + dataset.getSpec().getName() + " has no erasure " + number);
+        if (!dataset.hasLedger() || number < 1) {
+            throw unknown;
+        }
+        return world.admin()
+                .endOffsets(Topic.ledger(dataset.getId()), 1)
+                .thenCompose(ends -> number > ends.getFirst()
+                        ? CompletableFuture.failedFuture(unknown)
+                        : Ledger.of(world.log(), dataset)
+                                .read(
+                                        number - 1,
+                                        number,
+                                        entries -> entries.getFirst().record().hasErasure()
+                                                ? completedFuture(false)
+                                                : CompletableFuture.failedFuture(unknown)));
+    }
+
+    private CompletableFuture<List<String>> waitingFor(Dataset dataset, long number) {
+        if (number <= dataset.getLedger().getPurgedThrough()) {
+            return completedFuture(List.of());
+        }
+        // By what could hold erased bytes: the last erasure whose bytes it lacks.
+        Map<String, Long> holders = new LinkedHashMap<>();
+        for (Push push : Rewrites.layers(dataset)) {
+            holders.put(
+                    (push.getHeld() ? "held push " : "push ") + HexFormat.of().toHexDigits(push.getId()),
+                    Rewrites.storage(dataset, push).getOmitsThrough());
+        }
+        Rewrites.running(dataset).ifPresent(push -> holders.put("a running rewrite", push.getOmitsThrough()));
+        if (dataset.getStreamed()) {
+            holders.put("a trim of the stream", dataset.getLedger().getTrimmedThrough());
+        }
+        List<String> late = List.copyOf(
+                Maps.filterValues(holders, through -> through < number).keySet());
+        if (!late.isEmpty()) {
+            return completedFuture(late);
+        }
+
+        return askNodes(dataset, number)
+                .thenComposeAsync(
+                        found -> found.isEmpty()
+                                ? erasures.advance(
+                                                dataset,
+                                                LedgerState.newBuilder().setPurgedThrough(number))
+                                        .thenApply(_ -> found)
+                                : completedFuture(found),
+                        world.loop());
+    }
+
+    /** A server that holds no replica now may have held one, so all are asked. It stops at the first few that object. */
+    private CompletableFuture<List<String>> askNodes(Dataset dataset, long number) {
+        ClusterState state = erasures.control().state();
+        List<Server> servers = Servers.of(state).values().stream()
+                .sorted(Comparator.comparing(Server::getName))
+                .toList();
+        List<Node> nodes = new ArrayList<>();
+        LogNodes logNodes = new LogNodes(cluster);
+        logNodes.follow(state.getMembers());
+        logNodes.get().forEach(node -> nodes.add(new Node("log node " + node.name(), node.guardAddress())));
+        servers.forEach(server -> nodes.add(new Node("server " + server.getName(), server.getAddress())));
+        Call call = Call.newBuilder()
+                .setFindRemains(FindRemains.newBuilder()
+                        .setDatasetId(dataset.getId())
+                        .setThrough(number)
+                        .setControlOffset(dataset.getUnchangedFrom()))
+                .build();
+
+        CompletableFuture<List<String>> found = completedFuture(servers.stream()
+                .filter(server -> !server.getUp())
+                .map(server -> "server " + server.getName() + ": it is down")
+                .limit(NODES_AT_ONCE)
+                .toList());
+        for (List<Node> some : Lists.partition(nodes, NODES_AT_ONCE)) {
+            found = found.thenCompose(before -> before.isEmpty() ? ask(some, call) : completedFuture(before));
+        }
+        return found.thenApply(remains -> remains.isEmpty() && cluster.kafka() != null
+                ? List.of("the existing Kafka, whose disks Tarn can't check")
+                : remains);
+    }
+
+    private CompletableFuture<List<String>> ask(List<Node> nodes, Call call) {
+        return StreamMarks.all(nodes.stream()
+                        .map(node -> world.transport()
+                                .call(node.address(), call, NODE_TIMEOUT_MS)
+                                .handle((reply, failure) -> failure == null && reply.hasRemains()
+                                        ? reply.getRemains()
+                                        : "it doesn't answer")
+                                .thenApply(remains -> remains.isEmpty() ? "" : node.title() + ": " + remains))
+                        .toList())
+                .thenApply(answers ->
+                        answers.stream().filter(answer -> !answer.isEmpty()).toList());
+    }
+}

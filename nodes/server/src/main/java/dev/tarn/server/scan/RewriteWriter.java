@@ -1,0 +1,125 @@
+package dev.tarn.server.scan;
+
+import dev.tarn.proto.PartitionManifest;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Rewrites;
+import dev.tarn.server.base.HostedBase;
+import dev.tarn.server.delta.CarriedDeletes;
+import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.Resources;
+import dev.tarn.store.Base;
+import dev.tarn.store.BaseScan;
+import dev.tarn.store.Checkpoint;
+import dev.tarn.store.StreamErasures;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Appends one partition of a push to its rewrite's batch log, without the erased keys, a step at a time under the budget. */
+public final class RewriteWriter {
+    private static final long PATIENCE_MS = 60_000;
+
+    private final HostedReplica replica;
+    private final Resources resources;
+    private final Activity target;
+    private final Base base;
+    private final BaseScan scan;
+    private final StreamErasures erasures;
+    private final BatchPartition batchLog;
+    private final BatchAppender blocks;
+
+    /** Whether a key stands for one of the ordered deletes that the push carries. They follow its rows. */
+    private final Predicate<byte[]> isCarried;
+
+    private final CompletableFuture<PartitionManifest> result = new CompletableFuture<>();
+    private long deletes;
+    private long deletesFrom;
+
+    private record Step(long bytes, boolean last, PartitionManifest saved) {}
+
+    /** Whether the replica knows every erasure that the rewrite is to leave out. */
+    public static boolean canStart(HostedReplica replica, long pushId) {
+        int partition = replica.id().partition();
+        return replica.base(pushId)
+                .map(HostedBase::push)
+                .filter(push -> push.getRewrites() != 0 && push.getCarriesErasures())
+                .filter(push -> replica.canAnswer(push.getCut(partition), push.getMinPosition(partition)))
+                .isPresent();
+    }
+
+    public RewriteWriter(HostedReplica replica, long pushId, long attempt) {
+        this.replica = replica;
+        resources = replica.host().resources();
+        Supplier<TarnException> unready =
+                () -> new TarnException(ErrorCode.UNAVAILABLE, replica + " is not ready to rewrite that push");
+        HostedBase rewrite =
+                replica.base(pushId).filter(_ -> canStart(replica, pushId)).orElseThrow(unready);
+        long original = rewrite.push().getRewrites();
+        target = rewrite.activity();
+        base = Rewrites.layers(replica.dataset()).stream()
+                .filter(push -> push.getId() == original)
+                .findFirst()
+                .flatMap(replica.bases()::rowsOf)
+                .orElseThrow(unready);
+        scan = new BaseScan(base);
+        erasures = new StreamErasures(
+                replica.stream(), KeyPlacement.of(replica.dataset().getSpec()));
+        batchLog = BatchPartition.of(replica, pushId);
+        blocks = new BatchAppender(batchLog, attempt);
+        isCarried = key -> Checkpoint.isPartKey(original, key);
+    }
+
+    public CompletableFuture<PartitionManifest> run() {
+        work(() -> base.coding().firstBlock())
+                .thenCompose(
+                        dictionary -> dictionary.map(batchLog::append).orElse(CompletableFuture.completedFuture(0L)))
+                .thenApply(_ -> new Step(0, false, PartitionManifest.getDefaultInstance()))
+                .whenCompleteAsync(this::stepped, resources.loop());
+        return result;
+    }
+
+    private void stepped(Step step, @Nullable Throwable failure) {
+        if (failure != null) {
+            result.completeExceptionally(TarnException.from(failure));
+        } else if (step.last()) {
+            result.complete(step.saved().toBuilder()
+                    .setDeletes(deletes)
+                    .setDeletesFrom(deletes == 0 ? 0 : deletesFrom)
+                    .build());
+        } else {
+            deletesFrom = deletes == 0 ? step.saved().getEndOffset() : deletesFrom;
+            replica.host()
+                    .inbound()
+                    .run(
+                            Budget.Use.PUSH,
+                            replica.id().datasetId(),
+                            PATIENCE_MS,
+                            () -> work(this::copySome).thenCompose(Function.identity()),
+                            Step::bytes)
+                    .whenCompleteAsync(this::stepped, resources.loop());
+        }
+    }
+
+    private <T> CompletableFuture<T> work(Supplier<T> job) {
+        return target.start(() -> replica.jobs().use(replica.activity(), resources.slowWork(), job));
+    }
+
+    private CompletableFuture<Step> copySome() {
+        long[] bytes = {0};
+        boolean more = scan.step(resources.sizes().bulkChunk(), (key, stored) -> {
+            bytes[0] += (long) key.length + stored.length;
+            boolean carried = isCarried.test(key);
+            if (!erasures.contains(carried ? CarriedDeletes.deletedKey(stored) : key)) {
+                blocks.add(key, stored);
+                deletes += carried ? 1 : 0;
+            }
+        });
+        return blocks.flush().thenApply(saved -> new Step(bytes[0], !more, saved));
+    }
+}

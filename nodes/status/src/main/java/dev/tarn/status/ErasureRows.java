@@ -1,0 +1,22 @@
+package dev.tarn.status;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.client.ErasureAdmin;
+import dev.tarn.client.Session;
+
+/** What the command line and HTTP say of an erasure. */
+public final class ErasureRows {
+    private ErasureRows() {}
+
+    public static ObjectNode saved(long number, Session session) {
+        return JsonNodeFactory.instance.objectNode().put("erasure", number).put("session", session.token());
+    }
+
+    public static ObjectNode status(long number, ErasureAdmin.Status status) {
+        ObjectNode row =
+                JsonNodeFactory.instance.objectNode().put("erasure", number).put("purged", status.purged());
+        status.waitingFor().forEach(row.putArray("waiting_for")::add);
+        return row;
+    }
+}

@@ -1,0 +1,270 @@
+package dev.tarn.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.tarn.client.ErasureAdmin;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.Session;
+import dev.tarn.client.TarnClient;
+import dev.tarn.embedded.ChangeListener;
+import dev.tarn.embedded.EmbeddedOptions;
+import dev.tarn.embedded.EmbeddedReader;
+import dev.tarn.embedded.Row;
+import dev.tarn.local.LocalNode;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.TestCluster;
+import java.io.File;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+class ErasureIT {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final Duration PATIENCE = Duration.ofMinutes(4);
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start() {
+        cluster = TestCluster.createOneRegion(3);
+        cluster.local().up();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void anErasedKeyStaysAbsentEverywhere() throws Exception {
+        cluster.tarn("dataset", "create", "seen", "--key=member,item", "--place-by=member", "--partitions=2");
+        String rows = file(
+                "{'member':'a,b','item':1,'n':1}",
+                "{'member':'a,b','item':2,'n':2}",
+                "{'member':'a','item':1,'n':3}",
+                "{'member':'a','item':2,'n':4}");
+        cluster.tarn("push", "seen", rows);
+        String keys = "'keys':[['a,b',1],['a,b',2],['a',1],['a',2]]";
+        String left = "[null,null,null,{\"n\":4}]";
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east");
+                EmbeddedReader reader =
+                        EmbeddedReader.open(client, EmbeddedOptions.of("seen", dir.resolve("embedded")), PATIENCE)) {
+            AtomicInteger swaps = new AtomicInteger();
+            reader.listen(new ChangeListener() {
+                @Override
+                public void onSwap(long version) {
+                    swaps.incrementAndGet();
+                }
+
+                @Override
+                public void onChanges(List<Row> changed) {}
+            });
+            await().atMost(PATIENCE).until(() -> swaps.get() == 1);
+
+            String first = cluster.tarn("erase", "seen", "a,1").get("session").asText();
+            JsonNode erased = call("seen/erase", "{'prefixes':[['a,b']],'session':'" + first + "'}");
+            assertThat(call("seen/get", "{" + keys + ",'session':" + erased.get("session") + "}")
+                            .get("values"))
+                    .hasToString(left);
+            assertThat(call("seen/erasures/" + erased.get("erasure"), null)
+                            .get("waiting_for")
+                            .toString())
+                    .contains("push ");
+            assertThat(call("seen/erasures/9999", null).toString()).contains("has no erasure 9999");
+            await().atMost(PATIENCE)
+                    .until(() -> swaps.get() > 1
+                            && reader.records().get(List.of("a,b", 2)).value() == null);
+        }
+        assertThat(exported("seen")).hasLineCount(1);
+        assertThat(exported("seen", "--batch=1")).hasLineCount(1);
+        assertThat(cluster.run("explain", "seen", "a,1").stdout()).contains("is erased");
+
+        // An erasure is no write, so the nightly job needs no --as-of.
+        assertThat(cluster.tarn("push", "seen", rows, "--expect-rows=4")
+                        .get("keys")
+                        .asLong())
+                .isEqualTo(1);
+        assertThat(call("seen/get", "{" + keys + "}").get("values")).hasToString(left);
+        cluster.tarn("rollback", "seen");
+        JsonNode written = call("seen/write", "{'writes':[{'key':['a,b',1],'value':{'n':9}}]}");
+        assertThat(call("seen/get", "{" + keys + ",'session':" + written.get("session") + "}")
+                        .get("values"))
+                .hasToString(left);
+        cluster.tarn("verify", "seen");
+
+        String ledger = dir.resolve("seen.ledger").toString();
+        cluster.tarn("erase", "seen", "--save-ledger", ledger);
+        cluster.tarn("dataset", "create", "seen-apart", "--key=member,item", "--partitions=1");
+        assertThat(cluster.run("erase", "seen-apart", "--ledger", ledger).stderr())
+                .contains("don't fit");
+        assertThat(cluster.run("erase", "seen-apart", "--ledger", rows).stderr())
+                .contains("not a whole file");
+        cluster.tarn("dataset", "create", "seen-again", "--key=member,item", "--place-by=member", "--partitions=3");
+        cluster.tarn("erase", "seen-again", "--ledger", ledger);
+        cluster.tarn("push", "seen-again", rows);
+        assertThat(call("seen-again/get", "{" + keys + "}").get("values")).hasToString(left);
+    }
+
+    @Test
+    void aPurgedKeyIsOnNoDiskAndNoReadFailsMeanwhile() throws Exception {
+        cluster.tarn("dataset", "create", "people", "--key=id", "--order-by=t", "--partitions=2", "--purge-within=12s");
+        cluster.tarn(
+                "push",
+                "people",
+                file(row("kept", 1), row("gone-pushed", 1), row("gone-deleted", 1), row("deleted", 1)));
+        call(
+                "people/write",
+                "{'writes':[{'key':'gone-deleted','delete':true,'at':5},{'key':'deleted','delete':true,'at':5}]}");
+        cluster.tarn("push", "people", file(row("kept", 2), row("gone-pushed", 2)), "--as-of=now", "--compress");
+        cluster.tarn("push", "people", file(row("gone-patched", 3), row("patched", 3)), "--as-of=now", "--patch");
+        call(
+                "people/write",
+                "{'writes':[{'key':'gone-streamed','value':{'t':4,'n':4}},{'key':'gone-pushed','add':{'n':1}},{'key':'kept','add':{'n':10}}]}");
+        assertThat(filesWith("gone-"))
+                .anyMatch(file -> file.contains("kafka"))
+                .anyMatch(file -> file.contains("replicas"));
+
+        AtomicBoolean done = new AtomicBoolean();
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            Session session = new Session();
+            ErasureAdmin erasures = client.admin().erasures("people");
+            long number = TarnClient.await(
+                    erasures.erase(List.of("gone-pushed", "gone-deleted", "gone-patched", "gone-streamed"), session));
+            CompletableFuture<Void> reads = CompletableFuture.runAsync(() -> {
+                while (!done.get()) {
+                    assertThat(client.records("people")
+                                    .getAll(
+                                            List.of("kept", "patched", "gone-pushed", "gone-patched", "gone-streamed"),
+                                            ReadOptions.in(session))
+                                    .values())
+                            .map(row -> row == null ? null : row.get("n"))
+                            .containsExactly(12L, 3L, null, null, null);
+                    LockSupport.parkNanos(5_000_000);
+                }
+            });
+            LocalNode away =
+                    cluster.local().nodes(node -> node.role() == Role.SERVER).getLast();
+            away.kill();
+            await().atMost(PATIENCE)
+                    .pollInterval(Duration.ofSeconds(1))
+                    .untilAsserted(() -> assertThat(
+                                    TarnClient.await(erasures.status(number)).waitingFor())
+                            .containsExactly("server " + away.name() + ": it is down"));
+            cluster.local().up();
+            await().atMost(PATIENCE)
+                    .pollInterval(Duration.ofMillis(200))
+                    .untilAsserted(() -> assertThat(
+                                    TarnClient.await(erasures.status(number)).waitingFor())
+                            .isEmpty());
+            assertThat(filesWith("gone-")).isEmpty();
+            done.set(true);
+            reads.join();
+            assertThat(cluster.run("erase", "people", "--status=" + number).stdout())
+                    .contains("is purged");
+        }
+
+        List<LocalNode> servers = cluster.local().nodes(node -> node.role() == Role.SERVER);
+        cluster.local().kill(servers);
+        for (LocalNode server : servers) {
+            MoreFiles.deleteRecursively(
+                    Path.of(server.config().dir(), "replicas"), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        cluster.local().up();
+        JsonNode written = call(
+                "people/write",
+                "{'writes':[{'key':'gone-pushed','value':{'t':9,'n':9}},{'key':'deleted','value':{'t':4,'n':4}}]}");
+        String get =
+                "{'keys':['kept','gone-pushed','deleted'],'fields':['n'],'session':" + written.get("session") + "}";
+        await().atMost(PATIENCE).until(() -> call("people/get", get).has("values"));
+        assertThat(call("people/get", get).get("values")).hasToString("[{\"n\":12},null,null]");
+        cluster.tarn(
+                "rollback",
+                "people",
+                "--to="
+                        + cluster.tarn("versions", "people").findValues("version").stream()
+                                .mapToLong(JsonNode::asLong)
+                                .filter(version -> version > 0)
+                                .min()
+                                .orElseThrow());
+        assertThat(call("people/get", get).get("values")).hasToString("[{\"n\":11},null,null]");
+    }
+
+    private static String row(String id, int n) {
+        return "{'id':'%s','t':%d,'n':%d}".formatted(id, n, n);
+    }
+
+    private List<String> filesWith(String text) {
+        List<String> found = new ArrayList<>();
+        for (File file : com.google.common.io.Files.fileTraverser()
+                .depthFirstPreOrder(cluster.file().getParent().toFile())) {
+            try {
+                // Kafka's indexes hold no keys, and are large.
+                if (file.isFile()
+                        && !file.getName().matches("[0-9]+\\.(time)?index")
+                        && Files.readString(file.toPath(), ISO_8859_1).contains(text)) {
+                    found.add(file.getPath());
+                }
+            } catch (IOException e) {
+                assertThat(file).doesNotExist();
+            }
+        }
+        return found;
+    }
+
+    private String exported(String name, String... options) throws IOException {
+        Path out = Files.createTempDirectory(dir, "export").resolve("out.jsonl");
+        cluster.tarn(Stream.concat(Stream.of("export", name, out.toString()), Stream.of(options))
+                .toArray(String[]::new));
+        return Files.readAllLines(out).stream()
+                .filter(line -> line.contains("item"))
+                .collect(Collectors.joining("\n"));
+    }
+
+    private String file(String... rows) throws IOException {
+        return Files.writeString(
+                        Files.createTempFile(dir, "rows", ".jsonl"),
+                        String.join("\n", rows).replace('\'', '"') + "\n")
+                .toString();
+    }
+
+    /** A GET if there is no body. */
+    private JsonNode call(String path, String body) throws IOException, InterruptedException {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(cluster.gateway("east").resolve("/v1/datasets/" + path));
+        if (body != null) {
+            request.header("content-type", "application/json")
+                    .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+        }
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return JSON.readTree(http.send(request.build(), HttpResponse.BodyHandlers.ofString())
+                    .body());
+        }
+    }
+}
