@@ -46,6 +46,15 @@ class FeedTest {
     }
 
     @Test
+    void anAnswersLagCountsTheAgeOfTheControlState() {
+        rig.put(KEY, "one");
+        rig.controlLogHeard = false;
+        rig.loop.runFor(6_000);
+        assertThat(c.read(0, KEY).lagMs()).isGreaterThanOrEqualTo(6_000);
+        assertThat(c.read(0, KEY).streamLagMs()).isLessThan(3_000);
+    }
+
+    @Test
     void onlyTheLeaderReadsTheLog() {
         double before = b.logBytes() + c.logBytes();
         long offset = rig.put(KEY, "one");

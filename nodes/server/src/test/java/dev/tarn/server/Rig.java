@@ -58,6 +58,7 @@ final class Rig implements AutoCloseable {
     final MemoryConnection log = memory.connect();
     final ClusterConfig cluster;
     boolean controllerUp = true;
+    boolean controlLogHeard = true;
     long logTurnBytesPerSecond;
 
     private final Map<String, TestServer> servers = new LinkedHashMap<>();
@@ -97,7 +98,11 @@ final class Rig implements AutoCloseable {
                         .build());
         place("east", "a", "b", "c");
         place("west", "w");
-        loop.repeat(100, () -> control.freshness().advanceTo(loop.nowMs()));
+        loop.repeat(100, () -> {
+            if (controlLogHeard) {
+                control.freshness().advanceTo(loop.nowMs());
+            }
+        });
         cluster.nodes(Role.SERVER).forEach(node -> servers.put(node.address(), new TestServer(this, node)));
         servers.values().forEach(TestServer::start);
         awaitServing("a", "b", "c", "w");

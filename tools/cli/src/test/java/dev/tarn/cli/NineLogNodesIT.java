@@ -116,8 +116,12 @@ class NineLogNodesIT {
 
             local.kill(local.nodes(node -> node.role() == Role.CONTROLLER));
             Thread.sleep(6_000);
-            soon().until(() -> rows.getAll(KEYS).lagMs() < 3_000);
-            soon().until(() -> rows.getAll(KEYS).streamLagMs() < 3_000);
+            for (int read = 0; read < 50; read++) {
+                var result = rows.getAll(KEYS);
+                assertThat(result.lagMs()).isLessThan(3_000);
+                assertThat(result.streamLagMs()).isLessThan(3_000);
+                Thread.sleep(100);
+            }
             local.up();
         }
     }

@@ -1,5 +1,9 @@
 package dev.tarn.cli;
 
+import static dev.tarn.cli.Disks.copy;
+import static dev.tarn.cli.Disks.dir;
+import static dev.tarn.cli.Disks.replace;
+import static dev.tarn.cli.Disks.snapshot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -288,26 +292,6 @@ class WitnessIT {
         }
     }
 
-    /** A link keeps the stamp's inode, as a snapshot of the block device would. */
-    private static void snapshot(Path dir) throws Exception {
-        Path old = Path.of(dir + ".old");
-        copy(dir, old);
-        Files.delete(old.resolve("stamp"));
-        Files.createLink(old.resolve("stamp"), dir.resolve("stamp"));
-    }
-
-    private static void copy(Path from, Path to) throws Exception {
-        assertThat(new ProcessBuilder("cp", "-a", from.toString(), to.toString())
-                        .start()
-                        .waitFor())
-                .isZero();
-    }
-
-    private static void replace(Path dir, Path with) throws IOException {
-        MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
-        Files.move(with, dir);
-    }
-
     private static void awaitObjection() {
         for (LocalNode node : logs("east", "west")) {
             eventually(() -> assertThat(cause(node.name())).contains("[central-log-1]", "has read saved records"));
@@ -374,10 +358,6 @@ class WitnessIT {
     private static List<LocalNode> servers(String... regions) {
         return cluster.local()
                 .nodes(node -> node.role() == Role.SERVER && List.of(regions).contains(node.region()));
-    }
-
-    private static Path dir(LocalNode node) {
-        return Path.of(node.config().dir());
     }
 
     private static void eventually(ThrowingRunnable check) {
