@@ -16,6 +16,8 @@ final class Runs {
     /** The log takes no more in one batch. */
     static final int LONGEST_BYTES = 4 << 20;
 
+    private static final int LONG_BYTES = 256 << 10;
+
     static final class Run {
         final int partition;
         final List<byte[]> blocks = new ArrayList<>();
@@ -47,6 +49,11 @@ final class Runs {
 
     boolean isEmpty() {
         return byPartition.isEmpty();
+    }
+
+    /** Whether a run is worth a sync of the log's disks. */
+    boolean hasLongOne() {
+        return !isEmpty() && longestFirst.first().bytes >= LONG_BYTES;
     }
 
     /** Whether a run must go, even if the log has no room yet. */

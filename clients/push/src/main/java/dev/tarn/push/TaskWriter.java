@@ -181,13 +181,13 @@ public final class TaskWriter {
         return allSaved.thenApply(unused -> result());
     }
 
-    /** Blocks gather only while the log is behind. */
+    /** Blocks gather until they are worth a sync, and further while the log is behind. */
     private CompletableFuture<Void> queue(int partition, BlockBuilder builder) {
         byte[] block = builder.finish();
         CompletableFuture<Void> room = ROOM;
         synchronized (runs) {
             runs.add(partition, block);
-            while (runs.isFull() || (!runs.isEmpty() && sender.hasRoom())) {
+            while (runs.isFull() || (runs.hasLongOne() && sender.hasRoom())) {
                 room = send(runs.takeLongest());
             }
         }

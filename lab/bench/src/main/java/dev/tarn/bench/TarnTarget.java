@@ -22,9 +22,14 @@ import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -121,9 +126,36 @@ public final class TarnTarget implements Target, AutoCloseable {
         }
         List<TaskResult> results = IntStream.range(0, PUSH_TASKS)
                 .parallel()
-                .mapToObj(task -> runTask(job, task, keys, keyOf, values))
+                .mapToObj(task -> runTask(job, job.target().partitions(), writer -> {
+                    for (long number = task; number < keys; number += PUSH_TASKS) {
+                        writer.put(keyOf.apply(number), values.apply(number));
+                    }
+                }))
                 .toList();
         return new Written(job, results);
+    }
+
+    /** As the Spark connector does it, which gives each task the keys of at most 32 partitions. */
+    public Written writeShuffledPush(Corpus corpus, long tag) {
+        PushJob job = await(PushJob.begin(client, name, AsOf.NOW, 0));
+        int partitions = job.target().partitions();
+        int tasks = Math.max(PUSH_TASKS, Math.ceilDiv(partitions, 32));
+        Map<Integer, List<Long>> byTask = LongStream.range(0, corpus.keys())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        number -> job.target().placement().partition(corpus.keyOf(number)) % tasks));
+        try (ExecutorService executors = Executors.newFixedThreadPool(PUSH_TASKS)) {
+            List<CompletableFuture<TaskResult>> results = byTask.values().stream()
+                    .map(numbers -> CompletableFuture.supplyAsync(
+                            () -> runTask(
+                                    job,
+                                    Math.ceilDiv(partitions, tasks),
+                                    writer -> numbers.forEach(
+                                            number -> writer.put(corpus.keyOf(number), corpus.value(number, tag)))),
+                            executors))
+                    .toList();
+            return new Written(job, results.stream().map(TarnClient::await).toList());
+        }
     }
 
     long release(Written held) {
@@ -132,13 +164,11 @@ public final class TarnTarget implements Target, AutoCloseable {
     }
 
     /** A broker takes one request at a time from each connection, so each task has its own, as Spark's executors do. */
-    private TaskResult runTask(
-            PushJob job, int task, long keys, LongFunction<byte[]> keyOf, LongFunction<byte[]> values) {
+    private TaskResult runTask(PushJob job, int partitions, Consumer<TaskWriter> rows) {
         try (Log log = logs.get()) {
-            TaskWriter writer = new TaskWriter(log, job.target(), client.admin().newId(), TASK_BUFFER_BYTES);
-            for (long number = task; number < keys; number += PUSH_TASKS) {
-                writer.put(keyOf.apply(number), values.apply(number));
-            }
+            TaskWriter writer =
+                    new TaskWriter(log, job.target(), client.admin().newId(), TASK_BUFFER_BYTES, partitions);
+            rows.accept(writer);
             return await(writer.finish());
         }
     }

@@ -46,6 +46,9 @@ final class BulkBenchCommand extends Subcommand {
             description = "Push once into each number. Default: 48.")
     private List<Integer> partitions = List.of(48);
 
+    @Option(names = "--shuffled", description = "Give each task of a push at most 32 partitions, as Spark does.")
+    private boolean shuffled;
+
     @Option(names = "--rebuild-mb", paramLabel = "N", description = "What the rebuilt server holds. Default: 2000.")
     private int rebuildMb = 2000;
 
@@ -94,6 +97,7 @@ final class BulkBenchCommand extends Subcommand {
                         linkMbit,
                         pushMb,
                         partitions,
+                        shuffled,
                         rebuildMb,
                         updates,
                         updateBytes,

@@ -145,6 +145,8 @@ final class BrokerSettings {
         set("max.connections", ConnectionLimit.FOR_BROKER);
         set("max.incremental.fetch.session.cache.slots", 10_000);
         set("log.index.size.max.bytes", INDEX_BYTES);
+        // Each partition would register a dozen beans.
+        set("metrics.jmx.exclude", ".*,partition=.*");
         set("log.retention.check.interval.ms", 10_000);
         set("log.initial.task.delay.ms", 10_000);
         set("log.segment.delete.delay.ms", 10_000);

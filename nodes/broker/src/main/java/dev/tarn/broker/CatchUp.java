@@ -62,7 +62,7 @@ final class CatchUp implements AutoCloseable {
         try {
             Set<TopicPartition> before = limited;
             limited = kafka.placement().stream()
-                    .flatMap(known -> known.copies().filter(copy -> !known.isInSync(copy) && canWait(known, copy)))
+                    .flatMap(known -> known.outOfSync().stream().filter(copy -> canWait(known, copy)))
                     .map(Copy::partition)
                     .collect(Collectors.toSet());
             if (++periods % PERIODS_PER_REVIEW == 0) {

@@ -117,6 +117,9 @@ final class Confirmations {
     /** Leaves out the copies that are gone, and those in which a saved record tells as much. */
     Map<String, Integer> stillNeeded(List<UnifiedLog> logs) {
         Map<String, Integer> needed = new HashMap<>();
+        if (disk.stamp().getConfirmedEpochsCount() == 0) {
+            return needed;
+        }
         for (UnifiedLog log : logs) {
             long savedEnd =
                     disk.inventory().get(log.topicPartition()).map(Held::end).orElse(0L);

@@ -7,6 +7,7 @@ import dev.tarn.proto.CompareDisks;
 import dev.tarn.proto.KnownBroker;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -124,10 +125,13 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     @Override
     public Map<TopicPartition, Lead> leads() {
-        return logs().orElse(List.of()).stream()
-                .flatMap(log -> hosted(log.topicPartition()).filter(Partition::isLeader).stream()
-                        .map(led -> Map.entry(log.topicPartition(), lead(log, led))))
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first));
+        Map<TopicPartition, Lead> leads = new HashMap<>();
+        for (UnifiedLog log : logs().orElse(List.of())) {
+            hosted(log.topicPartition())
+                    .filter(Partition::isLeader)
+                    .ifPresent(led -> leads.put(log.topicPartition(), lead(log, led)));
+        }
+        return leads;
     }
 
     private static Lead lead(UnifiedLog log, Partition led) {
@@ -255,10 +259,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     /** Tarn's, once the broker has opened them all. */
     Optional<List<UnifiedLog>> logs() {
-        return loadedBroker()
-                .map(loaded -> loaded.logManager().allLogs().stream()
-                        .filter(log -> KafkaFiles.isGuarded(log.topicPartition()))
-                        .toList());
+        return loadedBroker().map(GuardedBroker::logs);
     }
 
     private Optional<GuardedBroker> loadedBroker() {

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import dev.tarn.log.KafkaLayout;
 import java.io.File;
@@ -7,16 +8,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.ReplicaManager;
@@ -157,6 +161,11 @@ final class GuardedBroker extends BrokerServer {
         return settings;
     }
 
+    /** Tarn's. The list is made only after a log has come or gone. */
+    List<UnifiedLog> logs() {
+        return ((GuardedLogs) logManager()).guarded.get();
+    }
+
     /** Makes the logs of partitions that are new to this node. */
     void createLogs(Map<TopicPartition, PartitionInfo> partitions) {
         try {
@@ -217,6 +226,11 @@ final class GuardedBroker extends BrokerServer {
     }
 
     private final class GuardedLogs extends LogManager {
+        private volatile Supplier<List<UnifiedLog>> guarded = List::of;
+
+        /** Kafka would parse a topic's settings again for each partition. Only the thread that makes logs together fills this. */
+        private final Map<String, LogConfig> ofNewTopics = new ConcurrentHashMap<>();
+
         GuardedLogs(KafkaConfig config, LogManager stock) throws IOException {
             super(
                     config.logDirs().stream().map(File::new).toList(),
@@ -258,7 +272,30 @@ final class GuardedBroker extends BrokerServer {
                     return isStray.apply(log);
                 });
             }
+            listAgain();
             rules.checkAllOpened(opened);
+        }
+
+        private void listAgain() {
+            guarded = Suppliers.memoize(() -> allLogs().stream()
+                    .filter(log -> KafkaFiles.isGuarded(log.topicPartition()))
+                    .toList());
+        }
+
+        @Override
+        public Optional<UnifiedLog> asyncDelete(
+                TopicPartition partition, boolean isFuture, boolean checkpoint, boolean isStray) {
+            try {
+                return super.asyncDelete(partition, isFuture, checkpoint, isStray);
+            } finally {
+                listAgain();
+            }
+        }
+
+        @Override
+        public Map<String, LogConfig> fetchTopicConfigOverrides(LogConfig defaults, Set<String> topics) {
+            Map<String, LogConfig> known = new HashMap<>(Maps.filterKeys(ofNewTopics, topics::contains));
+            return known.keySet().equals(topics) ? known : super.fetchTopicConfigOverrides(defaults, topics);
         }
 
         @Override
@@ -300,28 +337,49 @@ final class GuardedBroker extends BrokerServer {
             boolean existed = getLog(partition, isFuture).isPresent();
             UnifiedLog log = super.getOrCreateLog(partition, isNew, isFuture, topicId, dirId);
             if (!existed) {
+                listAgain();
                 Utils.flushDir(log.parentDirFile().toPath());
             }
             return log;
         }
 
-        /** Kafka would wait for three syncs for each in turn, and no leader could change meanwhile. */
+        /** Kafka would wait for several syncs for each in turn, and no leader could change meanwhile. */
         void createTogether(Map<TopicPartition, PartitionInfo> partitions) throws IOException {
-            List<Runnable> syncs = new ArrayList<>();
-            for (var partition : partitions.entrySet()) {
-                UnifiedLog log = super.getOrCreateLog(
-                        partition.getKey(),
-                        true,
-                        false,
-                        Optional.of(partition.getValue().topicId()),
-                        Optional.empty());
-                PartitionRegistration state = partition.getValue().partition();
-                if (state.leader == config().brokerId()) {
-                    syncs.add(() -> log.assignEpochStartOffset(state.leaderEpoch, log.logEndOffset()));
+            List<CompletableFuture<?>> syncs = new ArrayList<>();
+            try {
+                for (var partition : partitions.entrySet()) {
+                    ofNewTopics.computeIfAbsent(partition.getKey().topic(), this::firstSettings);
+                    UnifiedLog log = super.getOrCreateLog(
+                            partition.getKey(),
+                            true,
+                            false,
+                            Optional.of(partition.getValue().topicId()),
+                            Optional.empty());
+                    syncer.created(log);
+                    PartitionRegistration state = partition.getValue().partition();
+                    // Epoch 0 begins at offset 0 in every copy. A follower would list it at its first append, while its
+                    // fetcher waits.
+                    if (state.leader == config().brokerId() || state.leaderEpoch == 0) {
+                        syncs.add(
+                                syncer.start(() -> log.assignEpochStartOffset(state.leaderEpoch, log.logEndOffset())));
+                    }
                 }
+            } finally {
+                ofNewTopics.clear();
+                listAgain();
             }
             Utils.flushDir(Path.of(config().logDirs().getFirst()));
-            syncer.runSideBySide(syncs);
+            syncs.forEach(CompletableFuture::join);
+        }
+
+        /** The first write to an index brings all of it into memory, so a push's are small. */
+        private LogConfig firstSettings(String topic) {
+            Properties settings = settings(topic, metadataCache().topicConfig(topic));
+            if (KafkaLayout.isBatch(topic)) {
+                settings.setProperty(TopicConfig.INDEX_INTERVAL_BYTES_CONFIG, String.valueOf(256 << 10));
+                settings.setProperty(TopicConfig.SEGMENT_INDEX_BYTES_CONFIG, String.valueOf(64 << 10));
+            }
+            return LogConfig.fromProps(currentDefaultConfig().originals(), settings);
         }
     }
 }

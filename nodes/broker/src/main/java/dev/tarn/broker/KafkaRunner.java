@@ -173,17 +173,20 @@ final class KafkaRunner implements AutoCloseable {
             Disk.holding(stamp, placement());
         }
         kafka.logs().ifPresent(logs -> {
-            Inventory inventory = node.disk().inventory().updated(logs, trims::approved);
-            // A follower that is out of sync learns that records are saved before it has synced them itself.
-            node.syncer()
-                    .sync(Maps.toMap(
-                            logs,
-                            log -> inventory
-                                    .get(log.topicPartition())
-                                    .map(Held::end)
-                                    .orElse(0L)));
-            stamp.setInventory(inventory.toMessage())
-                    .clearConfirmedEpochs()
+            Inventory before = node.disk().inventory();
+            Inventory inventory = before.updated(logs, trims::approved);
+            if (!inventory.equals(before)) {
+                // A follower that is out of sync learns that records are saved before it has synced them itself.
+                node.syncer()
+                        .sync(Maps.toMap(
+                                logs,
+                                log -> inventory
+                                        .get(log.topicPartition())
+                                        .map(Held::end)
+                                        .orElse(0L)));
+                stamp.setInventory(inventory.toMessage());
+            }
+            stamp.clearConfirmedEpochs()
                     .putAllConfirmedEpochs(node.confirmations().stillNeeded(logs));
         });
         return stamp;

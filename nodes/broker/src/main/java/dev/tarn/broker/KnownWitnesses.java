@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Call;
@@ -155,14 +156,16 @@ final class KnownWitnesses {
 
     private Stream<Server> readers(Collection<TopicPartition> copies) {
         ClusterState known = state.get();
-        return copies.stream()
-                .flatMap(copy -> layout
-                        .parse(copy.topic())
+        return Multimaps.index(copies, TopicPartition::topic).asMap().entrySet().stream()
+                .flatMap(ofTopic -> layout
+                        .parse(ofTopic.getKey())
                         .filter(topic -> topic.kind() == Topic.Kind.STREAM)
                         .flatMap(topic -> States.dataset(known, topic.datasetId()))
-                        .filter(dataset -> copy.partition() < dataset.getSpec().getPartitions())
                         .stream()
-                        .flatMap(dataset -> replicas(known, dataset, copy.partition())));
+                        .flatMap(dataset -> ofTopic.getValue().stream()
+                                .filter(copy ->
+                                        copy.partition() < dataset.getSpec().getPartitions())
+                                .flatMap(copy -> replicas(known, dataset, copy.partition()))));
     }
 
     /** In all regions, with those that are still being built. */

@@ -1,12 +1,15 @@
 package dev.tarn.broker;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.BrokerSet;
 import dev.tarn.proto.KnownBroker;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -14,6 +17,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicsImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.PartitionRegistration;
 
@@ -32,7 +36,36 @@ record Placement(MetadataImage image, int brokerId) {
         }
     }
 
+    /** What follows from the topics alone. */
+    private record Share(List<Copy> copies, List<Copy> outOfSync, List<BrokerSet> otherHolders) {}
+
+    /** By broker. Topics change rarely, and are asked about many times a second. */
+    private static final Map<TopicsImage, Map<Integer, Share>> SHARES = CacheBuilder.newBuilder()
+            .weakKeys()
+            .maximumSize(16)
+            .<TopicsImage, Map<Integer, Share>>build()
+            .asMap();
+
+    private Share share() {
+        return SHARES.computeIfAbsent(image.topics(), _ -> new ConcurrentHashMap<>())
+                .computeIfAbsent(brokerId, _ -> {
+                    List<Copy> copies = findCopies().toList();
+                    return new Share(
+                            copies,
+                            copies.stream().filter(copy -> !isInSync(copy)).toList(),
+                            findOtherHolders(copies));
+                });
+    }
+
     Stream<Copy> copies() {
+        return share().copies.stream();
+    }
+
+    List<Copy> outOfSync() {
+        return share().outOfSync;
+    }
+
+    private Stream<Copy> findCopies() {
         return image.topics().topicsById().values().stream()
                 .flatMap(topic -> topic.partitions().entrySet().stream()
                         .filter(entry -> Ints.contains(entry.getValue().replicas, brokerId))
@@ -96,7 +129,7 @@ record Placement(MetadataImage image, int brokerId) {
     }
 
     long copiesOutOfSync() {
-        return copies().filter(copy -> !isInSync(copy)).count();
+        return outOfSync().size();
     }
 
     /** Of its last registration, or -1. */
@@ -114,7 +147,12 @@ record Placement(MetadataImage image, int brokerId) {
 
     /** For each partition that counts on the broker to have every saved record, the others that do. */
     List<BrokerSet> otherHolders() {
-        return copies().filter(this::isHolder)
+        return share().otherHolders;
+    }
+
+    private List<BrokerSet> findOtherHolders(List<Copy> copies) {
+        return copies.stream()
+                .filter(this::isHolder)
                 .map(copy -> BrokerSet.newBuilder()
                         .addAllIds(copy.holders()
                                 .filter(holder -> holder != brokerId)

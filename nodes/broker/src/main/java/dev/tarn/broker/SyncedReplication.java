@@ -11,7 +11,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import kafka.cluster.Partition;
+import kafka.server.DelayedFetch;
 import kafka.server.RemoteLeaderEndPoint;
 import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
@@ -26,9 +29,11 @@ import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.replica.ClientMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.image.LocalReplicaChanges;
 import org.apache.kafka.image.MetadataImage;
@@ -44,6 +49,7 @@ import org.apache.kafka.server.ReplicaFetch;
 import org.apache.kafka.server.ResultWithPartitions;
 import org.apache.kafka.server.common.RequestLocal;
 import org.apache.kafka.server.network.BrokerEndPoint;
+import org.apache.kafka.server.purgatory.DelayedOperationPurgatory;
 import org.apache.kafka.server.quota.ReplicaQuota;
 import org.apache.kafka.server.quota.ReplicationQuotaManager;
 import org.apache.kafka.server.storage.log.FetchParams;
@@ -89,7 +95,7 @@ final class SyncedReplication extends ReplicaManager {
                 stock.alterPartitionManager(),
                 stock.brokerTopicStats(),
                 Option.apply(stock.delayedProducePurgatory()),
-                Option.apply(stock.delayedFetchPurgatory()),
+                Option.apply(waitingFetches(stock)),
                 Option.apply(stock.delayedDeleteRecordsPurgatory()),
                 Option.apply(stock.delayedRemoteFetchPurgatory()),
                 Option.apply(stock.delayedRemoteListOffsetsPurgatory()),
@@ -103,6 +109,13 @@ final class SyncedReplication extends ReplicaManager {
         this.rules = rules;
         this.notes = notes;
         time = broker.time();
+    }
+
+    @SuppressWarnings("unchecked") // It takes any operation, and hands none back.
+    private static DelayedOperationPurgatory<DelayedFetch> waitingFetches(ReplicaManager stock) {
+        Utils.closeQuietly(stock.delayedFetchPurgatory()::shutdown, "Kafka's own waiting fetches");
+        return (DelayedOperationPurgatory<DelayedFetch>)
+                (DelayedOperationPurgatory<?>) new WaitingFetches(stock.config().brokerId());
     }
 
     private static Option<AddPartitionsToTxnManager> transactions(ReplicaManager stock) {
@@ -222,6 +235,15 @@ final class SyncedReplication extends ReplicaManager {
         super.fetchMessages(params, asked, quota, respond);
     }
 
+    /** Kafka would weigh all copies of each partition for each fetch, to find that the reader is in the right place. */
+    @Override
+    public Option<Object> findPreferredReadReplica(
+            Partition partition, ClientMetadata reader, int replicaId, long offset, long nowMs) {
+        return config().rack().equals(Optional.ofNullable(reader.rackId()))
+                ? Option.empty()
+                : super.findPreferredReadReplica(partition, reader, replicaId, offset, nowMs);
+    }
+
     private boolean leads(TopicPartition name, int epoch) {
         return onlinePartition(name).exists(partition -> partition.getLeaderEpoch() == epoch && partition.isLeader());
     }
@@ -260,9 +282,15 @@ final class SyncedReplication extends ReplicaManager {
         /** Well within the silence after which a connection is given up. */
         private static final int RESTING_WAIT_MS = 1000;
 
+        /** About ten times what each partition adds to the cost of a fetch, even if it has nothing new. */
+        private static final long GAP_NANOS_PER_PARTITION = 40_000;
+
+        private static final long LONGEST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
         private final LanedFetchers fetchers;
         private final int number;
         private int reassignments;
+        private long askedNanos = System.nanoTime();
         private Map<TopicPartition, FetchRequest.PartitionData> next = Map.of();
         /** These ask only now and then, for word of a trim and in case there is room again. */
         private final Cache<TopicPartition, String> outOfRoom = CacheBuilder.newBuilder()
@@ -324,10 +352,17 @@ final class SyncedReplication extends ReplicaManager {
                 fetchSessionHandler().handleError(failure);
                 throw failure;
             }
-            long askedMs = time.hiResClockMs();
+            LockSupport.parkNanos(askedNanos
+                    + Math.min(next.size() * GAP_NANOS_PER_PARTITION, LONGEST_GAP_NANOS)
+                    - System.nanoTime());
+            askedNanos = System.nanoTime();
             Map<TopicPartition, FetchResponseData.PartitionData> answers =
                     super.fetch(number == FetchLanes.RESTING ? resting(request) : request);
-            fetchers.answered(brokerEndPoint().id(), number, time.hiResClockMs() - askedMs, answers);
+            fetchers.answered(
+                    brokerEndPoint().id(),
+                    number,
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos),
+                    answers);
             Map<TopicPartition, Integer> dropping = new HashMap<>();
             answers.forEach((partition, answer) -> {
                 FetchRequest.PartitionData asked = next.get(partition);

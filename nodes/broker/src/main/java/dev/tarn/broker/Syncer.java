@@ -38,23 +38,28 @@ final class Syncer {
         this.threads = threads;
     }
 
+    /** Kafka syncs a new log's folder, with the name of its first segment, before it appends to it. */
+    void created(UnifiedLog log) {
+        Mark mark = marks.computeIfAbsent(log, Mark::new);
+        synchronized (mark) {
+            mark.namedSegment = log.activeSegment().baseOffset();
+        }
+    }
+
     /** Returns once each log is on disk up to its offset, or else to its end. */
     void sync(Map<UnifiedLog, Long> offsets) {
-        List<Runnable> syncs = new ArrayList<>();
+        List<CompletableFuture<?>> syncs = new ArrayList<>();
         offsets.forEach((log, offset) -> {
             Mark mark = marks.computeIfAbsent(log, Mark::new);
             if (mark.end < offset) {
-                syncs.add(() -> sync(log, mark, offset));
+                syncs.add(start(() -> sync(log, mark, offset)));
             }
         });
-        runSideBySide(syncs);
+        syncs.forEach(CompletableFuture::join);
     }
 
-    void runSideBySide(List<Runnable> syncs) {
-        syncs.stream()
-                .map(sync -> CompletableFuture.runAsync(sync, threads))
-                .toList()
-                .forEach(CompletableFuture::join);
+    CompletableFuture<?> start(Runnable sync) {
+        return CompletableFuture.runAsync(sync, threads);
     }
 
     /** What is appended afterwards reuses offsets that were on disk. The next sync puts the cut itself there. */

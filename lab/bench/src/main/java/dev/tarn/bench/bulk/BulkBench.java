@@ -25,6 +25,7 @@ public final class BulkBench {
      * What to run.
      *
      * @param partitions there is a push for each number
+     * @param shuffled whether each task of a push writes only some partitions
      * @param home of the dataset that is written beside the push, or empty
      */
     public record Settings(
@@ -32,6 +33,7 @@ public final class BulkBench {
             int linkMbit,
             int pushMb,
             List<Integer> partitions,
+            boolean shuffled,
             int rebuildMb,
             int updatesPerSecond,
             int updateBytes,

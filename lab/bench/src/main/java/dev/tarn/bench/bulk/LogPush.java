@@ -30,7 +30,7 @@ final class LogPush {
             try (TarnTarget warmUp =
                     create(cluster, "warm-up", settings.partitions().getFirst())) {
                 Workload data = BulkBench.largeValues(settings.pushMb() / WARM_UP_SHARE);
-                CompletableFuture<Timed> pushing = push(cluster, warmUp, data);
+                CompletableFuture<Timed> pushing = push(cluster, warmUp, data, settings.shuffled());
                 var _ = Saves.beside(pushing, stream);
                 await(await(pushing).push().job().abort("It only warmed the nodes up"));
                 warmUp.delete();
@@ -44,7 +44,7 @@ final class LogPush {
                 String suffix = i == 0 ? "" : "_at_" + partitions + "_partitions";
                 try (TarnTarget pushed = create(cluster, "pushed-" + i, partitions)) {
                     Workload data = BulkBench.largeValues(settings.pushMb());
-                    CompletableFuture<Timed> pushing = push(cluster, pushed, data);
+                    CompletableFuture<Timed> pushing = push(cluster, pushed, data, settings.shuffled());
                     Saves beside = Saves.beside(pushing, stream);
                     Timed timed = await(pushing);
                     figures.put("log_node_mb_per_second" + suffix, settings.pushMb() / timed.seconds());
@@ -67,13 +67,16 @@ final class LogPush {
     }
 
     /** From before its topic is made until its last block is saved. */
-    private static CompletableFuture<Timed> push(FarCluster cluster, TarnTarget target, Workload data) {
+    private static CompletableFuture<Timed> push(
+            FarCluster cluster, TarnTarget target, Workload data, boolean shuffled) {
         List<LocalNode> leader = cluster.nodes(Role.LOG).subList(0, 1);
         return CompletableFuture.supplyAsync(
                 () -> {
                     long cpuBefore = Cpu.nanosOf(leader);
                     long start = System.nanoTime();
-                    TarnTarget.Written push = target.writePush(new Corpus(data), 1);
+                    TarnTarget.Written push = shuffled
+                            ? target.writeShuffledPush(new Corpus(data), 1)
+                            : target.writePush(new Corpus(data), 1);
                     return new Timed(push, (System.nanoTime() - start) / 1e9, (Cpu.nanosOf(leader) - cpuBefore) / 1e9);
                 },
                 Thread.ofPlatform().daemon()::start);

@@ -67,31 +67,43 @@ public record Inventory(Map<TopicPartition, Held> copies) {
     }
 
     /**
-     * For all the logs that a running broker has.
+     * For all the logs that a running broker has. Returns this very inventory if nothing has changed.
      *
      * @param approved how far a log may be trimmed
      */
     public Inventory updated(Iterable<UnifiedLog> logs, ToLongFunction<UnifiedLog> approved) {
-        Map<TopicPartition, Held> now = new HashMap<>();
+        Map<TopicPartition, Held> now = HashMap.newHashMap(copies.size());
+        boolean changed = false;
         for (UnifiedLog log : logs) {
-            long start = held(log).map(Held::start).orElse(0L);
-            if (start < log.logStartOffset()) {
-                // A follower that fell behind its leader's start begins anew there.
-                long first = log.logSegments().getFirst().baseOffset();
-                start = Math.max(start, Math.max(first, approved.applyAsLong(log)));
-            }
-            long end = savedEnd(log);
-            // The folder of a log without records may not be on disk yet.
-            if (end > 0) {
-                long from = start;
-                int epoch = from < end && end <= log.logEndOffset()
-                        ? log.leaderEpochCache().epochForOffset(end - 1).orElse(Tail.NO_EPOCH)
-                        : Tail.NO_EPOCH;
-                log.topicId()
-                        .ifPresent(id -> now.put(log.topicPartition(), new Held(id, from, Math.max(from, end), epoch)));
-            }
+            Optional<Held> before = held(log);
+            Optional<Held> after = before.isPresent() && isCurrent(before.get(), log) ? before : range(log, approved);
+            after.ifPresent(held -> now.put(log.topicPartition(), held));
+            changed |= !after.equals(before);
         }
-        return new Inventory(now);
+        return changed || now.size() != copies.size() ? new Inventory(now) : this;
+    }
+
+    private static boolean isCurrent(Held held, UnifiedLog log) {
+        return held.lastEpoch != Tail.NO_EPOCH && held.start >= log.logStartOffset() && held.end == log.logEndOffset();
+    }
+
+    private Optional<Held> range(UnifiedLog log, ToLongFunction<UnifiedLog> approved) {
+        long end = savedEnd(log);
+        // The folder of a log without records may not be on disk yet.
+        if (end == 0) {
+            return Optional.empty();
+        }
+        long start = held(log).map(Held::start).orElse(0L);
+        if (start < log.logStartOffset()) {
+            // A follower that fell behind its leader's start begins anew there.
+            long first = log.logSegments().getFirst().baseOffset();
+            start = Math.max(start, Math.max(first, approved.applyAsLong(log)));
+        }
+        long from = start;
+        int epoch = from < end && end <= log.logEndOffset()
+                ? log.leaderEpochCache().epochForOffset(end - 1).orElse(Tail.NO_EPOCH)
+                : Tail.NO_EPOCH;
+        return log.topicId().map(id -> new Held(id, from, Math.max(from, end), epoch));
     }
 
     /** Without a range, the copy is struck off. */

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -130,8 +131,13 @@ public record Segment(Path file, long base) {
 
     /** Empty if the file is missing. */
     static ByteBuffer contents(Path index) throws IOException {
-        try {
-            return ByteBuffer.wrap(Files.readAllBytes(index));
+        return contents(index, Integer.MAX_VALUE);
+    }
+
+    /** An index that is still written to is mostly zeros. */
+    static ByteBuffer contents(Path index, int mostBytes) throws IOException {
+        try (InputStream file = Files.newInputStream(index)) {
+            return ByteBuffer.wrap(file.readNBytes(mostBytes));
         } catch (NoSuchFileException missing) {
             return ByteBuffer.allocate(0);
         }

@@ -2,6 +2,7 @@ package dev.tarn.broker.copy;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.math.IntMath;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param fixes for the entries that are wrong, if the segment could be read to its end
  */
 public record SegmentScrub(Optional<Damage> damage, List<IndexFix> fixes) {
+    /** What opening the files counts for, so that thousands of tiny segments aren't gone over without a pause. */
+    private static final int OPENING_BYTES = 256 << 10;
+
     /** Kafka maps its indexes, so it sees at once what is written to their files. */
     public record IndexFix(Path index, int position, ByteBuffer wrong, ByteBuffer right) {
         public void apply() throws IOException {
@@ -42,6 +46,7 @@ public record SegmentScrub(Optional<Damage> damage, List<IndexFix> fixes) {
      */
     public static SegmentScrub of(LogSegment live, long start, long end, boolean finished, IntConsumer pace)
             throws IOException {
+        pace.accept(OPENING_BYTES);
         Segment segment = new Segment(live.log().file().toPath(), live.baseOffset());
         // Kafka appends a batch and then its entries, so these name nothing past the size that is taken after them.
         Index offsets = new Index(
@@ -91,7 +96,7 @@ public record SegmentScrub(Optional<Damage> damage, List<IndexFix> fixes) {
         Index(Path file, int width, int count) throws IOException {
             this.file = file;
             this.width = width;
-            ByteBuffer contents = Segment.contents(file);
+            ByteBuffer contents = Segment.contents(file, IntMath.saturatedMultiply(count, width));
             for (int i = 0; i < Math.min(count, contents.limit() / width); i++) {
                 entries.add(contents.slice(i * width, width));
             }

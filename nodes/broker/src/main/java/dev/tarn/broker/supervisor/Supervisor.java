@@ -76,6 +76,8 @@ public final class Supervisor implements AutoCloseable {
     private final Map<NodeConfig, LogVitals> mostCopies = new HashMap<>();
     private CompletableFuture<?> election = CompletableFuture.completedFuture(null);
     private long rebalancedMs = nowMs();
+    private List<Object> partitionSources = List.of();
+    private List<Partition> partitions = List.of();
     private int resignedEpoch = -1;
     private int sweptEpoch = -1;
 
@@ -286,7 +288,17 @@ public final class Supervisor implements AutoCloseable {
         }
     }
 
+    /** Kafka keeps the parts of its metadata that haven't changed, so they compare at once. */
     private List<Partition> partitions(MetadataImage image) {
+        List<Object> sources = List.of(image.topics(), image.configs(), image.cluster(), lineup);
+        if (!sources.equals(partitionSources)) {
+            partitions = listPartitions(image);
+        }
+        partitionSources = sources;
+        return partitions;
+    }
+
+    private List<Partition> listPartitions(MetadataImage image) {
         List<Partition> partitions = new ArrayList<>();
         IntFunction<String> regionOf =
                 broker -> Optional.ofNullable(image.cluster().broker(broker))
