@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.TopicPartition;
 
 /** How a cluster's log maps onto Kafka: topic names, broker ids, and where the copies go. */
 public final class KafkaLayout {
@@ -147,6 +148,15 @@ public final class KafkaLayout {
     /** Of any cluster. */
     public static boolean isBatch(String name) {
         return BATCH.matcher(name).matches();
+    }
+
+    /** Whether log nodes guard it. Other programs' topics may be compacted, which would look like lost records. */
+    public static boolean isGuarded(TopicPartition partition) {
+        return isGuarded(partition.topic());
+    }
+
+    public static boolean isGuarded(String topic) {
+        return topic.startsWith("tarn-");
     }
 
     private static long id(Matcher match, int group) {

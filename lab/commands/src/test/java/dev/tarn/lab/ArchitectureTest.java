@@ -97,6 +97,26 @@ class ArchitectureTest {
                 .check(TARN);
     }
 
+    @Test
+    void onlyTheAdapterKnowsKafkasServer() {
+        noClasses()
+                .that()
+                .resideInAPackage("dev.tarn.broker..")
+                .and()
+                .resideOutsideOfPackage("dev.tarn.broker.kafka")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("kafka..", "scala..")
+                .check(TARN);
+        noClasses()
+                .that()
+                .resideInAPackage("dev.tarn.broker.kafka")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("dev.tarn.broker")
+                .check(TARN);
+    }
+
     /** That clock leaves out a machine's suspension. */
     @Test
     void anExportsLagIsNotTakenFromTheMonotonicClock() {

@@ -1,6 +1,7 @@
 package dev.tarn.broker;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.broker.kafka.BrokerSettings;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
@@ -69,7 +70,15 @@ final class BrokerMain {
         if (Boolean.getBoolean("unguarded")) {
             Path dir = new KafkaFiles(cluster, self).dir();
             new KafkaRaftServer(
-                            BrokerSettings.of(new KafkaLayout(cluster), self, dir, null, cluster.voters(), false),
+                            BrokerSettings.of(
+                                            new KafkaLayout(cluster),
+                                            self,
+                                            dir,
+                                            null,
+                                            LogAuthorizer.class,
+                                            cluster.voters(),
+                                            false)
+                                    .toConfig(),
                             Time.SYSTEM)
                     .startup();
         } else {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.kafka.GuardedBroker;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -3,6 +3,7 @@ package dev.tarn.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tarn.broker.kafka.SyncedReplication;
 import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.KafkaLog;

@@ -4,6 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.broker.kafka.BrokerSettings;
+import dev.tarn.broker.kafka.EmbeddedKafka;
+import dev.tarn.broker.kafka.KafkaQuorum;
+import dev.tarn.broker.kafka.Placement;
+import dev.tarn.broker.kafka.Syncer;
 import dev.tarn.broker.supervisor.Supervisor;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.net.NettyTransport;
@@ -260,7 +265,14 @@ public final class BrokerNode implements RunningNode {
             boolean rejoins = rejoins();
             disk.setRunning(true);
             EmbeddedKafka kafka = new EmbeddedKafka(
-                    BrokerSettings.of(layout, node, files.dir(), cluster.security(), roster.voters(), rejoins),
+                    BrokerSettings.of(
+                            layout,
+                            node,
+                            files.dir(),
+                            cluster.security(),
+                            LogAuthorizer.class,
+                            roster.voters(),
+                            rejoins),
                     timekeeper.awaitTime(),
                     files.votes(disk.stamp()) ? disk.stamp().getMetadataEnd() : 0);
             KafkaRunner started = new KafkaRunner(parts, trims, kafka);

@@ -1,6 +1,10 @@
 package dev.tarn.broker;
 
-import dev.tarn.broker.Placement.Copy;
+import dev.tarn.broker.kafka.DiskScale;
+import dev.tarn.broker.kafka.EmbeddedKafka;
+import dev.tarn.broker.kafka.EmbeddedKafka.Progress;
+import dev.tarn.broker.kafka.Placement;
+import dev.tarn.broker.kafka.Placement.Copy;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import java.util.HashMap;
@@ -34,9 +38,6 @@ final class CatchUp implements AutoCloseable {
     private Map<TopicPartition, Progress> progress = Map.of();
     private long bytesPerSecond;
     private int periods;
-
-    /** Where a copy ends, and where its leader's saved records did at its last fetch. */
-    record Progress(long end, long leaderEnd) {}
 
     /** The floor, or more where that is needed to fetch twice as fast as the copies are written to. */
     static long review(long bytesPerSecond, long floor, long recordsFetched, long recordsWritten) {

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.kafka.Placement;
 import dev.tarn.proto.CleanStop;
 import dev.tarn.proto.DiskStamp;
 import java.io.IOException;

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Tail;
+import dev.tarn.broker.kafka.EpochProofs;
+import dev.tarn.log.KafkaLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -24,7 +26,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * confirmed later has all that was saved, even if the other's disk was rolled back. The last record's epoch usually tells. But
  * Kafka also saves records of older epochs, and drops records, so before either the stamp notes the epoch. Any thread may call.
  */
-final class Confirmations {
+final class Confirmations implements EpochProofs {
     private final Disk disk;
 
     Confirmations(Disk disk) {
@@ -35,17 +37,19 @@ final class Confirmations {
      * Whether this copy, at either end of the fetch, must be confirmed before the fetch saves anything. After an ordinary
      * failover it needn't be, since no leader came between the follower's last record and the present one.
      */
-    boolean isDue(TopicPartition partition, FetchRequest.PartitionData fetch) {
+    @Override
+    public boolean isDue(TopicPartition partition, FetchRequest.PartitionData fetch) {
         int present = fetch.currentLeaderEpoch.orElse(Tail.NO_EPOCH);
         return fetch.lastFetchedEpoch.orElse(present) < present - 1
                 && fetch.fetchOffset
                         > disk.inventory().get(partition).map(Held::end).orElse(0L)
                 && of(partition) < present
-                && KafkaFiles.isGuarded(partition);
+                && KafkaLayout.isGuarded(partition);
     }
 
     /** For a leader, before it looks at a follower's fetch. */
-    void confirmLed(
+    @Override
+    public void confirmLed(
             Map<TopicPartition, FetchRequest.PartitionData> fetch, BiPredicate<TopicPartition, Integer> leadsIn) {
         Map<TopicPartition, Integer> led = new HashMap<>();
         fetch.forEach((partition, asked) -> {
@@ -61,7 +65,8 @@ final class Confirmations {
      *
      * @return the leader's errors, for the partitions that must be left out
      */
-    Map<TopicPartition, Short> confirmWith(
+    @Override
+    public Map<TopicPartition, Short> confirmWith(
             LeaderEndPoint leader, Map<TopicPartition, FetchRequest.PartitionData> fetch) {
         Map<TopicPartition, OffsetForLeaderPartition> questions = new HashMap<>();
         fetch.forEach((partition, asked) -> {
@@ -99,7 +104,8 @@ final class Confirmations {
     }
 
     /** On disk when it returns. */
-    void confirm(Map<TopicPartition, Integer> epochs) {
+    @Override
+    public void confirm(Map<TopicPartition, Integer> epochs) {
         Map<TopicPartition, Integer> later = Maps.filterEntries(epochs, copy -> copy.getValue() > of(copy.getKey()));
         if (later.isEmpty()) {
             return;

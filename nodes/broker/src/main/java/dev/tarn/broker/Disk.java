@@ -1,6 +1,7 @@
 package dev.tarn.broker;
 
 import dev.tarn.broker.copy.Inventory;
+import dev.tarn.broker.kafka.Placement;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;

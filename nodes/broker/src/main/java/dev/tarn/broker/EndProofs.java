@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Ints;
+import dev.tarn.broker.kafka.Placement;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.log.TopicIdentities;

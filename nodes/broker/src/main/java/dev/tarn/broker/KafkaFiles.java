@@ -9,6 +9,7 @@ import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.kafka.BrokerSettings;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.DiskStampOrBuilder;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -99,17 +100,8 @@ public final class KafkaFiles {
 
     List<CopyFolder> copies() throws IOException {
         return CopyFolder.list(dir()).stream()
-                .filter(copy -> isGuarded(copy.partition()))
+                .filter(copy -> KafkaLayout.isGuarded(copy.partition()))
                 .toList();
-    }
-
-    /** Other programs' topics are left to Kafka. They may be compacted, which would look like lost records. */
-    static boolean isGuarded(TopicPartition partition) {
-        return isGuarded(partition.topic());
-    }
-
-    public static boolean isGuarded(String topic) {
-        return topic.startsWith("tarn-");
     }
 
     CopyFolder copy(TopicPartition partition) {
@@ -174,7 +166,7 @@ public final class KafkaFiles {
     private void replaceOurs(String checkpoint, Map<TopicPartition, Long> ours) throws IOException {
         Map<TopicPartition, Long> all = new HashMap<>(ours);
         try {
-            all.putAll(Maps.filterKeys(checkpoint(checkpoint).read(), partition -> !isGuarded(partition)));
+            all.putAll(Maps.filterKeys(checkpoint(checkpoint).read(), partition -> !KafkaLayout.isGuarded(partition)));
         } catch (KafkaStorageException unreadable) {
             LoggerFactory.getLogger(KafkaFiles.class).warn("{} is damaged, and is made anew", checkpoint);
         }
@@ -188,7 +180,7 @@ public final class KafkaFiles {
             CopyFolder copy = copy(saved.getKey());
             List<Segment> segments = copy.segments();
             long start = segments.isEmpty() ? 0 : segments.getFirst().base();
-            if (isGuarded(copy.partition()) && saved.getValue() > start) {
+            if (KafkaLayout.isGuarded(copy.partition()) && saved.getValue() > start) {
                 held.put(copy.partition(), new Held(copy.topicId().orElse(Uuid.ZERO_UUID), start, saved.getValue()));
             }
         }

@@ -3,6 +3,9 @@ package dev.tarn.broker;
 import com.google.common.collect.Maps;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
+import dev.tarn.broker.kafka.DiskScale;
+import dev.tarn.broker.kafka.EmbeddedKafka;
+import dev.tarn.broker.kafka.Placement;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.DiskPhase;
@@ -102,8 +105,7 @@ final class KafkaRunner implements AutoCloseable {
         kafka.startBroker(
                 trust != Guard.Trust.NONE ? OptionalLong.of(placement().brokerEpoch()) : OptionalLong.empty(),
                 refusals,
-                node.syncer(),
-                node.notes());
+                node.syncer());
         stage = Stage.SERVING;
         losses.start();
         if (!overridden) {

@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import dev.tarn.broker.copy.BatchReader;
 import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.kafka.KafkaQuorum;
 import dev.tarn.proto.VoterList;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,6 +3,7 @@ package dev.tarn.broker;
 import dev.tarn.broker.copy.BatchReader;
 import dev.tarn.broker.copy.Damage;
 import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.kafka.EmbeddedKafka;
 import dev.tarn.proto.CopyPart;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.kafka.Syncer;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Server;

@@ -2,6 +2,8 @@ package dev.tarn.broker;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.tarn.broker.kafka.NoteWaiter;
+import dev.tarn.broker.kafka.Placement;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.LogNote;
 import dev.tarn.proto.Server;
@@ -39,14 +41,6 @@ final class Notes implements AutoCloseable {
     /** For servers that were down, emptied or added since. */
     private static final long REPEAT_MS = 10_000;
 
-    /** A partition that holds its saves until a note covers it. */
-    interface Waiter {
-        Set<String> regionsInSync();
-
-        /** Called on the notes' thread, after each try. */
-        void trySaving();
-    }
-
     private record Noted(MetadataImage image, LogNote note) {}
 
     private final Disk disk;
@@ -56,7 +50,7 @@ final class Notes implements AutoCloseable {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-notes").daemon().factory());
     private final Map<String, Noted> byRegion = new ConcurrentHashMap<>();
-    private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+    private final Set<NoteWaiter> waiters = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean running = new AtomicBoolean();
     private volatile Set<String> serverRegions = Set.of();
     private volatile boolean reliedOn;
@@ -72,7 +66,7 @@ final class Notes implements AutoCloseable {
     }
 
     /** Whether enough regions have a note of metadata that is new enough. If not, the waiter is called back. */
-    boolean cover(Waiter waiter, Predicate<MetadataImage> isNewEnough) {
+    boolean cover(NoteWaiter waiter, Predicate<MetadataImage> isNewEnough) {
         reliedOn = true;
         Set<String> having = Maps.filterValues(byRegion, noted -> isNewEnough.test(noted.image()))
                 .keySet();
@@ -107,7 +101,7 @@ final class Notes implements AutoCloseable {
     }
 
     private void serveWaiters() {
-        Set<Waiter> served = new HashSet<>(waiters);
+        Set<NoteWaiter> served = new HashSet<>(waiters);
         boolean failed = true;
         try {
             Set<String> regions = new TreeSet<>();
@@ -120,7 +114,7 @@ final class Notes implements AutoCloseable {
                                     + lacking + " to write that down"
                             : "");
             waiters.removeAll(served);
-            served.forEach(Waiter::trySaving);
+            served.forEach(NoteWaiter::trySaving);
         } catch (IOException | RuntimeException failure) {
             LoggerFactory.getLogger(Notes.class).warn("Can't leave a note with the servers: {}", failure.toString());
             waiters.addAll(served);

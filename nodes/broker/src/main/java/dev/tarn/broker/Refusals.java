@@ -2,23 +2,30 @@ package dev.tarn.broker;
 
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.kafka.BrokerRules;
+import dev.tarn.broker.kafka.EmbeddedKafka;
+import dev.tarn.broker.kafka.NoteWaiter;
+import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps Kafka from destroying records that are known to be saved, whatever a leader says, and from filling its disk. Any thread may call. */
-final class Refusals implements GuardedBroker.Rules {
+final class Refusals implements BrokerRules {
     private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
 
     /** It stands for as long as that leader does. */
@@ -62,7 +69,7 @@ final class Refusals implements GuardedBroker.Rules {
 
     @Override
     public void checkTruncation(UnifiedLog log, long offset) {
-        if (offset >= log.logEndOffset() || !KafkaFiles.isGuarded(log.topicPartition())) {
+        if (offset >= log.logEndOffset() || !KafkaLayout.isGuarded(log.topicPartition())) {
             return;
         }
         long savedEnd = savedEnd(log);
@@ -81,7 +88,7 @@ final class Refusals implements GuardedBroker.Rules {
 
     @Override
     public void willTruncate(UnifiedLog log, long offset) {
-        if (offset < log.logEndOffset() && KafkaFiles.isGuarded(log.topicPartition())) {
+        if (offset < log.logEndOffset() && KafkaLayout.isGuarded(log.topicPartition())) {
             new Truncations(node, kafka).prepare(log, offset);
         }
     }
@@ -92,8 +99,13 @@ final class Refusals implements GuardedBroker.Rules {
     }
 
     @Override
-    public TimedAppends timedAppends() {
-        return node.timedAppends();
+    public <T> T appendTimed(UnifiedLog log, MemoryRecords records, Function<MemoryRecords, T> append) {
+        return node.timedAppends().append(log, records, append);
+    }
+
+    @Override
+    public boolean isNoted(NoteWaiter waiter, Predicate<MetadataImage> isNewEnough) {
+        return node.notes().cover(waiter, isNewEnough);
     }
 
     @Override
@@ -132,7 +144,7 @@ final class Refusals implements GuardedBroker.Rules {
 
     @Override
     public boolean mayDeleteSegments(UnifiedLog log) {
-        if (!KafkaFiles.isGuarded(log.topicPartition())) {
+        if (!KafkaLayout.isGuarded(log.topicPartition())) {
             return true;
         }
         long givenUp = node.disk()

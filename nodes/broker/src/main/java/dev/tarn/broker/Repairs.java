@@ -1,6 +1,5 @@
 package dev.tarn.broker;
 
-import dev.tarn.broker.Placement.Copy;
 import dev.tarn.broker.copy.Condition;
 import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.CopyWriter;
@@ -8,6 +7,8 @@ import dev.tarn.broker.copy.Damage;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
 import dev.tarn.broker.copy.Tail;
+import dev.tarn.broker.kafka.Placement;
+import dev.tarn.broker.kafka.Placement.Copy;
 import dev.tarn.proto.CopyPart;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.protocol.config.NodeConfig;

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.kafka.ConnectionLimit;
 import dev.tarn.log.BrokerDisk;
 import java.io.File;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.kafka.EmbeddedKafka;
+import dev.tarn.broker.kafka.Placement;
 import dev.tarn.broker.supervisor.Lineup;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.DiskReport;

@@ -1,5 +1,7 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.kafka.BrokerSettings;
+import dev.tarn.broker.kafka.EmbeddedKafka;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
@@ -70,7 +72,13 @@ final class StandIn implements AutoCloseable {
         files.metadata().skipEpochs(lastKnownEpoch);
         EmbeddedKafka started = new EmbeddedKafka(
                 BrokerSettings.of(
-                        new KafkaLayout(cluster), self, files.dir(), cluster.security(), roster.voters(), false),
+                        new KafkaLayout(cluster),
+                        self,
+                        files.dir(),
+                        cluster.security(),
+                        LogAuthorizer.class,
+                        roster.voters(),
+                        false),
                 time.call(),
                 0);
         started.startQuorum();

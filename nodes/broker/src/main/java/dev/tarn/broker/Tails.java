@@ -2,11 +2,13 @@ package dev.tarn.broker;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.tarn.broker.Placement.Copy;
 import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.CopyWriter;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Tail;
+import dev.tarn.broker.kafka.Placement;
+import dev.tarn.broker.kafka.Placement.Copy;
+import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.CopyPart;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
@@ -94,7 +96,7 @@ final class Tails {
         Placement now = placement.get();
         return now.copies()
                 .filter(copy -> now.isHolder(copy)
-                        && KafkaFiles.isGuarded(copy.partition())
+                        && KafkaLayout.isGuarded(copy.partition())
                         && !proven.contains(copy.partition())
                         && !otherHolders(copy).isEmpty())
                 .toList();

@@ -2,6 +2,8 @@ package dev.tarn.broker;
 
 import dev.tarn.broker.copy.Cut;
 import dev.tarn.broker.copy.Damage;
+import dev.tarn.broker.kafka.EmbeddedKafka;
+import dev.tarn.broker.kafka.Placement;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

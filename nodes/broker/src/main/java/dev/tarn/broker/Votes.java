@@ -3,8 +3,9 @@ package dev.tarn.broker;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import dev.tarn.broker.KafkaQuorum.Follower;
 import dev.tarn.broker.VotePlan.Seat;
+import dev.tarn.broker.kafka.KafkaQuorum;
+import dev.tarn.broker.kafka.KafkaQuorum.Follower;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.protocol.config.NodeConfig;
 import java.time.Duration;

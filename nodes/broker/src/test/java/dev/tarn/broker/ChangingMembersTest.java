@@ -4,6 +4,7 @@ import static dev.tarn.proto.DiskPhase.DISK_JOINED;
 import static dev.tarn.proto.DiskPhase.DISK_LOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.broker.kafka.KafkaQuorum;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.BrokerSet;

@@ -9,6 +9,8 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import dev.tarn.broker.copy.Condition;
+import dev.tarn.broker.kafka.Placement;
+import dev.tarn.broker.kafka.Syncer;
 import dev.tarn.known.KnownBug;
 import dev.tarn.log.ClockSteps;
 import dev.tarn.log.KafkaLayout;

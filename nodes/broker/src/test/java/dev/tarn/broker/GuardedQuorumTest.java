@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import dev.tarn.broker.kafka.BrokerSettings;
+import dev.tarn.broker.kafka.Fields;
+import dev.tarn.broker.kafka.GuardedQuorum;
+import dev.tarn.broker.kafka.KafkaQuorum;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.KnownBroker;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -80,7 +84,9 @@ class GuardedQuorumTest {
         KafkaFiles files = new KafkaFiles(cluster, node);
         files.format(Map.of());
         metadata = files.metadata();
-        config = BrokerSettings.of(new KafkaLayout(cluster), node, files.dir(), null, List.of(), false);
+        config = BrokerSettings.of(
+                        new KafkaLayout(cluster), node, files.dir(), null, LogAuthorizer.class, List.of(), false)
+                .toConfig();
         open(0);
     }
 

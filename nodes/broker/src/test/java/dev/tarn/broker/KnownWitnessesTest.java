@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Maps;
+import dev.tarn.broker.kafka.NoteWaiter;
+import dev.tarn.broker.kafka.Placement;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNote;
@@ -38,7 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three regions of 1,500 servers. A partition is in sync in east and central, and a server's address is its name. */
-class KnownWitnessesTest implements Notes.Waiter, Transport {
+class KnownWitnessesTest implements NoteWaiter, Transport {
     private static final List<String> REGIONS = List.of("east", "central", "west");
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final LogNote BEFORE = Notes.of(-2, 0);

@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Cluster files for tests that start nothing. */
-final class LogNodes {
+public final class LogNodes {
     private static final List<String> REGIONS = List.of("east", "central", "west");
 
     private LogNodes() {}
 
     /** Node i is named log{i}, and is in region i modulo 3. */
-    static ClusterConfig cluster(Path root, int port, int count) {
+    public static ClusterConfig cluster(Path root, int port, int count) {
         return new ClusterConfig(
                 "test" + port,
                 IntStream.range(0, count)

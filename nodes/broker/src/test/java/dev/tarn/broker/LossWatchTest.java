@@ -2,7 +2,7 @@ package dev.tarn.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.broker.Placement.Copy;
+import dev.tarn.broker.kafka.Placement.Copy;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import java.util.List;

@@ -3,6 +3,8 @@ package dev.tarn.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tarn.broker.kafka.NoteWaiter;
+import dev.tarn.broker.kafka.Placement;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Reply;
@@ -30,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A partition that is in sync in east and central, with a server in each region, whose address is the region's name. */
-class NotesTest implements Notes.Waiter, Transport {
+class NotesTest implements NoteWaiter, Transport {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final Set<String> down = ConcurrentHashMap.newKeySet();

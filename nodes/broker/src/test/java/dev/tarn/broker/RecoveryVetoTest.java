@@ -14,6 +14,7 @@ import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.Inspector;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.kafka.RecoveryVeto;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;

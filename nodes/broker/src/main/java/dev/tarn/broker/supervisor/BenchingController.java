@@ -4,13 +4,10 @@ import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import kafka.server.ControllerApis;
-import kafka.server.ControllerServer;
-import kafka.server.SharedServer;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -21,34 +18,21 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.controller.Controller;
 import org.apache.kafka.metadata.BrokerRegistration;
-import org.apache.kafka.metadata.KafkaConfigSchema;
-import org.apache.kafka.metadata.bootstrap.BootstrapMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Kafka's voter, which reads each heartbeat of a benched broker as a wish to be fenced. A fenced broker leads nothing and
- * is in no in-sync set, but goes on copying. Kafka has no hook for this, but it keeps its controller in a Scala variable,
- * whose setter can be overridden.
+ * is in no in-sync set, but goes on copying.
  */
-public final class BenchingController extends ControllerServer {
+public final class BenchingController {
     private volatile Set<Integer> benched = Set.of();
 
     private volatile CopyLimits limits = CopyLimits.NONE;
 
-    private final Consumer<ControllerApis> beforeRequests;
+    private volatile @Nullable Controller controller;
 
-    public BenchingController(
-            SharedServer shared,
-            KafkaConfigSchema schema,
-            BootstrapMetadata bootstrap,
-            Consumer<ControllerApis> beforeRequests) {
-        super(shared, schema, bootstrap);
-        this.beforeRequests = beforeRequests;
-    }
-
-    @Override
-    public void controllerApis_$eq(ControllerApis requests) {
-        beforeRequests.accept(requests);
-        super.controllerApis_$eq(requests);
+    Controller controller() {
+        return Objects.requireNonNull(controller);
     }
 
     void bench(Set<Integer> brokers) {
@@ -92,14 +76,9 @@ public final class BenchingController extends ControllerServer {
                                 .setWantFence(true));
     }
 
-    @Override
-    public String loggerName() {
-        return ControllerServer.class.getName();
-    }
-
-    @Override
-    public void controller_$eq(Controller stock) {
-        super.controller_$eq(Reflection.newProxy(Controller.class, (_, method, arguments) -> {
+    /** Kafka must use the result in place of its own. */
+    public Controller wrap(Controller stock) {
+        controller = Reflection.newProxy(Controller.class, (_, method, arguments) -> {
             if (method.getName().equals("processBrokerHeartbeat")
                     && arguments[1] instanceof BrokerHeartbeatRequestData heartbeat
                     && benched.contains(heartbeat.brokerId())) {
@@ -121,6 +100,7 @@ public final class BenchingController extends ControllerServer {
             } catch (InvocationTargetException thrown) {
                 throw thrown.getCause();
             }
-        }));
+        });
+        return controller;
     }
 }

@@ -3,7 +3,7 @@ package dev.tarn.broker.supervisor;
 import static org.apache.kafka.common.config.TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG;
 
 import com.google.common.primitives.Ints;
-import dev.tarn.broker.KafkaFiles;
+import dev.tarn.log.KafkaLayout;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -66,7 +66,7 @@ record MinimumRules(MetadataImage image) {
 
     private Stream<PartitionRegistration> partitions(ConfigResource resource) {
         return image.topics().topicsByName().values().stream()
-                .filter(topic -> KafkaFiles.isGuarded(topic.name())
+                .filter(topic -> KafkaLayout.isGuarded(topic.name())
                         && (resource.type() == ConfigResource.Type.BROKER
                                 || (resource.type() == ConfigResource.Type.TOPIC
                                         && topic.name().equals(resource.name()))))

@@ -1,7 +1,7 @@
 package dev.tarn.broker.supervisor;
 
 import com.google.common.primitives.Ints;
-import dev.tarn.broker.KafkaFiles;
+import dev.tarn.log.KafkaLayout;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -51,7 +51,7 @@ final class MoveRules {
         for (var topic : request.topics()) {
             for (var move : topic.partitions()) {
                 // Without replicas it calls a move off.
-                if (move.replicas() == null || !KafkaFiles.isGuarded(topic.name())) {
+                if (move.replicas() == null || !KafkaLayout.isGuarded(topic.name())) {
                     continue;
                 }
                 Optional<PartitionRegistration> known = Optional.ofNullable(

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
-import dev.tarn.broker.KafkaFiles;
 import dev.tarn.broker.supervisor.Verdicts.Verdict;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.LogVitals;
@@ -310,7 +309,7 @@ public final class Supervisor implements AutoCloseable {
                     .getOrDefault(
                             TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
                             String.valueOf(lineup.regions().size() / 2 + 1)));
-            boolean guarded = KafkaFiles.isGuarded(topic.name());
+            boolean guarded = KafkaLayout.isGuarded(topic.name());
             for (PartitionRegistration state : topic.partitions().values()) {
                 long regions = guarded ? MoveRules.regions(image, MoveRules.settled(state)) / 2 + 1 : 1;
                 Partition.Need need = new Partition.Need(needed, regions, regionOf);

@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
@@ -22,15 +22,15 @@ import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.PartitionRegistration;
 
 /** What one version of Kafka's metadata says of one broker. */
-record Placement(MetadataImage image, int brokerId) {
+public record Placement(MetadataImage image, int brokerId) {
     /** A partition of which the broker should have a copy. */
-    record Copy(TopicPartition partition, Uuid topicId, PartitionRegistration state) {
-        IntStream replicas() {
+    public record Copy(TopicPartition partition, Uuid topicId, PartitionRegistration state) {
+        public IntStream replicas() {
             return IntStream.of(state.replicas);
         }
 
         /** The brokers that Kafka would elect without looking at their logs. Each must have every saved record. */
-        IntStream holders() {
+        public IntStream holders() {
             int[] eligible = Ints.concat(state.isr, state.elr);
             return IntStream.of(eligible.length > 0 ? eligible : state.lastKnownElr);
         }
@@ -57,11 +57,11 @@ record Placement(MetadataImage image, int brokerId) {
                 });
     }
 
-    Stream<Copy> copies() {
+    public Stream<Copy> copies() {
         return share().copies.stream();
     }
 
-    List<Copy> outOfSync() {
+    public List<Copy> outOfSync() {
         return share().outOfSync;
     }
 
@@ -73,35 +73,35 @@ record Placement(MetadataImage image, int brokerId) {
                                 new TopicPartition(topic.name(), entry.getKey()), topic.id(), entry.getValue())));
     }
 
-    Optional<Copy> copy(TopicPartition partition) {
+    public Optional<Copy> copy(TopicPartition partition) {
         return partition(partition).filter(copy -> Ints.contains(copy.state().replicas, brokerId));
     }
 
     /** Whether or not the broker has a copy of it. */
-    Optional<Copy> partition(TopicPartition partition) {
+    public Optional<Copy> partition(TopicPartition partition) {
         return Optional.ofNullable(image.topics().getTopic(partition.topic()))
                 .flatMap(topic -> Optional.ofNullable(topic.partitions().get(partition.partition()))
                         .map(state -> new Copy(partition, topic.id(), state)));
     }
 
-    boolean hasTopic(String name) {
+    public boolean hasTopic(String name) {
         return image.topics().getTopic(name) != null;
     }
 
-    boolean isHolder(Copy copy) {
+    public boolean isHolder(Copy copy) {
         return copy.holders().anyMatch(holder -> holder == brokerId);
     }
 
-    boolean leads(TopicPartition partition) {
+    public boolean leads(TopicPartition partition) {
         return copy(partition).filter(copy -> copy.state().leader == brokerId).isPresent();
     }
 
-    boolean isInSync(Copy copy) {
+    public boolean isInSync(Copy copy) {
         return Ints.contains(copy.state().isr, brokerId);
     }
 
     /** Whether enough of its copies are in sync. */
-    boolean canSave(Copy copy) {
+    public boolean canSave(Copy copy) {
         String needed = image.configs()
                 .configMapForResource(new ConfigResource(
                         ConfigResource.Type.TOPIC, copy.partition().topic()))
@@ -110,7 +110,7 @@ record Placement(MetadataImage image, int brokerId) {
     }
 
     /** The brokers that have a copy of any partition. */
-    static List<KnownBroker> holders(MetadataImage image) {
+    public static List<KnownBroker> holders(MetadataImage image) {
         return image.topics().topicsById().values().stream()
                 .flatMap(topic -> topic.partitions().values().stream())
                 .flatMapToInt(state -> IntStream.of(state.replicas))
@@ -128,16 +128,16 @@ record Placement(MetadataImage image, int brokerId) {
                 .toList();
     }
 
-    long copiesOutOfSync() {
+    public long copiesOutOfSync() {
         return outOfSync().size();
     }
 
     /** Of its last registration, or -1. */
-    long brokerEpoch() {
+    public long brokerEpoch() {
         return registration().map(BrokerRegistration::epoch).orElse(-1L);
     }
 
-    boolean isFenced() {
+    public boolean isFenced() {
         return registration().map(BrokerRegistration::fenced).orElse(true);
     }
 
@@ -146,7 +146,7 @@ record Placement(MetadataImage image, int brokerId) {
     }
 
     /** For each partition that counts on the broker to have every saved record, the others that do. */
-    List<BrokerSet> otherHolders() {
+    public List<BrokerSet> otherHolders() {
         return share().otherHolders;
     }
 

@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import com.google.common.collect.MapMaker;
 import java.io.IOException;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * a partition has taken since the last, many partitions are synced side by side, and indexes, which a start makes again,
  * are left out. Any thread may call.
  */
-final class Syncer {
+public final class Syncer {
     private final Executor threads;
     private final Map<UnifiedLog, Mark> marks = new MapMaker().weakKeys().makeMap();
 
@@ -34,7 +34,7 @@ final class Syncer {
         }
     }
 
-    Syncer(Executor threads) {
+    public Syncer(Executor threads) {
         this.threads = threads;
     }
 
@@ -47,7 +47,7 @@ final class Syncer {
     }
 
     /** Returns once each log is on disk up to its offset, or else to its end. */
-    void sync(Map<UnifiedLog, Long> offsets) {
+    public void sync(Map<UnifiedLog, Long> offsets) {
         List<CompletableFuture<?>> syncs = new ArrayList<>();
         offsets.forEach((log, offset) -> {
             Mark mark = marks.computeIfAbsent(log, Mark::new);

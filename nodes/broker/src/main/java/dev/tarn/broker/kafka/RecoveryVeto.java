@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -6,6 +6,7 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
 import dev.tarn.broker.copy.Segment;
+import dev.tarn.log.KafkaLayout;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +25,7 @@ import org.slf4j.Marker;
  * <p>The only call that Kafka makes between deciding and cutting is to its logger. So this is a log filter that throws, at
  * any level of logging. {@code RecoveryVetoTest} fails if a new Kafka changes the messages.
  */
-final class RecoveryVeto extends TurboFilter implements AutoCloseable {
+public final class RecoveryVeto extends TurboFilter implements AutoCloseable {
     private static final Pattern EMPTYING =
             Pattern.compile("\\[LogLoader partition=([^,]+),.*Deleting the corrupt segment", Pattern.DOTALL);
     private static final String SHORTENING = "Truncated {} invalid bytes at the end of segment {} during recovery";
@@ -34,7 +35,7 @@ final class RecoveryVeto extends TurboFilter implements AutoCloseable {
     private RecoveryVeto() {}
 
     /** Kafka's start fails with an {@link IllegalStateException} in place of the cut. */
-    static RecoveryVeto impose() {
+    public static RecoveryVeto impose() {
         RecoveryVeto veto = new RecoveryVeto();
         veto.start();
         veto.logging.addTurboFilter(veto);
@@ -74,7 +75,7 @@ final class RecoveryVeto extends TurboFilter implements AutoCloseable {
     }
 
     private static boolean isOurs(String folder) {
-        return KafkaFiles.isGuarded(folder) || folder.startsWith(Topic.CLUSTER_METADATA_TOPIC_NAME);
+        return KafkaLayout.isGuarded(folder) || folder.startsWith(Topic.CLUSTER_METADATA_TOPIC_NAME);
     }
 
     private static IllegalStateException veto(String folder) {

@@ -1,10 +1,11 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
+import dev.tarn.log.KafkaLayout;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
@@ -72,16 +73,15 @@ import scala.runtime.BoxedUnit;
  * fetches from past it, so a follower syncs before it sends one, and a leader before it looks at one. {@code SyncIT} fails
  * if a new Kafka goes round either.
  */
-final class SyncedReplication extends ReplicaManager {
+public final class SyncedReplication extends ReplicaManager {
     private final GuardedBroker broker;
     private final Syncer syncer;
-    private final GuardedBroker.Rules rules;
-    private final Notes notes;
+    private final BrokerRules rules;
+
     private final Time time;
 
     /** Takes over the parts of the stock one, which has not been started. */
-    SyncedReplication(
-            GuardedBroker broker, ReplicaManager stock, Syncer syncer, GuardedBroker.Rules rules, Notes notes) {
+    SyncedReplication(GuardedBroker broker, ReplicaManager stock, Syncer syncer, BrokerRules rules) {
         super(
                 broker.config(),
                 broker.metrics(),
@@ -107,7 +107,7 @@ final class SyncedReplication extends ReplicaManager {
         this.broker = broker;
         this.syncer = syncer;
         this.rules = rules;
-        this.notes = notes;
+
         time = broker.time();
     }
 
@@ -144,7 +144,7 @@ final class SyncedReplication extends ReplicaManager {
     public void applyDelta(TopicsDelta delta, MetadataImage image) {
         Map<Boolean, List<String>> changed = delta.changedTopics().values().stream()
                 .map(TopicDelta::name)
-                .filter(name -> KafkaFiles.isGuarded(name)
+                .filter(name -> KafkaLayout.isGuarded(name)
                         && delta.image().getTopic(name) != null
                         && hasFollowers(delta.image(), name) != hasFollowers(image.topics(), name))
                 .collect(partitioningBy(name -> hasFollowers(image.topics(), name)));
@@ -158,8 +158,8 @@ final class SyncedReplication extends ReplicaManager {
         Map<TopicPartition, LocalReplicaChanges.PartitionInfo> added = new HashMap<>(changes.leaders());
         added.putAll(changes.followers());
         added.keySet()
-                .removeIf(name ->
-                        !KafkaFiles.isGuarded(name) || logManager().getLog(name).isPresent());
+                .removeIf(name -> !KafkaLayout.isGuarded(name)
+                        || logManager().getLog(name).isPresent());
         if (!added.isEmpty()) {
             broker.createLogs(added);
         }
@@ -172,10 +172,10 @@ final class SyncedReplication extends ReplicaManager {
     @Override
     public Option<Tuple2<Partition, Object>> getOrCreatePartition(
             TopicPartition name, TopicsDelta delta, Uuid topicId) {
-        if (!KafkaFiles.isGuarded(name) || !(getPartition(name) instanceof HostedPartition.None)) {
+        if (!KafkaLayout.isGuarded(name) || !(getPartition(name) instanceof HostedPartition.None)) {
             return super.getOrCreatePartition(name, delta, topicId);
         }
-        Partition partition = new GuardedPartition(name, topicId, time, this, notes, rules);
+        Partition partition = new GuardedPartition(name, topicId, time, this, rules);
         addOnlinePartition(name, partition);
         return Option.apply(new Tuple2<>(partition, true));
     }
@@ -366,7 +366,7 @@ final class SyncedReplication extends ReplicaManager {
             Map<TopicPartition, Integer> dropping = new HashMap<>();
             answers.forEach((partition, answer) -> {
                 FetchRequest.PartitionData asked = next.get(partition);
-                if (asked != null && KafkaFiles.isGuarded(partition)) {
+                if (asked != null && KafkaLayout.isGuarded(partition)) {
                     logManager()
                             .getLog(partition)
                             .ifPresent(log -> Continuity.enforce(asked, answer, rules.savedEnd(log)));

@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import java.io.IOException;
 import java.net.SocketTimeoutException;

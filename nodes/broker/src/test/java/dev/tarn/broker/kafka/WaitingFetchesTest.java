@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -41,10 +41,10 @@ import scala.jdk.javaapi.OptionConverters;
 
 /**
  * One of Tarn's partitions, which saves only while its copies in sync are in a majority of regions, and
- * without any region only under a {@link Notes note}. Kafka counts copies,
+ * without any region only under a note with the servers. Kafka counts copies,
  * up to a number that any program can change. {@code SavingIT} fails if a new Kafka goes round this.
  */
-final class GuardedPartition extends Partition implements Notes.Waiter {
+final class GuardedPartition extends Partition implements NoteWaiter {
     /** @param settled the regions with a copy, less the copies that a move is still adding */
     private record Spread(
             PartitionState state, AssignmentState copies, Set<String> inSync, Set<String> settled, boolean hasUnknown) {
@@ -59,19 +59,12 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
 
     private final Uuid id;
     private final Time clock;
-    private final Notes notes;
-    private final Confirmations confirmations;
-    private final TimedAppends appends;
+    private final BrokerRules rules;
     private final KRaftMetadataCache metadata;
     private volatile @Nullable Spread last;
 
-    GuardedPartition(
-            TopicPartition partition,
-            Uuid topicId,
-            Time time,
-            ReplicaManager manager,
-            Notes notes,
-            GuardedBroker.Rules rules) {
+    GuardedPartition(TopicPartition partition, Uuid topicId, Time time, ReplicaManager manager, BrokerRules rules) {
+
         super(
                 partition,
                 manager.config().replicaLagTimeMaxMs(),
@@ -92,9 +85,7 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
                 Option.apply(topicId));
         id = topicId;
         clock = time;
-        this.notes = notes;
-        confirmations = rules.confirmations();
-        appends = rules.timedAppends();
+        this.rules = rules;
         metadata = (KRaftMetadataCache) manager.metadataCache();
     }
 
@@ -110,7 +101,7 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
             return isLeader();
         }
         Spread spread = spread();
-        return !spread.isMajority() || (!spread.isAll() && !notes.cover(this, this::isKnownTo));
+        return !spread.isMajority() || (!spread.isAll() && !rules.isNoted(this, this::isKnownTo));
     }
 
     boolean isInSyncInMostRegions() {
@@ -195,7 +186,7 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
         if (log.isEmpty()) {
             throw new NotLeaderOrFollowerException("This node doesn't lead " + topicPartition());
         }
-        return appends.append(log.get(), records, append);
+        return rules.appendTimed(log.get(), records, append);
     }
 
     /** Kafka credits a follower with all that precedes the batch which it finds. Past damage, that is too much. */
@@ -214,7 +205,7 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
                 && follower.isPresent()
                 && read.divergingEpoch().isEmpty()
                 // It may have begun to lead only since the fetch came.
-                && !confirmations.isDue(topicPartition(), asked)) {
+                && !rules.confirmations().isDue(topicPartition(), asked)) {
             LogOffsetMetadata found = read.fetchedData().fetchOffsetMetadata;
             updateFollowerFetchState(
                     follower.get(),

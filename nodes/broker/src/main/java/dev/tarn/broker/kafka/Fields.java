@@ -1,12 +1,12 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import java.lang.reflect.Field;
 
 /** The private fields of Kafka's objects, for where it offers no hook. */
-final class Fields {
+public final class Fields {
     private Fields() {}
 
-    static Object get(Object owner, String name) {
+    public static Object get(Object owner, String name) {
         try {
             return open(owner, name).get(owner);
         } catch (ReflectiveOperationException e) {

@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import com.google.common.collect.Maps;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -79,7 +79,7 @@ abstract class LanedFetchers extends ReplicaFetcherManager {
         lanes.answered(leader, fetcher, total, tookMs);
     }
 
-    /** Copies are throttled for just as long as they may be refilled: see {@link CatchUp}. */
+    /** Copies are throttled for just as long as they may be refilled. */
     void willAsk(int fetcher, Iterable<TopicPartition> partitions) {
         if (FetchLanes.isRefilling(fetcher)) {
             for (TopicPartition partition : partitions) {

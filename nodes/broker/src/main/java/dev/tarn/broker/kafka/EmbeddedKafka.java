@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import dev.tarn.broker.supervisor.BenchingController;
 import dev.tarn.broker.supervisor.Supervised;
@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import kafka.cluster.Partition;
+import kafka.server.ControllerApis;
+import kafka.server.ControllerServer;
 import kafka.server.InitialFetchState;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
@@ -24,6 +26,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Quota;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.controller.Controller;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.LeaderAndEpoch;
@@ -40,7 +43,7 @@ import scala.jdk.javaapi.CollectionConverters;
 import scala.jdk.javaapi.OptionConverters;
 
 /** Kafka's server, with its part in the quorum and its broker started one at a time so that the guard can act in between. */
-final class EmbeddedKafka implements Supervised, AutoCloseable {
+public final class EmbeddedKafka implements Supervised, AutoCloseable {
     /** Handing over leadership needs a quorum, which is gone when the whole cluster stops at once. */
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
@@ -48,13 +51,15 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     private final Time time;
     private final Uuid directoryId;
     private final SharedServer shared;
-    private final BenchingController voter;
+    private final BenchingController supervised = new BenchingController();
+    private final ControllerServer voter;
     private final MetadataWatch metadata = new MetadataWatch();
     private volatile @Nullable GuardedBroker broker;
     private volatile boolean quorumStarted;
 
     /** @param metadataEnd how far the metadata log must reach once Kafka has opened it */
-    EmbeddedKafka(KafkaConfig config, Time time, long metadataEnd) {
+    public EmbeddedKafka(BrokerSettings settings, Time time, long metadataEnd) {
+        KafkaConfig config = settings.toConfig();
         this.time = time;
         id = config.nodeId();
         var stored = KafkaRaftServer.initializeLogDirs(config, LoggerFactory.getLogger(KafkaRaftServer.class), "");
@@ -63,11 +68,24 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
                 .directoryId()
                 .orElseThrow();
         shared = new GuardedQuorum(config, stored._1(), time, metadataEnd);
-        voter = new BenchingController(
-                shared,
-                new CleanElections(),
-                stored._2(),
-                requests -> Resignations.screen(requests, this::isKnownVoter));
+        // Kafka has no hooks for these, but keeps them in Scala variables, whose setters can be overridden.
+        voter = new ControllerServer(shared, new CleanElections(), stored._2()) {
+            @Override
+            public void controllerApis_$eq(ControllerApis requests) {
+                Resignations.screen(requests, EmbeddedKafka.this::isKnownVoter);
+                super.controllerApis_$eq(requests);
+            }
+
+            @Override
+            public void controller_$eq(Controller stock) {
+                super.controller_$eq(supervised.wrap(stock));
+            }
+
+            @Override
+            public String loggerName() {
+                return ControllerServer.class.getName();
+            }
+        };
     }
 
     private boolean isKnownVoter(int node) {
@@ -79,7 +97,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     /** Starts to follow the metadata log, and to vote if this node does. */
-    void startQuorum() {
+    public void startQuorum() {
         try (var _ = RecoveryVeto.impose()) {
             voter.startup();
         }
@@ -88,17 +106,17 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     /** Once it has started. */
-    Optional<KafkaQuorum> quorum() {
+    public Optional<KafkaQuorum> quorum() {
         return raft().map(raft -> new KafkaQuorum(raft, shared.clusterId(), ReplicaKey.of(id, directoryId), time));
     }
 
-    boolean votes() {
+    public boolean votes() {
         return quorum().filter(KafkaQuorum::votes).isPresent();
     }
 
     /** Returns once the broker has registered and serves. */
-    void startBroker(OptionalLong wholeSince, GuardedBroker.Rules rules, Syncer syncer, Notes notes) {
-        GuardedBroker started = new GuardedBroker(shared, wholeSince, rules, syncer, notes);
+    public void startBroker(OptionalLong wholeSince, BrokerRules rules, Syncer syncer) {
+        GuardedBroker started = new GuardedBroker(shared, wholeSince, rules, syncer);
         broker = started;
         started.startup();
     }
@@ -110,7 +128,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     @Override
     public Optional<BenchingController> voter() {
-        return Optional.of(voter).filter(_ -> quorumStarted);
+        return Optional.of(supervised).filter(_ -> quorumStarted);
     }
 
     @Override
@@ -175,7 +193,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     /** Whether so many more bytes would start a segment. */
-    boolean wouldRoll(TopicPartition partition, int bytes) {
+    public boolean wouldRoll(TopicPartition partition, int bytes) {
         UnifiedLog log = loadedBroker()
                 .flatMap(loaded -> loaded.logManager().getLog(partition))
                 .orElse(null);
@@ -203,24 +221,24 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     /** On a voter. */
-    Optional<Long> metadataLogEnd() {
+    public Optional<Long> metadataLogEnd() {
         return raft().filter(_ -> votes()).map(KafkaRaftClient::logEndOffset);
     }
 
     /** As the quorum has them, which the cluster file may not. */
-    Set<Integer> voters() {
+    public Set<Integer> voters() {
         return quorum().stream()
                 .flatMap(quorum -> quorum.voters().getVotersList().stream())
                 .map(KnownBroker::getId)
                 .collect(Collectors.toSet());
     }
 
-    Optional<UnifiedLog> log(TopicPartition partition) {
+    public Optional<UnifiedLog> log(TopicPartition partition) {
         return loadedBroker().flatMap(loaded -> loaded.logManager().getLog(partition));
     }
 
     /** By the log's time. */
-    long nowMs() {
+    public long nowMs() {
         return time.milliseconds();
     }
 
@@ -231,12 +249,12 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     /** As far as this node has heard, which after a start may be long ago. */
-    Optional<Placement> placement() {
+    public Optional<Placement> placement() {
         return metadata.image().map(image -> new Placement(image, id));
     }
 
     /** Only from a voter that has applied a record of the quorum's present epoch. */
-    Optional<BrokerMetadata> describe(int brokerId, CompareDisks question) {
+    public Optional<BrokerMetadata> describe(int brokerId, CompareDisks question) {
         return raft().filter(_ -> votes())
                 .map(KafkaRaftClient::leaderAndEpoch)
                 .flatMap(current -> metadata.image()
@@ -258,7 +276,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     /** Tarn's, once the broker has opened them all. */
-    Optional<List<UnifiedLog>> logs() {
+    public Optional<List<UnifiedLog>> logs() {
         return loadedBroker().map(GuardedBroker::logs);
     }
 
@@ -272,7 +290,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     /** The one that the broker follows or leads in, or -1. */
-    int leaderEpoch(TopicPartition partition) {
+    public int leaderEpoch(TopicPartition partition) {
         return hosted(partition).map(Partition::getLeaderEpoch).orElse(-1);
     }
 
@@ -283,7 +301,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     /** The offsets below the saved end at which this broker's followers of the partition stand. */
-    Set<Long> followersBehind(UnifiedLog log) {
+    public Set<Long> followersBehind(UnifiedLog log) {
         return hosted(log.topicPartition()).filter(Partition::isLeader).stream()
                 .flatMap(led -> CollectionConverters.asJava(led.remoteReplicas().toList()).stream())
                 .map(follower -> follower.stateSnapshot().logEndOffset())
@@ -292,7 +310,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     /** Puts these copies under one limit, and frees the other partitions of those topics. */
-    void limitFetching(Set<TopicPartition> partitions, List<String> earlierTopics, long bytesPerSecond) {
+    public void limitFetching(Set<TopicPartition> partitions, List<String> earlierTopics, long bytesPerSecond) {
         Optional.ofNullable(broker).map(GuardedBroker::quotaManagers).ifPresent(quotas -> {
             ReplicationQuotaManager quota = quotas.follower();
             Map<String, List<Integer>> byTopic = partitions.stream()
@@ -304,24 +322,26 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
         });
     }
 
+    /** Where a copy ends, and where its leader's saved records did at its last fetch. */
+    public record Progress(long end, long leaderEnd) {}
+
     /** Empty until the copy has been fetched for. */
-    Optional<CatchUp.Progress> progress(TopicPartition partition) {
+    public Optional<Progress> progress(TopicPartition partition) {
         return loadedBroker()
                 .flatMap(loaded -> OptionConverters.toJava(
                         loaded.replicaManager().replicaFetcherManager().getFetcher(partition)))
                 .flatMap(fetcher -> OptionConverters.toJava(fetcher.fetchState(partition)))
-                .flatMap(state ->
-                        state.lag().map(lag -> new CatchUp.Progress(state.fetchOffset(), state.fetchOffset() + lag)));
+                .flatMap(state -> state.lag().map(lag -> new Progress(state.fetchOffset(), state.fetchOffset() + lag)));
     }
 
     /** Returns where the log then ends. */
-    long truncateAnyway(TopicPartition partition, long offset) {
+    public long truncateAnyway(TopicPartition partition, long offset) {
         loadedBroker().orElseThrow().truncateAnyway(partition, offset);
         return hosted(partition).orElseThrow().localLogOrException().logEndOffset();
     }
 
     /** Kafka would leave a partition that failed alone until its leader changed. */
-    void followAgain(TopicPartition partition) {
+    public void followAgain(TopicPartition partition) {
         GuardedBroker running = loadedBroker().orElseThrow();
         Partition copy = hosted(partition).orElseThrow();
         UnifiedLog log = copy.localLogOrException();
@@ -338,7 +358,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
                         .addFetcherForPartitions(CollectionConverters.asScala(Map.of(partition, from))));
     }
 
-    void shedIdleConnections() {
+    public void shedIdleConnections() {
         if (quorumStarted) {
             ConnectionLimit.makeRoom(voter.socketServer(), ConnectionLimit.FOR_VOTER);
         }

@@ -1,8 +1,10 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.broker.LogAuthorizer;
+import dev.tarn.broker.LogNodes;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.protocol.config.ClusterConfig;
 import java.io.DataInputStream;
@@ -40,7 +42,14 @@ class LeaderConnectionTest {
     void aSilentConnectionIsReplacedAndASlowOneIsKept(@TempDir Path root) throws Exception {
         ClusterConfig cluster = LogNodes.cluster(root, 9000, 3);
         KafkaConfig settings = BrokerSettings.of(
-                new KafkaLayout(cluster), cluster.nodes().getFirst(), root, null, cluster.voters(), false);
+                        new KafkaLayout(cluster),
+                        cluster.nodes().getFirst(),
+                        root,
+                        null,
+                        LogAuthorizer.class,
+                        cluster.voters(),
+                        false)
+                .toConfig();
         assertThat(TRICKLE_MS).isGreaterThan((long) settings.replicaSocketTimeoutMs());
         try (ExecutorService threads = Executors.newCachedThreadPool();
                 ServerSocket leader = new ServerSocket(0, 2, InetAddress.getLoopbackAddress());

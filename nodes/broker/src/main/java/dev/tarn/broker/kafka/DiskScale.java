@@ -1,10 +1,10 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import java.io.File;
 import java.time.Duration;
 
 /** The rates and sizes that grow with a log node's disk, so that a dense node is as soon whole and checked as a small one. */
-record DiskScale(long diskBytes) {
+public record DiskScale(long diskBytes) {
     private static final Duration REFILL_TIME = Duration.ofHours(16);
 
     /** A daily push trims the stream after about 56 hours, so each record is checked at least once. */
@@ -13,15 +13,15 @@ record DiskScale(long diskBytes) {
     /** Linux's usual limit on memory mappings allows 30,000. */
     private static final int SEGMENTS = 12_000;
 
-    static DiskScale of(String dir) {
+    public static DiskScale of(String dir) {
         return new DiskScale(new File(dir).getTotalSpace());
     }
 
-    long refillBytesPerSecond(int cores) {
+    public long refillBytesPerSecond(int cores) {
         return Math.clamp(diskBytes / REFILL_TIME.toSeconds(), (8L << 20) * Math.max(2, cores), (64L << 20) * cores);
     }
 
-    int scrubBytesPerSecond() {
+    public int scrubBytesPerSecond() {
         return Math.clamp(diskBytes / SCRUB_TIME.toSeconds(), 16 << 20, 256 << 20);
     }
 

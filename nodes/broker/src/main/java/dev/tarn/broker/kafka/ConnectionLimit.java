@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import com.google.common.primitives.Ints;
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -19,7 +19,7 @@ import scala.jdk.javaapi.CollectionConverters;
  * Keeps Kafka's connections from using up the descriptors that its files need, which would end the process. At its limit
  * Kafka accepts nobody, and it closes idle connections only while it is over the limit. So the limit is lowered now and then.
  */
-final class ConnectionLimit {
+public final class ConnectionLimit {
     private static final int DESCRIPTORS = Ints.saturatedCast(
             ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount());
 
@@ -30,7 +30,7 @@ final class ConnectionLimit {
     static final int SEGMENTS = Math.min(DESCRIPTORS / 3, (mappings() - 4096) / 2);
 
     /** New streams and moves leave these for the others to grow. */
-    static final int SEGMENTS_FOR_GROWTH = SEGMENTS / 8;
+    public static final int SEGMENTS_FOR_GROWTH = SEGMENTS / 8;
 
     /** Pushes leave these. */
     static final int LAST_SEGMENTS = SEGMENTS / 32;
@@ -40,7 +40,7 @@ final class ConnectionLimit {
 
     private ConnectionLimit() {}
 
-    static int spareSegments(List<UnifiedLog> logs) {
+    public static int spareSegments(List<UnifiedLog> logs) {
         return SEGMENTS - logs.stream().mapToInt(UnifiedLog::numberOfSegments).sum();
     }
 

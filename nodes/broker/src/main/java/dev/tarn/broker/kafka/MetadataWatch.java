@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import java.util.Optional;
 import org.apache.kafka.image.MetadataDelta;

@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.KnownBroker;
@@ -33,7 +33,7 @@ import org.apache.kafka.raft.VoterSet;
 import org.apache.kafka.raft.internals.KRaftControlRecordStateMachine;
 
 /** This node's part in Kafka's metadata quorum, which every log node follows and some vote in. Any thread may call. */
-record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, Time time) {
+public record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, Time time) {
     private static final ListenerName LISTENER = ListenerName.normalised(BrokerSettings.QUORUM_LISTENER);
     private static final TopicPartition METADATA = Topic.CLUSTER_METADATA_TOPIC_PARTITION;
     private static final int CHANGE_TIMEOUT_MS = 2_000;
@@ -45,17 +45,17 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
     private static final long CAUGHT_UP_MS = 2_000;
 
     /** A node that follows the quorum's leader, or once did. */
-    record Follower(ReplicaKey key, boolean votes, boolean caughtUp) {}
+    public record Follower(ReplicaKey key, boolean votes, boolean caughtUp) {}
 
     /** By the last list in this node's log, as Kafka goes by it before it is committed. */
-    VoterList voters() {
+    public VoterList voters() {
         return ((KRaftControlRecordStateMachine) field("partitionState"))
                 .lastVoterSetEntry()
                 .map(entry -> describe(entry.value(), entry.offset()))
                 .orElse(VoterList.getDefaultInstance());
     }
 
-    static VoterList describe(VoterSet voters, long offset) {
+    public static VoterList describe(VoterSet voters, long offset) {
         VoterList.Builder list = VoterList.newBuilder().setOffset(Math.max(0, offset));
         voters.voterKeys().stream()
                 .sorted(Comparator.comparingInt(ReplicaKey::id))
@@ -104,12 +104,12 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
         return ((KRaftControlRecordStateMachine) field("partitionState")).lastVoterSet();
     }
 
-    int epoch() {
+    public int epoch() {
         return raft.leaderAndEpoch().epoch();
     }
 
     /** The voters and the observers, if this node leads. */
-    CompletableFuture<List<Follower>> followers() {
+    public CompletableFuture<List<Follower>> followers() {
         return ask(RaftUtil.singletonDescribeQuorumRequest(METADATA)).thenApply(answer -> {
             long sinceMs = time.milliseconds() - CAUGHT_UP_MS;
             return ((DescribeQuorumResponseData) answer)
@@ -134,12 +134,12 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
     }
 
     /** Completes once the change is committed, or with the reason why it isn't yet. */
-    CompletableFuture<Errors> giveVote(ReplicaKey voter, NodeConfig node) {
+    public CompletableFuture<Errors> giveVote(ReplicaKey voter, NodeConfig node) {
         return ask(RaftUtil.addVoterRequest(clusterId, CHANGE_TIMEOUT_MS, voter, endpoints(node), true))
                 .thenApply(answer -> Errors.forCode(((AddRaftVoterResponseData) answer).errorCode()));
     }
 
-    CompletableFuture<Errors> takeVote(ReplicaKey voter) {
+    public CompletableFuture<Errors> takeVote(ReplicaKey voter) {
         return ask(RaftUtil.removeVoterRequest(clusterId, voter))
                 .thenApply(answer -> Errors.forCode(((RemoveRaftVoterResponseData) answer).errorCode()));
     }
@@ -149,7 +149,7 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
      * silent old leader and a random voter in turn, and could be fenced, though healthy, before it hit a live one. And
      * the voters that it would ask are those of its start, which may all be retired.
      */
-    void followLeader(NodeConfig leader, int epoch) {
+    public void followLeader(NodeConfig leader, int epoch) {
         if (!votes() && lacksLeaderOf(raft.leaderAndEpoch(), epoch)) {
             var _ = ask(RaftUtil.singletonBeginQuorumEpochRequest(
                     METADATA, clusterId, epoch, KafkaLayout.brokerId(leader), endpoints(leader), self));
@@ -157,7 +157,7 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
     }
 
     /** A leader that resigns tells of the next epoch before that has one. */
-    static boolean lacksLeaderOf(LeaderAndEpoch known, int epoch) {
+    public static boolean lacksLeaderOf(LeaderAndEpoch known, int epoch) {
         return known.epoch() < epoch
                 || (known.epoch() == epoch && known.leaderId().isEmpty());
     }
@@ -166,7 +166,7 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
      * Has a leader give way to an election past another node's epoch. A voter brings that about by itself. A node
      * without a vote can't, and would never follow a leader of a lower epoch.
      */
-    void overtake(int epoch) {
+    public void overtake(int epoch) {
         if (epoch() < epoch && raft.leaderAndEpoch().isLeader(self.id())) {
             var _ = ask(RaftUtil.singletonVoteRequest(METADATA, clusterId, epoch, self, self, 0, 0, true));
         }
@@ -176,7 +176,7 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
      * Call it once the node has its vote back. Kafka would go on asking for one, so that a retired node took back the
      * vote that the leader takes from it. The setting can't be changed otherwise.
      */
-    void stopJoining() {
+    public void stopJoining() {
         Fields.set(field("quorumConfig"), "autoJoin", false);
     }
 

@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import com.google.common.reflect.Reflection;
 import dev.tarn.broker.copy.Segment;
@@ -32,13 +32,13 @@ import org.jspecify.annotations.Nullable;
  * The part of Kafka's server that keeps the metadata log. Once that log is open, and before the node fetches or votes, this
  * checks its end and guards against four faults of Kafka 4.4.0. {@code GuardedQuorumTest} shows each.
  */
-final class GuardedQuorum extends SharedServer {
+public final class GuardedQuorum extends SharedServer {
     private static final long OBSERVER_REST_MS = 10;
 
     private final long heldEnd;
 
     /** @param heldEnd how far the metadata log must reach */
-    GuardedQuorum(KafkaConfig config, MetaPropertiesEnsemble stored, Time time, long heldEnd) {
+    public GuardedQuorum(KafkaConfig config, MetaPropertiesEnsemble stored, Time time, long heldEnd) {
         super(
                 config,
                 stored,

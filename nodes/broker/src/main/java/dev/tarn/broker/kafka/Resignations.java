@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.Field;

@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import static java.util.stream.Collectors.joining;
 
@@ -12,11 +12,12 @@ import java.util.List;
 import java.util.Properties;
 import java.util.stream.Stream;
 import kafka.server.KafkaConfig;
+import org.apache.kafka.server.authorizer.Authorizer;
 import org.jspecify.annotations.Nullable;
 
 /** Kafka's configuration for one log node. */
-final class BrokerSettings {
-    static final String QUORUM_LISTENER = "QUORUM";
+public final class BrokerSettings {
+    public static final String QUORUM_LISTENER = "QUORUM";
     static final String BROKER_LISTENER = "BROKER";
     /** Kafka fails to open an index that was left at a larger size. */
     static final int INDEX_BYTES = 1 << 20;
@@ -29,11 +30,12 @@ final class BrokerSettings {
      * @param voters where to look for the quorum, beside the cluster file's
      * @param rejoins whether the node has been rebuilt, and its former self still has a vote
      */
-    static KafkaConfig of(
+    public static BrokerSettings of(
             KafkaLayout layout,
             NodeConfig node,
             Path dataDir,
             @Nullable SecurityConfig security,
+            Class<? extends Authorizer> authorizer,
             List<NodeConfig> voters,
             boolean rejoins) {
         BrokerSettings builder = new BrokerSettings();
@@ -48,8 +50,12 @@ final class BrokerSettings {
                         : (layout.brokers().indexOf(node) + 0.5)
                                 / layout.brokers().size());
         builder.throughput();
-        builder.security(security);
-        return KafkaConfig.fromProps(builder.settings, false);
+        builder.security(security, authorizer);
+        return builder;
+    }
+
+    public KafkaConfig toConfig() {
+        return KafkaConfig.fromProps(settings, false);
     }
 
     private void identity(NodeConfig node, Path dataDir) {
@@ -79,7 +85,7 @@ final class BrokerSettings {
                 + address(host, node.quorumPort());
     }
 
-    static String address(String host, int port) {
+    public static String address(String host, int port) {
         return HostAndPort.fromParts(host, port).toString();
     }
 
@@ -154,13 +160,13 @@ final class BrokerSettings {
         set("log.cleaner.dedupe.buffer.size", 2 << 20);
     }
 
-    private void security(@Nullable SecurityConfig security) {
+    private void security(@Nullable SecurityConfig security, Class<? extends Authorizer> authorizer) {
         String protocol = security == null ? ":PLAINTEXT" : ":SSL";
         set("listener.security.protocol.map", BROKER_LISTENER + protocol + "," + QUORUM_LISTENER + protocol);
         if (security != null) {
             KafkaTls.settings(security).forEach(this::set);
             set("ssl.client.auth", "required");
-            set("authorizer.class.name", LogAuthorizer.class.getName());
+            set("authorizer.class.name", authorizer.getName());
             set("socket.connection.setup.timeout.max.ms", KafkaTls.MAX_SETUP_MS);
         }
     }

@@ -1,4 +1,4 @@
-package dev.tarn.broker;
+package dev.tarn.broker.kafka;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
@@ -28,10 +28,7 @@ import kafka.server.SharedServer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.KafkaStorageException;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.image.LocalReplicaChanges.PartitionInfo;
 import org.apache.kafka.metadata.PartitionRegistration;
@@ -47,63 +44,27 @@ import org.jspecify.annotations.Nullable;
  * Kafka's broker, with a log manager that asks before it truncates or deletes. Kafka has no hook for that, but it keeps the manager
  * in a Scala variable, whose setter can be overridden. {@code RefusalIT} fails if a new Kafka goes round it.
  */
-final class GuardedBroker extends BrokerServer {
-    interface Rules {
-        /** Called once, just before the logs are opened. */
-        void prepareFiles() throws IOException;
-
-        /** Called for each log once it is open, before Kafka may set it aside. If this throws, the node ends. */
-        void checkOpened(UnifiedLog log);
-
-        /** The same once they are all open, before the broker leads or follows. */
-        void checkAllOpened(Set<TopicPartition> opened);
-
-        /** How far the log's records are known to be saved. */
-        long savedEnd(UnifiedLog log);
-
-        /** If this throws, Kafka leaves the log as it is, and follows nobody until the partition's leader changes. */
-        void checkTruncation(UnifiedLog log, long offset);
-
-        /** Called just before a truncation that has passed that check. */
-        void willTruncate(UnifiedLog log, long offset);
-
-        Confirmations confirmations();
-
-        TimedAppends timedAppends();
-
-        /** Why a leader may not append these records, if there is a reason. */
-        Optional<ApiException> checkAppend(UnifiedLog log, MemoryRecords records);
-
-        /** Called just before a leader or a follower appends them. */
-        void willAppend(TopicPartition partition, Records records);
-
-        /** Why so many bytes may not be appended to the partition's copy, if there is a reason. */
-        Optional<String> takeRoom(TopicPartition partition, int bytes, boolean leading);
-
-        /** Whether Kafka may delete the segments that it takes for trimmed or expired. */
-        boolean mayDeleteSegments(UnifiedLog log);
-    }
+public final class GuardedBroker extends BrokerServer {
 
     /** Neither can lose a record. Kafka's quorum relies on the second being kept, and regions are counted besides. */
     private static final Set<String> FREE_SETTINGS =
             Set.of(TopicConfig.SEGMENT_BYTES_CONFIG, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
 
     private final OptionalLong wholeSince;
-    private final Rules rules;
+    private final BrokerRules rules;
     private final Syncer syncer;
-    private final Notes notes;
+
     private volatile @Nullable ReplicaManager replication;
 
     /**
      * @param wholeSince the broker epoch since which the disk has lost nothing. Without one, Kafka stops counting on the
      *     broker's copies until they have caught up
      */
-    GuardedBroker(SharedServer shared, OptionalLong wholeSince, Rules rules, Syncer syncer, Notes notes) {
+    GuardedBroker(SharedServer shared, OptionalLong wholeSince, BrokerRules rules, Syncer syncer) {
         super(shared);
         this.wholeSince = wholeSince;
         this.rules = rules;
         this.syncer = syncer;
-        this.notes = notes;
     }
 
     @Override
@@ -131,7 +92,7 @@ final class GuardedBroker extends BrokerServer {
             synchronized (syncer) {
                 if (replication == null) {
                     super.replicaManager().removeMetrics();
-                    replication = new SyncedReplication(this, super.replicaManager(), syncer, rules, notes);
+                    replication = new SyncedReplication(this, super.replicaManager(), syncer, rules);
                 }
             }
         }
@@ -140,7 +101,7 @@ final class GuardedBroker extends BrokerServer {
 
     /** Tarn's topics run by Tarn's settings, whatever another program has set. */
     private Properties settings(String topic, Properties asked) {
-        if (!KafkaFiles.isGuarded(topic)) {
+        if (!KafkaLayout.isGuarded(topic)) {
             return asked;
         }
         Properties settings = new Properties();
@@ -278,7 +239,7 @@ final class GuardedBroker extends BrokerServer {
 
         private void listAgain() {
             guarded = Suppliers.memoize(() -> allLogs().stream()
-                    .filter(log -> KafkaFiles.isGuarded(log.topicPartition()))
+                    .filter(log -> KafkaLayout.isGuarded(log.topicPartition()))
                     .toList());
         }
 
