@@ -43,6 +43,17 @@ def test_bytes_and_missing_times_never_become_other_text(client: tarn.Client, cr
     assert rows.cut().startswith("cut1-")
 
 
+def test_an_erased_key_takes_no_more_writes(client: tarn.Client, create: Create) -> None:
+    rows = client.records(create(id="long", name="string")).session()
+    rows.write([tarn.Put(1, {"name": "a"}), tarn.Put(2, {"name": "b"})])
+    number = rows.erase([1])
+    rows.put(1, {"name": "again"})
+    assert rows.get_many([1, 2]).values == [None, {"name": "b"}]
+    assert rows.erasure(number) == {"erasure": number, "purged": False, "waiting_for": ["a trim of the stream"]}
+    with pytest.raises(tarn.TarnError, match="place-by"):
+        rows.erase(prefixes=[2])
+
+
 def test_every_type_comes_back_in_arrow(client: tarn.Client, create: Create) -> None:
     point = {"type": "record", "name": "Point", "fields": [{"name": "x", "type": ["null", "int"]}]}
     cases: dict[str, tuple[Any, Any]] = {

@@ -62,6 +62,7 @@ final class UserVersions {
 
     private final boolean keepsPrevious;
     private final boolean patches;
+    private final long purgeMs;
     private Version current = Version.EMPTY;
     private Job canary;
     private long canaryNumber;
@@ -79,6 +80,7 @@ final class UserVersions {
         this.writes = writes;
         this.done = done;
         patches = !world.oneIn(3);
+        purgeMs = spec.getPurgeMs();
         keepsPrevious = spec.getKeep() > 1 && spec.getRetireMs() == 0 && spec.getCheckpointMs() == 0;
     }
 
@@ -130,7 +132,9 @@ final class UserVersions {
                 new Oracle.Push((patch ? "patch " : "push ") + rowsPushed, patch, label, moment.cut(), someRows(patch));
         PushOptions options = (patch ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT).withLabel(label);
         var begun = PushJob.begin(client.tarn(), RandomUser.DATASET, moment.asOf(), 0, options);
-        attempt(patch ? "patch" : "begin", begun, isNewest(data) && (!patch || canary == null))
+        // A dataset with erasures pins a cut for half of its --purge-within.
+        boolean pinned = !cuts.contains(moment) || purgeMs == 0;
+        attempt(patch ? "patch" : "begin", begun, pinned && isNewest(data) && (!patch || canary == null))
                 .ifPresent(push -> write(new Job(push, data)));
     }
 

@@ -9,6 +9,8 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.ExpiryLimit;
+import dev.tarn.proto.KeyPrint;
+import dev.tarn.proto.KeyPrints;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.StreamRecord;
@@ -51,6 +53,15 @@ class UserAppendsTest {
     @Test
     void noRecordOfAUserClaimsAStepOfTheTime() {
         assertThat(objection(STREAM, WRITE.toByteArray(), StreamMarks.step(Long.MAX_VALUE)))
+                .isPresent();
+    }
+
+    @Test
+    void noRecordOfAUserErasesAKey() {
+        KeyPrints keys = KeyPrints.newBuilder()
+                .addPrints(KeyPrint.newBuilder().setScreen(1).setDigest(2))
+                .build();
+        assertThat(objection(STREAM, WRITE.toByteArray(), StreamMarks.erasing(keys)))
                 .isPresent();
     }
 

@@ -72,6 +72,8 @@ class ErasureIT {
                 "{'member':'a','item':2,'n':4}");
         cluster.tarn("push", "seen", rows);
         String keys = "'keys':[['a,b',1],['a,b',2],['a',1],['a',2]]";
+        String backup = dir.resolve("before.backup").toString();
+        cluster.tarn("export", "seen", backup);
         String left = "[null,null,null,{\"n\":4}]";
         try (TarnClient client = TarnClient.connect(cluster.config(), "east");
                 EmbeddedReader reader =
@@ -130,6 +132,11 @@ class ErasureIT {
         cluster.tarn("erase", "seen-again", "--ledger", ledger);
         cluster.tarn("push", "seen-again", rows);
         assertThat(call("seen-again/get", "{" + keys + "}").get("values")).hasToString(left);
+
+        cluster.tarn("dataset", "delete", "seen", "--confirm");
+        cluster.tarn("dataset", "restore", backup);
+        cluster.tarn("push", "seen", backup);
+        assertThat(call("seen/get", "{" + keys + "}").get("values")).hasToString(left);
     }
 
     @Test

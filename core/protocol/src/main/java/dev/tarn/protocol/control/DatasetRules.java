@@ -134,6 +134,10 @@ final class DatasetRules {
                     States.requireDataset(state, command.getDataset(), command.getDatasetId())
                             .getId());
             Groups.requireAlone(state.getDatasetsOrThrow(command.getDataset()), "Run `tarn group delete GROUP` first");
+            Dataset deleted = state.getDatasetsOrThrow(command.getDataset());
+            if (deleted.hasLedger()) {
+                state.addLeftLedgers(deleted.getId());
+            }
             state.removeDatasets(command.getDataset());
             Revisions.noteDeletion(state, command.getDataset(), offset);
         }

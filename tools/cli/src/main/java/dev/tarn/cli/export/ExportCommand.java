@@ -133,6 +133,7 @@ public final class ExportCommand extends Subcommand {
         age.getWritesBuilder().setDatasetId(dataset.getId()).setBeforeMs(0);
         age.addAllEnds(Collections.nCopies(dataset.getSpec().getPartitions(), ServerScan.UNKNOWN_END))
                 .setLossesAccepted(dataset.getLossesAccepted())
+                .setHasErasures(dataset.hasLedger())
                 .setTakesEventTimes(States.mayTakeEventTimes(client.admin().state(), dataset));
         wantedPart().ifPresent(wanted -> age.setPart(fitting(wanted, dataset)));
         try (ExportFile out = new ExportFile(file, dataset, age.build())) {

@@ -123,7 +123,7 @@ public final class FilePush {
         });
     }
 
-    private <T> T abortingOnFailure(IOSupplier<T> step) throws IOException {
+    <T> T abortingOnFailure(IOSupplier<T> step) throws IOException {
         Thread onSignal = new Thread(() -> abort("The push command was stopped"));
         Runtime.getRuntime().addShutdownHook(onSignal);
         try {

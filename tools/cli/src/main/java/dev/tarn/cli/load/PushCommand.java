@@ -7,6 +7,7 @@ import com.google.common.base.Strings;
 import dev.tarn.cli.DurationConverter;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.erase.LedgerCopy;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
@@ -194,6 +195,9 @@ public final class PushCommand extends Subcommand {
     private PushResult push(TarnClient client, InputFiles files, AsOf given) throws IOException {
         FilePush push = newPush(client, begin(client, files, given));
         push.deleteIf(deleteIf);
+        if (!files.opensAtOnce()) {
+            push.abortingOnFailure(() -> inheritErasures(client, files));
+        }
         if (!confirm && !given.equals(AsOf.NOW)) {
             push.checkAdditions(client, files);
         }
@@ -202,6 +206,7 @@ public final class PushCommand extends Subcommand {
 
     private PushJob begin(TarnClient client, InputFiles files, AsOf given) throws IOException {
         if (files.opensAtOnce()) {
+            inheritErasures(client, files);
             return beginAt(
                     client,
                     files,
@@ -227,6 +232,16 @@ public final class PushCommand extends Subcommand {
                 .giveWayToBackup(files, export -> ageOf(export, given.asBegun(job.dataset(), begun)))
                 .map(age -> beginAt(client, files, age))
                 .orElse(job);
+    }
+
+    /** A backup may be older than an erasure of its dataset. */
+    private long inheritErasures(TarnClient client, InputFiles files) throws IOException {
+        Exported export = files.open(false).exported().orElse(Exported.getDefaultInstance());
+        return files.open(false)
+                .backup()
+                .map(backup ->
+                        LedgerCopy.inherit(client, name, backup.definition().getSpec(), export))
+                .orElse(0L);
     }
 
     /** Empty if the export adds nothing to what was given, as a batch in JSON Lines doesn't. */

@@ -1,0 +1,37 @@
+# Erasure
+
+## The problem
+
+A trial as a recommendations team deleted a member, and the member came back with the next push and again with a rollback. Nothing could say when a row's bytes had left the disks.
+
+## How replicas learn of an erasure
+
+Three designs were thought through, and only the last was built.
+
+1. **Servers follow the ledger,** as first planned. That is a second feed beside the stream. It needs its own lag, a position in tokens, requests and replies, a path for embedded readers, and a refusal of
+   clients of 0.3.0. Every one of 4,500 servers would also read one partition.
+2. **The stream only says how long the ledger is,** and replicas fetch the hashes. A replica that is rebuilt after a trim then knows erasures without knowing their places in the stream, so it can't
+   give a session a position, and Forward has a hole.
+3. **The stream has the hashes.** An erasure is then one more record with a position. Sessions, lag, rebuilds, scrubbing, client caches, embedded readers and old clients all work unchanged. The price is that
+   a trim would drop it, so the ledger is copied into the stream after the cut of each push that can move the trim mark. The push's `min_position`, which already existed, keeps a replica from serving it
+   too early. Ten million erasures add 200 MB to each push of that dataset.
+
+An erasure doesn't make a dataset count as streamed. That would make a nightly job fail for lack of `--as-of` on the night after the first erasure.
+
+## Finding a hash
+
+A set on the heap would have to be loaded at each start by reading every segment that has an erasure. So the hashes go into the stream's own index, which is saved with the segments and lies off the heap.
+XXH3 alone would let someone choose a name that collides with another member's and then ask to be erased. SHA-256 for every key of every read is too dear. So each erasure is two entries: one that XXH3
+finds, and one that SHA-256 confirms.
+
+The plan was for keyed hashes. The key would have to be in the control state, which every client has, and in every saved ledger, so it would hide nothing from anyone who can read the hashes. They are unkeyed, and the guide says what they reveal.
+
+## Rewrites
+
+Giving a rewritten push a new id everywhere would have changed versions, rollback targets, checkpoints and ids that are stored in the rows themselves. All replicas would also have folded their deltas again at the same moment.
+So the original keeps its id and only names the push whose files it now uses, and open deltas move to the new base in place.
+
+## What the tests found
+
+- **A purge that never ended.** A node first had to have no unneeded file at all. With a checkpoint every 3 s, and Kafka's minute before it deletes a topic, a log node always had one. A node now fixes what it must delete when it is first asked.
+- **An undocumented tie.** The oracle and the product disagreed on a patch and a full push with the same cut. The one that began later counts as newer, and the guide and the oracle now say so.
