@@ -241,6 +241,8 @@ def test_a_held_push_is_read_by_its_id_and_a_canary_in_its_region(client: tarn.C
     assert rows.abort(if_version=listed["version"]) == listed["pushes"][0]["push"]
     second = rows.activate(run("push", name, "-", "--hold", rows='{"id": 1, "v": [3]}')["push"])
     assert rows.rollback(if_version=second) == second + 1
+    doubled = 2 * rows.describe()["partitions"]
+    assert rows.grow(doubled) == doubled
     with pytest.raises(tarn.TarnError, match="is at version"):
         rows.rollback(if_version=second)
     assert rows.get(1).value == {"v": [1]}

@@ -33,6 +33,7 @@ _SESSIONLESS = {
     "activate": "version",
     "abort": "aborted",
     "rollback": "version",
+    "grow": "partitions",
     "erasures": "purged",
 }
 
@@ -73,7 +74,7 @@ class Request:
 
     @property
     def writes(self) -> bool:
-        return self.calls[0].action in ("write", "erase", "drop", "activate", "abort", "rollback")
+        return self.calls[0].action in ("write", "erase", "drop", "activate", "abort", "rollback", "grow")
 
     def message(self) -> Message:
         first = self.calls[0]
@@ -254,6 +255,10 @@ class Calls(Generic[V]):
         """Serves the previous push or a kept version again. With `if_version`, a repeat can't go back further."""
         body = {"to": to_json(to), "if_version": to_json(if_version)}
         return Call(self.name, "rollback", body, lambda reply: int(reply["version"]))
+
+    def grow(self, partitions: int) -> Call[int]:
+        """Doubles the partitions once or more, and waits until reads go to them. It is safe to repeat."""
+        return Call(self.name, "grow", {"partitions": to_json(partitions)}, lambda reply: int(reply["partitions"]))
 
     def define(
         self,

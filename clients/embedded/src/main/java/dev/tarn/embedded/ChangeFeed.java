@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.server.delta.Expiries;
 import dev.tarn.server.delta.Layers;
@@ -213,8 +214,9 @@ final class ChangeFeed implements Runnable {
         List<Row> rows = new ArrayList<>();
         long bytes = 0;
         long shownAt = 0;
+        KeyShare share = serving.share(partition);
         for (byte[] key : keys) {
-            if (!seen.add(ByteBuffer.wrap(key))) {
+            if (!share.has(key) || !seen.add(ByteBuffer.wrap(key))) {
                 continue;
             }
             RowReader.Resolved row = serving.read(partition, _ -> read(reader, key));

@@ -8,6 +8,7 @@ import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.delta.RowCursor;
@@ -234,13 +235,14 @@ final class Follower {
 
     /** It starts only on the current version, and never goes back to an earlier one. */
     private @Nullable Serving choose(DatasetView view, @Nullable Serving before) {
-        if (before == null) {
-            int[] partitions = IntStream.range(0, view.partitions())
-                    .filter(partition -> host.holder().holds(view.dataset(), partition))
-                    .toArray();
-            Serving first =
-                    new Serving(view, view.currentVersion(), partitions, new AtomicLongArray(view.partitions()));
-            return partitions.length > 0 && first.isWhole() ? first : null;
+        if (before == null || before.doublings() < Partitions.readDoublings(view.dataset())) {
+            Serving fresh = afresh(view, before);
+            // Partitions that a growth has split serve on until it ends.
+            if (fresh != null
+                    || before == null
+                    || before.doublings() < view.dataset().getSpec().getDoublings()) {
+                return fresh;
+            }
         }
         for (Version version : view.dataset().getVersionsList().reversed()) {
             Serving next = new Serving(view, version.getNumber(), before.partitions(), before.announced());
@@ -249,6 +251,18 @@ final class Follower {
             }
         }
         return new Serving(view, before.version(), before.partitions(), before.announced());
+    }
+
+    private @Nullable Serving afresh(DatasetView view, @Nullable Serving before) {
+        int count = Partitions.read(view.dataset());
+        int[] partitions = IntStream.range(0, count)
+                .filter(partition -> host.holder().holds(view.dataset(), partition))
+                .toArray();
+        long[] announced = IntStream.range(0, count)
+                .mapToLong(partition -> before == null ? 0 : before.announced().get(before.holder(partition)))
+                .toArray();
+        Serving first = new Serving(view, view.currentVersion(), partitions, new AtomicLongArray(announced));
+        return partitions.length > 0 && first.isWhole() ? first : null;
     }
 
     private void measure() {
@@ -278,7 +292,10 @@ final class Follower {
                         _ -> replicas == null
                                 ? CompletableFuture.failedFuture(notServing())
                                 : replicas.snapshot(
-                                        id, of.version(), of.announced().get(partition)),
+                                        id,
+                                        of.version(),
+                                        of.doublings(),
+                                        of.announced().get(partition)),
                         resources.loop()));
     }
 

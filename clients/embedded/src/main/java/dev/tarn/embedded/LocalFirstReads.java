@@ -136,7 +136,7 @@ final class LocalFirstReads implements ReadSource {
             if (read.versionFloor() > serving.version() || (exact != 0 && exact != serving.version())) {
                 return completedFuture(Optional.empty());
             }
-            read.require(serving.announced()::get);
+            read.require(partition -> serving.announced().get(serving.holder(partition)));
             int timeoutMs = (int) options.timeout().toMillis();
             GetRequest request = read.request(serving.version(), Math.min(SESSION_WAIT_MS, timeoutMs / 4), timeoutMs);
             return follower.untilClosed(InProcessGet.send(replicas, request))
@@ -154,7 +154,7 @@ final class LocalFirstReads implements ReadSource {
                     reply,
                     serving.version(),
                     lagMs,
-                    partition -> serving.held(partition).coding());
+                    partition -> serving.held(serving.holder(partition)).coding());
             if (result != null) {
                 local.increment();
             }

@@ -2,6 +2,7 @@ package dev.tarn.embedded;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
@@ -25,6 +26,21 @@ import org.jspecify.annotations.Nullable;
  *     so tells them from those of a dataset that was replaced
  */
 record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray announced) {
+    /** How often the dataset had been doubled when these partitions were chosen. */
+    int doublings() {
+        return Integer.numberOfTrailingZeros(
+                announced.length() / view.dataset().getSpec().getPartitions());
+    }
+
+    /** That of these partitions which has the keys of one that reads go to. */
+    int holder(int partition) {
+        return partition % announced.length();
+    }
+
+    KeyShare share(int partition) {
+        return KeyShare.of(view.dataset().getSpec(), doublings(), partition);
+    }
+
     /** Whether each partition can answer for the version now. */
     boolean isWhole() {
         for (int partition : partitions) {

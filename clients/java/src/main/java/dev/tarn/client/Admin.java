@@ -1,6 +1,7 @@
 package dev.tarn.client;
 
 import dev.tarn.client.admin.Definitions;
+import dev.tarn.client.admin.Growing;
 import dev.tarn.client.admin.Verifier;
 import dev.tarn.client.control.Commands;
 import dev.tarn.client.control.ControlView;
@@ -312,6 +313,15 @@ public final class Admin {
     /** Completes before the replicas have been added or dropped. */
     public CompletableFuture<Dataset> setReplicas(String dataset, int replicas) {
         return change(dataset, Command.newBuilder().setSetReplicas(replicas));
+    }
+
+    /**
+     * Doubles a dataset's partitions, once or more, under traffic. Completes once reads go to the new ones, and fails with
+     * OUTCOME_UNKNOWN if that takes longer than the timeout. Until then, asking for the present count calls it off.
+     */
+    public CompletableFuture<Dataset> grow(String dataset, int partitions, Duration timeout) {
+        return change(dataset, Command.newBuilder().setGrowTo(partitions))
+                .thenCompose(begun -> Growing.await(this, begun, partitions, timeout));
     }
 
     /** Moves clients away from a region, or back. */

@@ -4,6 +4,7 @@ import dev.tarn.client.control.Placements;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Server;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,7 @@ public record DatasetStatus(long version, List<Partition> partitions) {
 
     static DatasetStatus of(ClusterState state, Dataset dataset) {
         List<Partition> partitions = new ArrayList<>();
-        for (int id = 0; id < dataset.getSpec().getPartitions(); id++) {
+        for (int id = 0; id < Partitions.placed(dataset); id++) {
             Map<String, Replicas> regions = new TreeMap<>();
             for (String region : dataset.getPlacementsMap().keySet()) {
                 List<Server> line = Placements.replicas(state, dataset, region, id);

@@ -70,6 +70,7 @@ public final class PartitionScan {
                 .setDatasetId(dataset.getId())
                 .setPartition(partition)
                 .setVersion(version)
+                .setDoublings(dataset.getSpec().getDoublings())
                 .build();
     }
 

@@ -7,6 +7,7 @@ import dev.tarn.proto.Horizon;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.HorizonRules;
+import dev.tarn.protocol.control.Partitions;
 
 /**
  * What a reader has seen of one dataset, so that no key goes backward for it: the highest version, and per partition
@@ -103,7 +104,8 @@ public sealed class Session permits TentativeSession {
         check(dataset);
         Horizon leftOut = leftOut(dataset);
         for (int i = 0; i < partitions.length; i++) {
-            minPositions[i] = Math.max(position(partitions[i]), HorizonRules.position(leftOut, partitions[i]));
+            int partition = Partitions.inStream(dataset, partitions[i]);
+            minPositions[i] = Math.max(position(partition), HorizonRules.position(leftOut, partition));
         }
         return versionFloor;
     }
@@ -131,7 +133,7 @@ public sealed class Session permits TentativeSession {
         bind(dataset);
         versionFloor = Math.max(versionFloor, version);
         for (int i = 0; i < partitions.length; i++) {
-            positions.raise(partitions[i], seenPositions[i]);
+            positions.raise(Partitions.inStream(dataset, partitions[i]), seenPositions[i]);
         }
     }
 

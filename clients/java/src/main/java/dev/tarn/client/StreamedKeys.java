@@ -6,6 +6,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Server;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Transport;
@@ -48,7 +49,7 @@ public final class StreamedKeys {
 
     private static Stream<String> leaders(ClusterState state, Dataset dataset) {
         return States.healthyRegions(state).stream()
-                .flatMap(region -> IntStream.range(0, dataset.getSpec().getPartitions())
+                .flatMap(region -> IntStream.range(0, Partitions.count(dataset))
                         .mapToObj(partition -> States.placement(dataset, region, partition)))
                 .flatMap(placement -> placement.getReplicasList().stream().limit(1))
                 .map(name -> Servers.named(state, name))
@@ -70,11 +71,11 @@ public final class StreamedKeys {
     /** Counts each record below the cut that no replica has applied yet as one more key. */
     public long atMost(Dataset dataset, List<Long> cut) {
         long keys = 0;
-        for (int partition = 0; partition < cut.size(); partition++) {
+        for (int partition = 0; partition < Partitions.count(dataset); partition++) {
             ReplicaReport report =
                     reports.getOrDefault(new Partition(dataset.getId(), partition), ReplicaReport.getDefaultInstance());
-            long applied = Math.max(report.getPosition(), dataset.getTrim(partition));
-            keys += report.getStreamedKeys() + Math.max(0, cut.get(partition) - applied);
+            long applied = Math.max(report.getPosition(), Partitions.at(dataset.getTrimList(), partition));
+            keys += report.getStreamedKeys() + Math.max(0, Partitions.at(cut, partition) - applied);
         }
         return keys;
     }

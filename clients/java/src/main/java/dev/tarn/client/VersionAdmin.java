@@ -100,6 +100,11 @@ public final class VersionAdmin {
         });
     }
 
+    /** See {@link Admin#grow}. */
+    public CompletableFuture<Dataset> grow(int partitions) {
+        return admin.grow(name, partitions, timeout);
+    }
+
     private CompletableFuture<Long> tryIn(String region, Dataset dataset, long id) {
         return submit(
                         dataset,

@@ -10,6 +10,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.DeleteSeals;
 import dev.tarn.protocol.control.DeleteRules;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ final class OrderedDeletes {
         OrderedDeletes deletes = new OrderedDeletes(
                 client, dataset, States.push(dataset, seal.getPushId()).orElseThrow(), seal.getConfirmed());
         List<CompletableFuture<RowPage>> parts = new ArrayList<>();
-        for (int i = 0; i < dataset.getSpec().getPartitions(); i++) {
+        for (int i = 0; i < Partitions.count(dataset); i++) {
             int partition = i;
             CompletableFuture<?> turn = i < PARTITIONS_AT_ONCE
                     ? CompletableFuture.completedFuture(true)
@@ -79,7 +80,7 @@ final class OrderedDeletes {
         sources.add(DeleteRules.source(now));
         return client.admin()
                 .scan(now, partition)
-                .carryDeletesTo(push.getId(), client.region(), push.getCut(partition))
+                .carryDeletesTo(push.getId(), client.region(), Partitions.at(push.getCutList(), partition))
                 .handle((page, thrown) -> {
                     if (thrown == null && !page.getBeforeLoss()) {
                         return CompletableFuture.completedFuture(page);
@@ -91,7 +92,7 @@ final class OrderedDeletes {
                     if (confirmed && (round == ROUNDS || waitedOut) && mayBeLost(cause, now)) {
                         waitedOut = true;
                         return CompletableFuture.completedFuture(RowPage.newBuilder()
-                                .setPosition(push.getCut(partition))
+                                .setPosition(Partitions.at(push.getCutList(), partition))
                                 .build());
                     }
                     requireAnotherRound(cause, now, round);

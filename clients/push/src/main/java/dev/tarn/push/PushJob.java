@@ -78,7 +78,7 @@ public final class PushJob {
         this.target = new PushTarget(
                 dataset.getId(),
                 pushId,
-                KeyPlacement.of(dataset.getSpec()),
+                KeyPlacement.of(dataset.getSpec(), dataset.getSpec().getDoublings()),
                 null,
                 patch,
                 patch && dataset.getSpec().getKeyColumnsCount() > 0,

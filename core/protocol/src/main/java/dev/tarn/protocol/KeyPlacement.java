@@ -9,8 +9,20 @@ import java.util.List;
  * Which partition of a dataset a key is in.
  *
  * @param columns how many leading key columns decide it, so that keys that share them are read together; 0 is all
+ * @param doublings how often the count was doubled to reach {@code partitions}. Each time, half of a partition's keys stayed, and the
+ *     others went to the partition whose number is higher by the count before
  */
-public record KeyPlacement(int partitions, int columns) implements Serializable {
+public record KeyPlacement(int partitions, int columns, int doublings) implements Serializable {
+    public KeyPlacement(int partitions, int columns) {
+        this(partitions, columns, 0);
+    }
+
+    /** Among the rows' partitions, after so many doublings. */
+    public static KeyPlacement of(DatasetSpec spec, int doublings) {
+        return new KeyPlacement(spec.getPartitions() << doublings, spec.getPlacingColumns(), doublings);
+    }
+
+    /** Among the stream's partitions. */
     public static KeyPlacement of(DatasetSpec spec) {
         return new KeyPlacement(spec.getPartitions(), spec.getPlacingColumns());
     }
@@ -30,11 +42,19 @@ public record KeyPlacement(int partitions, int columns) implements Serializable 
 
     /** For a caller that has the {@link KeyHash} of the whole key already. */
     public int partition(byte[] bytes, int offset, int length, long keyHash) {
-        return columns == 0 ? KeyHash.partition(keyHash, partitions) : partitionOfPrefix(bytes, offset, length);
+        return columns == 0 ? partitionOfHash(keyHash) : partitionOfPrefix(bytes, offset, length);
     }
 
     private int partitionOfPrefix(byte[] bytes, int offset, int length) {
-        return KeyHash.partition(prefixHash(bytes, offset, length), partitions);
+        return partitionOfHash(prefixHash(bytes, offset, length));
+    }
+
+    private int partitionOfHash(long hash) {
+        int range = KeyHash.partition(hash, partitions);
+        return doublings == 0
+                ? range
+                : (range >>> doublings)
+                        + (partitions >>> doublings) * (Integer.reverse(range) >>> (Integer.SIZE - doublings));
     }
 
     /** Of the columns that decide the key's partition. */

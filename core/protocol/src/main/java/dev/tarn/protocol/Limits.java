@@ -24,6 +24,8 @@ public final class Limits {
     public static final int KEPT_VERSIONS = 32;
     /** Over one full push, and too recent to be merged. */
     public static final int PATCHES = 256;
+    /** Of a dataset's partitions. Each doubles how often its stream is read from the log. */
+    public static final int DOUBLINGS = 6;
 
     public static final int GROUP_MEMBERS = 16;
     public static final int LABEL_BYTES = 128;

@@ -67,6 +67,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
         if (command.getBeginPush().hasCheckpointOf()
                 || command.getBeginPush().getMergesCount() > 0
                 || command.hasRetireFormer()
+                || command.hasAdvanceGrowth()
                 || command.hasResealPush()
                 || command.hasLossMarked()) {
             caller.requireNode();
@@ -97,6 +98,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     ROLL_BACK_FROM,
                     SET_QUOTA,
                     SET_REPLICAS,
+                    GROW_TO,
                     SET_SETTINGS,
                     ACCEPT_LOSS -> caller.require(Right.ADMIN, command.getDataset());
             default -> caller.require(Right.ADMIN, Rights.EVERYTHING);

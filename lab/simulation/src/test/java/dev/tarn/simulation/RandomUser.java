@@ -1,11 +1,14 @@
 package dev.tarn.simulation;
 
 import com.google.common.collect.Multiset;
+import dev.tarn.client.Admin;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Push;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +33,7 @@ final class RandomUser {
     private final Set<Long> counted = new HashSet<>();
     private final boolean erases;
     private boolean calm = true;
+    private boolean grows;
 
     /** @param done counts the operations that succeeded, and the answers */
     RandomUser(Simulation simulation, Multiset<String> done) {
@@ -48,6 +52,11 @@ final class RandomUser {
         spec = someSpec();
         versions = new UserVersions(world, spec, oracle, judge, writes, done);
         reads = new UserReads(simulation, judge);
+    }
+
+    RandomUser growing() {
+        grows = true;
+        return this;
     }
 
     void run() {
@@ -75,6 +84,7 @@ final class RandomUser {
         done.add("rewrite", (int) after.getPushesList().stream()
                 .filter(push -> push.getStoredAs() != 0)
                 .count());
+        done.add("doubling", after.getSpec().getDoublings());
         done.add("trimmed erasure", Long.signum(after.getLedger().getTrimmedThrough()));
     }
 
@@ -87,7 +97,10 @@ final class RandomUser {
                 .setPurgeMs(erases ? world.random.nextLong(4_000, 40_000) : 0)
                 .setKeep(world.pick(List.of(1, 2, 2, 4)))
                 .setCheckpointMs(world.oneIn(2) ? world.random.nextLong(2_000, 6_000) : 0)
-                .setRetireMs(world.oneIn(4) ? world.random.nextLong(500, 5_000) : 0)
+                .setRetireMs(
+                        grows
+                                ? world.random.nextLong(500, 15_000)
+                                : world.oneIn(4) ? world.random.nextLong(500, 5_000) : 0)
                 .build();
     }
 
@@ -103,6 +116,9 @@ final class RandomUser {
             }
             List<Runnable> choices = new ArrayList<>(versions.choices());
             choices.add(writes::replay);
+            if (grows) {
+                choices.add(this::grow);
+            }
             if (erases) {
                 choices.add(writes::erase);
             }
@@ -112,6 +128,16 @@ final class RandomUser {
             world.pick(choices).run();
             countServersPushes();
         }
+    }
+
+    /** It changes no answer, so the oracle isn't told. A factor of 1 calls a growth off. */
+    private void grow() {
+        Admin admin = someClient().admin();
+        States.dataset(admin.state(), DATASET)
+                .map(Partitions::count)
+                .filter(count -> count < 8)
+                .ifPresent(
+                        count -> admin.grow(DATASET, count * world.pick(List.of(1, 2, 2, 4)), Duration.ofSeconds(10)));
     }
 
     private void countServersPushes() {

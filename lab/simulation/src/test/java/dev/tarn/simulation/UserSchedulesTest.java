@@ -38,4 +38,21 @@ class UserSchedulesTest {
                             "answer", "cut", "patch", "hold", "canary", "activate", "abort", "rollback", "CHECKPOINT");
         }
     }
+
+    @Test
+    void morePartitionsChangeNoAnswer() {
+        long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 100);
+        Multiset<String> done = ConcurrentHashMultiset.create();
+        Schedules.check(
+                Long.getLong("simulation.seed", 1),
+                count,
+                _ -> Shape.of(3, 1),
+                simulation -> new RandomUser(simulation, done, simulation.world.oneIn(3))
+                        .growing()
+                        .run());
+        System.out.println(count + " schedules passed, with " + done);
+        if (count >= 10) {
+            assertThat(done).contains("answer", "patch", "rollback", "rewrite", "doubling");
+        }
+    }
 }

@@ -18,6 +18,7 @@ import dev.tarn.proto.WitnessList;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.OldPrograms;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WitnessRules;
@@ -171,7 +172,11 @@ final class KnownWitnesses {
     /** In all regions, with those that are still being built. */
     static Stream<Server> replicas(ClusterState known, Dataset dataset, int partition) {
         return dataset.getPlacementsMap().keySet().stream()
-                .map(region -> States.placement(dataset, region, partition))
+                .flatMap(region -> Stream.iterate(
+                                partition,
+                                each -> each < Partitions.placed(dataset),
+                                each -> each + dataset.getSpec().getPartitions())
+                        .map(each -> States.placement(dataset, region, each)))
                 .flatMap(line -> Stream.concat(line.getReplicasList().stream(), line.getJoiningList().stream()))
                 .flatMap(name -> Stream.ofNullable(Servers.of(known).get(name)));
     }

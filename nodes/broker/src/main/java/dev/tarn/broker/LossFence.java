@@ -14,6 +14,7 @@ import dev.tarn.protocol.control.States;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class LossFence {
     private static final String UNCHECKED = "its replicas are being asked";
+
+    /** Once a dataset has grown, a server may have several replicas of one stream. The last in this order speaks for them. */
+    private static final Comparator<ReplicaReport> BY_DOUBT = Comparator.comparing(
+                    (ReplicaReport replica) -> !Testimony.hasOpened(replica))
+            .thenComparingInt(ReplicaReport::getLossesAccepted)
+            .thenComparing(ReplicaReport::getLogLost)
+            .thenComparingInt(ReplicaReport::getEpoch)
+            .thenComparingLong(ReplicaReport::getPosition);
 
     /** Where this node's copy ends. */
     record End(TopicPartition partition, Supplier<Tail> tail, LongSupplier lastTimeMs) {
@@ -173,7 +182,8 @@ final class LossFence {
                         && !servers.reports().isEmpty());
         Table<TopicPartition, String, ReplicaReport> replicas = HashBasedTable.create();
         servers.reports()
-                .forEach((server, report) -> report.getReplicasList()
+                .forEach((server, report) -> report.getReplicasList().stream()
+                        .sorted(BY_DOUBT)
                         .forEach(replica -> replicas.put(servers.partitionOf(replica), server.getName(), replica)));
         reviewed.controlOffset = servers.reports().values().stream()
                 .mapToLong(report -> Math.max(1, report.getControlOffset()))

@@ -126,7 +126,9 @@ record Testimony(KafkaLayout layout, KnownWitnesses.View witnesses, Map<Server, 
     }
 
     TopicPartition partitionOf(ReplicaReport replica) {
-        return new TopicPartition(layout.name(Topic.stream(replica.getDatasetId())), replica.getPartition());
+        return new TopicPartition(
+                layout.name(Topic.stream(replica.getDatasetId())),
+                replica.hasStreamPartition() ? replica.getStreamPartition() : replica.getPartition());
     }
 
     /** Until then its position is 0, whatever its files hold. */

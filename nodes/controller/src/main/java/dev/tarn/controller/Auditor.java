@@ -16,6 +16,7 @@ import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.TopicAudit;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import io.micrometer.core.instrument.Counter;
@@ -159,7 +160,7 @@ final class Auditor {
             List<Long> ends = push.getManifest().getPartitionsList().stream()
                     .map(PartitionManifest::getEndOffset)
                     .toList();
-            findings.put(push.getId(), check(batch, Collections.nCopies(dataset.getTrimCount(), 0L), ends));
+            findings.put(push.getId(), check(batch, Collections.nCopies(Partitions.of(dataset, push), 0L), ends));
         }
         return CompletableFuture.allOf(findings.values().toArray(CompletableFuture<?>[]::new))
                 .thenComposeAsync(_ -> conclude(dataset, findings), loop)

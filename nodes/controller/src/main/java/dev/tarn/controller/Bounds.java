@@ -5,6 +5,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.util.stream.Stream;
 
@@ -31,6 +32,10 @@ final class Bounds {
             checkDataset(state, command.getCreateDataset().getSpec());
             checkSchema(state, command.getCreateDataset().getSchemaBytes().size());
         }
+        if (command.hasGrowTo()) {
+            States.dataset(state, command.getDataset())
+                    .ifPresent(dataset -> checkAdded(state, (long) command.getGrowTo() - Partitions.placed(dataset)));
+        }
         if (command.hasAddSchema()
                 && States.dataset(state, command.getDataset())
                         .filter(dataset -> !dataset.getSchemasList().contains(command.getAddSchema()))
@@ -44,10 +49,14 @@ final class Bounds {
         Limits.check("The number of datasets", state.getDatasetsCount() + 1L, Limits.DATASETS);
         int added = spec.getPartitions() == 0 ? PartitionCount.of(spec) : spec.getPartitions();
         Limits.check("The number of partitions", added, Limits.PARTITIONS);
-        long partitions = datasets(state)
-                .mapToLong(dataset -> dataset.getSpec().getPartitions())
-                .sum();
-        Limits.check("The number of all datasets' partitions", partitions + added, Limits.ALL_PARTITIONS);
+        checkAdded(state, (long) added << spec.getDoublings());
+    }
+
+    private static void checkAdded(ClusterState state, long partitions) {
+        Limits.check(
+                "The number of all datasets' partitions",
+                datasets(state).mapToLong(Partitions::placed).sum() + partitions,
+                Limits.ALL_PARTITIONS);
     }
 
     private static void checkSchema(ClusterState state, int bytes) {

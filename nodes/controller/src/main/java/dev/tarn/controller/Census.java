@@ -14,6 +14,7 @@ import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.ServerVitals;
 import dev.tarn.proto.Trouble;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -63,7 +64,7 @@ final class Census {
         Collection<Dataset> all = new TreeMap<>(state.getDatasetsMap()).values();
         report.addAllDatasets(datasets.take(all, membership.reports(), nowMs));
         for (Dataset dataset : all) {
-            for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+            for (int partition = 0; partition < Partitions.read(dataset); partition++) {
                 count(dataset, partition, report);
             }
         }

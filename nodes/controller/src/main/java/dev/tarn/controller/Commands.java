@@ -14,11 +14,14 @@ import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.OrderColumn;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -62,9 +65,27 @@ final class Commands {
             throw new TarnException(ErrorCode.OVERLOADED, "This controller is busy with other commands");
         }
         Bounds.check(log.state(), command);
-        CompletableFuture<Long> done = start(command.toBuilder().clearTopicId().build());
+        CompletableFuture<Long> done =
+                start(withStreamPositions(command).clearTopicId().build());
         running++;
         return done.whenCompleteAsync((_, _) -> running--, loop);
+    }
+
+    /** A seal has a position for each partition of the rows. Those that share one of the stream's all need the highest. */
+    private Command.Builder withStreamPositions(Command asked) {
+        Command.Builder command = asked.toBuilder();
+        int count = States.dataset(log.state(), asked.getDataset())
+                .map(dataset -> dataset.getSpec().getPartitions())
+                .orElse(Integer.MAX_VALUE);
+        if (asked.hasSealPush() || asked.hasResealPush()) {
+            SealPush.Builder seal = asked.hasSealPush() ? command.getSealPushBuilder() : command.getResealPushBuilder();
+            Map<Integer, Long> highest = new TreeMap<>();
+            for (int partition = 0; partition < seal.getMinPositionCount(); partition++) {
+                highest.merge(partition % count, seal.getMinPosition(partition), Math::max);
+            }
+            seal.clearMinPosition().addAllMinPosition(highest.values());
+        }
+        return command;
     }
 
     private CompletableFuture<Long> start(Command command) {
@@ -277,8 +298,7 @@ final class Commands {
         // Finding the cut may already make the push's topic.
         States.checkNewId(log.state(), begin.getPushId());
         CompletableFuture<Void> fits = admin.disks()
-                .thenAccept(disks -> LogSpace.checkPush(
-                        disks, begin.getExpectedBytes(), dataset.getSpec().getPartitions()));
+                .thenAccept(disks -> LogSpace.checkPush(disks, begin.getExpectedBytes(), Partitions.placed(dataset)));
         return cuts.resolve(dataset, begin)
                 .thenCombine(fits, (resolved, _) -> resolved)
                 .thenCompose(resolved -> withLedgerEnd(dataset, resolved))
@@ -290,7 +310,8 @@ final class Commands {
                                     .build();
                             rehearse(command);
                             Topic batch = Topic.batch(dataset.getId(), begin.getPushId());
-                            return admin.create(batch, dataset.getSpec().getPartitions(), begin.getRegion())
+                            // A running growth may end before the push is recorded.
+                            return admin.create(batch, Partitions.placed(dataset(command)), begin.getRegion())
                                     .thenApply(topicId -> command.toBuilder()
                                             .setTopicId(topicId)
                                             .build());

@@ -67,9 +67,10 @@ final class DatasetCensus {
 
         Sum add(ReplicaReport replica) {
             vitals.setDiskBytes(vitals.getDiskBytes() + replica.getDiskBytes());
-            if (replica.getServing() && replica.getPartition() < positions.length) {
+            if (replica.getServing()) {
                 vitals.setLagMs(Math.max(vitals.getLagMs(), replica.getLagMs()));
-                positions[replica.getPartition()] = Math.max(positions[replica.getPartition()], replica.getPosition());
+                int inStream = replica.getPartition() % positions.length;
+                positions[inStream] = Math.max(positions[inStream], replica.getPosition());
             }
             return this;
         }

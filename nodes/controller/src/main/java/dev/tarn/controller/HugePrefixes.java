@@ -5,6 +5,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.PushFailure;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +39,7 @@ final class HugePrefixes {
     }
 
     private Optional<AbortCause> judge(Dataset dataset, long pushId) {
-        int partitions = dataset.getSpec().getPartitions();
+        int partitions = Partitions.count(dataset);
         long[] sizes = IntStream.range(0, partitions)
                 .mapToLong(partition -> liveReplicas(dataset, partition).stream()
                         .mapToLong(server -> arrived(server, dataset, partition, pushId))
@@ -81,7 +82,8 @@ final class HugePrefixes {
 
     private static long servedBytes(Dataset dataset, int partition) {
         return States.push(dataset, States.currentVersion(dataset).getPushId())
-                .map(push -> push.getManifest().getPartitions(partition).getBytes())
+                .map(push -> Partitions.at(push.getManifest().getPartitionsList(), partition)
+                        .getBytes())
                 .orElse(0L);
     }
 

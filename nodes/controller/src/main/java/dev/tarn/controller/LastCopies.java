@@ -8,6 +8,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
@@ -37,13 +38,15 @@ record LastCopies(Loop loop, Log log) {
     private static List<Integer> reduced(ClusterState before, ClusterState after, Dataset dataset) {
         Dataset changed = after.getDatasetsOrThrow(dataset.getSpec().getName());
         boolean fewer = States.replicas(changed.getSpec()) < States.replicas(dataset.getSpec());
-        return IntStream.range(0, dataset.getSpec().getPartitions())
+        return IntStream.range(0, Partitions.placed(dataset))
                 .filter(partition -> fewer
                         || dataset.getPlacementsMap().keySet().stream()
                                 .map(region -> States.placement(dataset, region, partition))
                                 .flatMap(line ->
                                         Stream.concat(line.getReplicasList().stream(), line.getJoiningList().stream()))
                                 .anyMatch(server -> Servers.has(before, server) && !Servers.has(after, server)))
+                .map(partition -> Partitions.inStream(dataset, partition))
+                .distinct()
                 .boxed()
                 .toList();
     }

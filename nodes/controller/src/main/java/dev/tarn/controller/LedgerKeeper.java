@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tarn.log.Ledger;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Announced;
-import dev.tarn.proto.BeginRewrite;
 import dev.tarn.proto.CarriedErasures;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
@@ -13,12 +12,10 @@ import dev.tarn.proto.LedgerRecord;
 import dev.tarn.proto.LedgerState;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
-import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,6 +39,7 @@ final class LedgerKeeper {
     private static final long LONGEST_RETRY_MS = Duration.ofMinutes(10).toMillis();
 
     private final Term term;
+    private final RewriteStarter rewrites;
     private final Erasures erasures;
     private final Controller.Environment world;
     private final Map<Long, Progress> byDataset = new HashMap<>();
@@ -64,6 +62,7 @@ final class LedgerKeeper {
         this.term = term;
         this.erasures = erasures;
         world = erasures.world();
+        rewrites = new RewriteStarter(term, world.loop(), erasures.control(), world.admin());
     }
 
     void tick() {
@@ -204,25 +203,8 @@ final class LedgerKeeper {
                         return completedFuture(0L);
                     }
                     progress.nextRewriteMs = world.loop().nowMs() + Math.min(LONGEST_RETRY_MS, purgeMs / 100);
-                    return beginRewrite(dataset, oldest.get());
+                    return rewrites.begin(dataset, oldest.get(), "without its erased keys");
                 });
-    }
-
-    private CompletableFuture<Long> beginRewrite(Dataset dataset, Push original) {
-        long id = KeyHash.of((original.getId() + "/" + term.region() + "/" + state().getNextOffset())
-                        .getBytes(StandardCharsets.UTF_8))
-                | 1;
-        LOG.info(
-                "Rewriting push {} of {} without its erased keys",
-                Long.toHexString(original.getId()),
-                dataset.getSpec().getName());
-        BeginRewrite.Builder begin = BeginRewrite.newBuilder().setPushId(id).setRewrites(original.getId());
-        return world.admin()
-                .create(Topic.batch(dataset.getId(), id), dataset.getSpec().getPartitions(), term.region())
-                .thenComposeAsync(
-                        topicId -> term.command(
-                                Pushes.about(dataset).setBeginRewrite(begin).setTopicId(topicId)),
-                        world.loop());
     }
 
     /** The first announcement of an erasure after this one. It is remembered, as it may be waited on for weeks. */

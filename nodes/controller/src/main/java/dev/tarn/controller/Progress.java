@@ -6,6 +6,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.RegionProgress;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /** Sums up the servers' reports into what the region can serve. */
 final class Progress {
@@ -53,6 +55,9 @@ final class Progress {
         waitingForStragglers = false;
         for (Dataset dataset : new TreeMap<>(state.getDatasetsMap()).values()) {
             assessPartitions(dataset, progress);
+            if (dataset.hasGrowth() && hasGrown(dataset)) {
+                progress.addReadyPushes(dataset.getGrowth().getId());
+            }
             for (Push push : dataset.getPushesList()) {
                 Coverage coverage = push.getStage() == Push.Stage.SEALED
                         ? coverage(dataset, States.sealId(push))
@@ -87,7 +92,7 @@ final class Progress {
         boolean behind = false;
         boolean lagging = false;
         boolean lost = false;
-        for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+        for (int partition = 0; partition < Partitions.placed(dataset); partition++) {
             List<ReplicaReport> live = new ArrayList<>();
             for (String server : States.placement(dataset, region, partition).getReplicasList()) {
                 if (membership.up(server)) {
@@ -95,10 +100,12 @@ final class Progress {
                 }
             }
             // A halted replica still answers, but clients should prefer any region that moves on.
-            behind |= live.stream().noneMatch(replica -> replica.getServing() && !replica.getHalted());
-            lagging |= live.stream()
-                    .filter(ReplicaReport::getServing)
-                    .allMatch(replica -> replica.getLagMs() > LAGGING_MS);
+            boolean read = partition < Partitions.read(dataset);
+            behind |= read && live.stream().noneMatch(replica -> replica.getServing() && !replica.getHalted());
+            lagging |= read
+                    && live.stream()
+                            .filter(ReplicaReport::getServing)
+                            .allMatch(replica -> replica.getLagMs() > LAGGING_MS);
             OptionalLong held = live.stream()
                     .filter(ReplicaReport::getLogLost)
                     .mapToLong(ReplicaReport::getPosition)
@@ -107,7 +114,7 @@ final class Progress {
                 lost = true;
                 progress.addLostPositionsBuilder()
                         .setDatasetId(dataset.getId())
-                        .setPartition(partition)
+                        .setPartition(Partitions.inStream(dataset, partition))
                         .setPosition(held.getAsLong());
             }
             Shortages.add(dataset, live, progress);
@@ -122,16 +129,36 @@ final class Progress {
         }
     }
 
+    /** The new partitions need the earlier versions too, or a rollback would not be instant. */
+    private boolean hasGrown(Dataset dataset) {
+        return coverage(dataset, Partitions.placed(dataset), (server, partition) -> {
+                    ReplicaReport replica = membership.replica(server, dataset.getId(), partition);
+                    return replica.getServing()
+                            && replica.getLagMs() <= LAGGING_MS
+                            && dataset.getVersionsList().stream()
+                                    .allMatch(version -> version.getPushId() == 0
+                                            || replica.getReadyPushesList().contains(version.getPushId()));
+                })
+                != Coverage.TOO_FEW;
+    }
+
     private Coverage coverage(Dataset dataset, long pushId) {
+        return coverage(
+                dataset,
+                Partitions.read(dataset),
+                (server, partition) -> membership.holds(server, dataset.getId(), partition, pushId));
+    }
+
+    private Coverage coverage(Dataset dataset, int partitions, BiPredicate<String, Integer> isReady) {
         Coverage coverage = Coverage.ALL_LIVE;
-        for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+        for (int partition = 0; partition < partitions; partition++) {
             List<String> replicas = States.placement(dataset, region, partition).getReplicasList();
             int live = 0;
             int ready = 0;
             for (String server : replicas) {
                 if (membership.up(server)) {
                     live++;
-                    ready += membership.holds(server, dataset.getId(), partition, pushId) ? 1 : 0;
+                    ready += isReady.test(server, partition) ? 1 : 0;
                 }
             }
             int mayLack = Math.max(1, replicas.size() / States.FEWEST_REPLICAS);

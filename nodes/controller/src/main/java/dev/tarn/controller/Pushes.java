@@ -12,6 +12,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.GrowthRules;
 import dev.tarn.protocol.control.KeptVersions;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
@@ -55,6 +56,11 @@ final class Pushes {
         for (Dataset dataset : state.getDatasetsMap().values()) {
             retireOld(state, dataset);
             retireRepeated(state, dataset);
+            if (GrowthRules.mayAdvance(state, dataset)) {
+                term.once(
+                        new Job("grow", dataset.getId()),
+                        () -> term.command(about(dataset).setAdvanceGrowth(dataset.getGrowth())));
+            }
             for (Push push : dataset.getPushesList()) {
                 if (push.getStage() == Push.Stage.WRITING) {
                     writing.put(push.getId(), checkTouched(dataset, push, nowMs));

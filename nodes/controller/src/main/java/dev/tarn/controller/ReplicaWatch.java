@@ -6,6 +6,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.ReplicaReport;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,7 +58,7 @@ final class ReplicaWatch implements Readiness {
         reviewedMs = nowMs;
         Map<Replica, Mark> waiting = new HashMap<>();
         for (Dataset dataset : state.getDatasetsMap().values()) {
-            for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+            for (int partition = 0; partition < Partitions.placed(dataset); partition++) {
                 watch(dataset.getId(), partition, States.placement(dataset, region, partition), waiting);
             }
         }

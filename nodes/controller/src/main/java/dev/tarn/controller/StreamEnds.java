@@ -9,6 +9,7 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayList;
@@ -107,7 +108,7 @@ final class StreamEnds {
         }
         LogAdmin admin = world.admin();
         Topic batch = Topic.batch(dataset.getId(), push.getPushId());
-        return admin.create(batch, offsets.size(), push.getRegion())
+        return admin.create(batch, Partitions.placed(dataset), push.getRegion())
                 .thenCompose(_ -> admin.currentEnds(Topic.stream(dataset.getId()), partitions, batch)
                         .exceptionally(failure -> {
                             throw unknown(partitions, TarnException.from(failure));

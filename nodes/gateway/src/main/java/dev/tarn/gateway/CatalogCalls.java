@@ -16,6 +16,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.Revisions;
 import dev.tarn.records.Json;
@@ -150,7 +151,7 @@ record CatalogCalls(
         } else {
             out.writeObjectField("key", spec.getKeyColumnsList());
         }
-        out.writeNumberField("partitions", spec.getPartitions());
+        out.writeNumberField("partitions", Partitions.read(dataset));
         if (spec.getPlacingColumns() != 0) {
             out.writeObjectField("place_by", spec.getKeyColumnsList().subList(0, spec.getPlacingColumns()));
         }

@@ -30,7 +30,7 @@ import java.util.regex.Pattern;
 final class HttpRouter {
     private static final String STATUS_PATH = "/v1/status";
     private static final Pattern CALL_PATH = Pattern.compile(
-            "/v1/(?:datasets/([^/]+)(?:/(get|score|write|erase|cut|versions|activate|abort|rollback))?|get|groups/([^/]+)/(activate|rollback))");
+            "/v1/(?:datasets/([^/]+)(?:/(get|score|write|erase|cut|versions|activate|abort|rollback|grow))?|get|groups/([^/]+)/(activate|rollback))");
     private static final Pattern ERASURE_PATH = Pattern.compile("/v1/datasets/([^/]+)/erasures/([0-9]{1,18})");
     private static final Map<HttpMethod, String> ON_A_DATASET =
             Map.of(HttpMethod.GET, "describe", HttpMethod.PUT, "define", HttpMethod.DELETE, "delete");
@@ -169,6 +169,7 @@ final class HttpRouter {
             case "rollback_group" -> change(new GroupCalls(catalog, caller).rollBack(dataset, body));
             case "activate" -> change(whileWanted(caller).activate(dataset, body));
             case "abort" -> change(whileWanted(caller).abort(dataset, body));
+            case "grow" -> change(whileWanted(caller).grow(dataset, body));
             case "rollback" -> change(whileWanted(caller).rollBack(dataset, body));
             case "describe" -> changes.describe(dataset);
             case "define" -> change(changes.define(dataset, body));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
 import dev.tarn.client.VersionAdmin;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.control.States;
@@ -64,6 +65,14 @@ record VersionCalls(Catalog catalog, Caller caller) {
         return admin(dataset, body)
                 .rollBack(body.has("to") ? Long.valueOf(body.count("to")) : null)
                 .thenApply(VersionCalls::version);
+    }
+
+    CompletableFuture<Json.Content> grow(String dataset, JsonNode json) {
+        caller.require(Right.ADMIN, dataset);
+        int partitions = Ints.saturatedCast(new JsonObject(json, "partitions").count("partitions"));
+        return catalog.versions(dataset)
+                .grow(partitions)
+                .thenApply(_ -> content(object().put("partitions", partitions)));
     }
 
     static Json.Content version(long number) {

@@ -10,6 +10,7 @@ import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.work.Resources;
@@ -43,7 +44,7 @@ record Errands(NodeConfig node, Resources resources, Supplier<ClusterState> stat
     /** Completes with the results by partition. */
     <T> CompletableFuture<List<T>> inEachPartition(Dataset dataset, long pushId, int atOnce, Task<T> task) {
         List<CompletableFuture<T>> parts = new ArrayList<>();
-        for (int i = 0; i < dataset.getSpec().getPartitions(); i++) {
+        for (int i = 0; i < Partitions.count(dataset); i++) {
             int partition = i;
             CompletableFuture<?> turn = i < atOnce ? CompletableFuture.completedFuture(true) : parts.get(i - atOnce);
             parts.add(turn.thenCompose(_ -> attempt(dataset.getId(), pushId, partition, 0, task)));

@@ -14,6 +14,7 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.DeleteSeals;
 import dev.tarn.protocol.control.DeleteRules;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.work.Activity;
 import java.nio.charset.StandardCharsets;
@@ -100,9 +101,10 @@ final class Resealer {
                             .setDatasetId(dataset.getId())
                             .setPartition(partition)
                             .setVersion(States.currentVersion(dataset).getNumber())
+                            .setDoublings(dataset.getSpec().getDoublings())
                             .setDeletesTo(push.getId())
                             .setScanId(newId())
-                            .setMinPosition(push.getCut(partition));
+                            .setMinPosition(Partitions.at(push.getCutList(), partition));
                     CompletableFuture<RowPage> last = new CompletableFuture<>();
                     follow(address, scan, last);
                     return last;

@@ -44,7 +44,7 @@ final class Rewriter {
         activity.repeat(
                 REVIEW_MS,
                 () -> errands.state().getDatasetsMap().values().stream()
-                        .filter(dataset -> dataset.hasLedger() && errands.inCharge(dataset))
+                        .filter(dataset -> Rewrites.running(dataset).isPresent() && errands.inCharge(dataset))
                         .forEach(dataset -> Rewrites.running(dataset)
                                 .filter(push -> push.getStage() == Push.Stage.WRITING && push.getCarriesErasures())
                                 .filter(push -> busy.add(push.getId()))

@@ -8,6 +8,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.PushState;
 import dev.tarn.protocol.control.States;
@@ -35,7 +36,8 @@ public final class DatasetRows {
         ObjectNode summary = JSON.objectNode().put("name", spec.getName());
         spec.getKeyColumnsList().forEach(summary.putArray("key")::add);
         spec.getKeyColumnsList().stream().limit(spec.getPlacingColumns()).forEach(summary.putArray("place_by")::add);
-        summary.put("partitions", spec.getPartitions())
+        summary.put("partitions", Partitions.read(dataset))
+                .put("growing_to", dataset.hasGrowth() ? Integer.valueOf(Partitions.placed(dataset)) : null)
                 .put("replicas", States.replicas(spec))
                 .put("rewind_ms", spec.hasRewindMs() ? Long.valueOf(spec.getRewindMs()) : null)
                 .put("keep", spec.getKeep() == 0 ? 2 : spec.getKeep())

@@ -16,6 +16,7 @@ import dev.tarn.proto.Definition;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Revisions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
@@ -240,11 +241,14 @@ public record Definitions(ControlView control, Commands commands, Function<Strin
     /** What the spec leaves at 0 is the dataset's to choose. */
     private static void requireSamePlaces(Dataset found, DatasetSpec spec) {
         DatasetSpec has = found.getSpec();
-        if (spec.getPartitions() != 0 && spec.getPartitions() != has.getPartitions()) {
+        if (spec.getPartitions() != 0
+                && spec.getPartitions() != has.getPartitions()
+                && spec.getPartitions() != Partitions.read(found)) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    "Dataset " + spec.getName() + " has " + has.getPartitions() + " partitions, not "
-                            + spec.getPartitions() + ", and a definition can't change that. Leave the count out");
+                    "Dataset " + spec.getName() + " has " + Partitions.read(found) + " partitions, not "
+                            + spec.getPartitions()
+                            + ", and a definition can't change that. Leave the count out, or use `tarn dataset grow`");
         }
         if (spec.getPlacingColumns() != 0 && spec.getPlacingColumns() != has.getPlacingColumns()) {
             throw new TarnException(

@@ -19,6 +19,7 @@ import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.ArrayList;
@@ -74,8 +75,7 @@ public final class Verifier {
     public CompletableFuture<VerifyReport> run() {
         long fitting = BYTES_PER_SERVER / Math.max(1, pushedBytesPerPartition());
         ServerTurns turns = new ServerTurns((int) Math.max(FEWEST_PER_SERVER, Math.min(MOST_PER_SERVER, fitting)));
-        List<CompletableFuture<List<Answer>>> partitions = IntStream.range(
-                        0, dataset.getSpec().getPartitions())
+        List<CompletableFuture<List<Answer>>> partitions = IntStream.range(0, Partitions.count(dataset))
                 .mapToObj(partition -> turns.run(
                         liveReplicas(partition).stream().map(Server::getName).toList(),
                         () -> digests(partition, FIRST_MARGIN, 1)))
@@ -130,7 +130,8 @@ public final class Verifier {
                 .setDatasetId(dataset.getId())
                 .setPartition(partition)
                 .setVersion(version)
-                .setPosition(highest + margin);
+                .setPosition(highest + margin)
+                .setDoublings(dataset.getSpec().getDoublings());
         // The controllers have them as up, so they may be serving what nobody has compared.
         List<Answer> silent = reports.stream()
                 .filter(report -> report.failedWith(ErrorCode.UNAVAILABLE))

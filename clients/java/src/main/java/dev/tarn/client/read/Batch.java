@@ -5,6 +5,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.control.Partitions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +55,7 @@ public final class Batch {
             hashes = allHashes;
             order = null;
         }
-        KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
+        KeyPlacement placement = KeyPlacement.of(dataset.getSpec(), Partitions.readDoublings(dataset));
         partitions = new int[keys.length];
         for (int key = 0; key < keys.length; key++) {
             partitions[key] = placement.partition(keys[key], 0, keys[key].length, hashes[key]);

@@ -1,5 +1,7 @@
 package dev.tarn.client.read;
 
+import dev.tarn.protocol.control.Partitions;
+
 /**
  * Keys, grouped by their partition. A replica answers or refuses a partition's keys together, so a read chooses servers
  * and tracks its progress by group. Groups are numbered as their partitions first appear.
@@ -15,7 +17,7 @@ final class PartitionGroups {
 
     /** Of the first so many of the keys. */
     PartitionGroups(Batch batch, int[] chosen, int size) {
-        int atMost = Math.min(size, batch.dataset.getSpec().getPartitions());
+        int atMost = Math.min(size, Partitions.read(batch.dataset));
         // Open addressing, at most half full. A slot holds a group plus one. No partitions collide unless there are
         // many.
         char[] table = new char[4 * Integer.highestOneBit(Math.max(1, atMost))];

@@ -6,6 +6,7 @@ import dev.tarn.client.session.Horizons;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import java.util.Arrays;
@@ -54,9 +55,7 @@ public final class Route {
         this.currentAsOfMs = currentAsOfMs;
         this.versions = versions;
         this.horizons = horizons;
-        byPartition = alike != null
-                ? alike.byPartition
-                : new AtomicReferenceArray<>(dataset.getSpec().getPartitions());
+        byPartition = alike != null ? alike.byPartition : new AtomicReferenceArray<>(Partitions.placed(dataset));
         connected = alike != null ? alike.connected : null;
     }
 

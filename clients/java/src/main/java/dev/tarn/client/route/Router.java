@@ -7,6 +7,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
@@ -66,7 +67,7 @@ public final class Router {
 
     private CompletableFuture<Void> connectOnLoop(Route route) {
         Set<String> servers = new LinkedHashSet<>();
-        for (int partition = 0; partition < route.dataset.getSpec().getPartitions(); partition++) {
+        for (int partition = 0; partition < Partitions.read(route.dataset); partition++) {
             for (Replica replica : route.replicas(partition)) {
                 if (!replica.remote()) {
                     servers.add(replica.peer().name);
@@ -130,7 +131,8 @@ public final class Router {
                     null);
         }
         boolean samePlaces = dataset.getPlacementsCount() == before.dataset.getPlacementsCount()
-                && dataset.getSpec().getPartitions() == before.dataset.getSpec().getPartitions()
+                && Partitions.placed(dataset) == Partitions.placed(before.dataset)
+                && Partitions.read(dataset) == Partitions.read(before.dataset)
                 && dataset.getPlacementsMap().entrySet().stream()
                         .allMatch(placed -> placed.getValue()
                                 == before.dataset.getPlacementsMap().get(placed.getKey()));

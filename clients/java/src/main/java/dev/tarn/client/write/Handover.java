@@ -13,6 +13,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
@@ -34,7 +35,11 @@ public final class Handover {
 
     private static final int REPLICA_WAIT_MS = GetRequest.HANDOVER_WAIT_MS;
 
-    private record Place(String name, long datasetId, int partition, KeyPlacement placement) {}
+    private record Place(String name, long datasetId, int partition, KeyPlacement placement) {
+        int inStream() {
+            return partition % (placement.partitions() >> placement.doublings());
+        }
+    }
 
     private static final class Round {
         final CompletableFuture<Void> done = new CompletableFuture<>();
@@ -62,10 +67,11 @@ public final class Handover {
     }
 
     /** Fails with OUTCOME_UNKNOWN, as the write would have if the log had stopped a moment sooner. */
-    synchronized CompletableFuture<Void> await(Dataset dataset, int partition, long position) {
+    synchronized CompletableFuture<Void> await(Dataset dataset, byte[] key, long position) {
         DatasetSpec spec = dataset.getSpec();
+        KeyPlacement placement = KeyPlacement.of(spec, Partitions.readDoublings(dataset));
         Round round = gathering.computeIfAbsent(
-                new Place(spec.getName(), dataset.getId(), partition, KeyPlacement.of(spec)),
+                new Place(spec.getName(), dataset.getId(), placement.partition(key), placement),
                 place -> open(place, dataset));
         round.position = Math.max(round.position, position);
         return round.done.exceptionally(failure -> {
@@ -132,7 +138,7 @@ public final class Handover {
     }
 
     private void askLog(Place place, Round round) {
-        var unused = log.append(Topic.stream(place.datasetId()), place.partition(), round.mark)
+        var unused = log.append(Topic.stream(place.datasetId()), place.inStream(), round.mark)
                 .handle((offset, failure) ->
                         failure == null ? round.done.complete(null) : round.done.completeExceptionally(failure));
     }

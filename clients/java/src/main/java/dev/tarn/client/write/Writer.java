@@ -262,9 +262,9 @@ public final class Writer {
         });
     }
 
-    private CompletableFuture<Void> join(Session session, Dataset dataset, int partition, long position) {
+    private CompletableFuture<Void> join(Session session, Dataset dataset, byte[] key, int partition, long position) {
         CompletableFuture<Void> handedOver =
-                session.awaitsHandover() ? handover.await(dataset, partition, position) : completedFuture(null);
+                session.awaitsHandover() ? handover.await(dataset, key, position) : completedFuture(null);
         return handedOver.thenAcceptBoth(
                 losses.versionFloor(dataset, partition),
                 (done, version) -> session.observe(version, partition, position));
@@ -299,7 +299,7 @@ public final class Writer {
                     if (failure != null || session == null) {
                         outcomes.end(index, failure);
                     } else {
-                        join(session, writes.dataset, partition, offset + 1)
+                        join(session, writes.dataset, writes.key(index).toByteArray(), partition, offset + 1)
                                 .whenComplete((joined, unjoined) -> outcomes.end(index, unjoined));
                     }
                 } catch (RuntimeException unsound) {

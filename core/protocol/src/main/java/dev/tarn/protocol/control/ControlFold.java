@@ -240,6 +240,8 @@ public final class ControlFold {
             case CARRIED_ERASURES -> ErasureRules.carried(dataset, command.getCarriedErasures());
             case BEGIN_REWRITE -> Rewrites.begin(state, dataset, offset, command);
             case PIN_CUT -> Pins.add(state, dataset, command.getPinCut());
+            case GROW_TO -> GrowthRules.begin(state, dataset, command.getGrowTo());
+            case ADVANCE_GROWTH -> GrowthRules.advance(state, dataset, command.getAdvanceGrowth());
             case RETIRE_FORMER -> Checkpoints.retireFormer(dataset, command.getRetireFormer());
             case RETIRE_REPEATED -> KeptVersions.retireRepeated(dataset, command.getRetireRepeated());
             case RETIRE_BELOW -> VersionRules.retireBelow(state, dataset, command.getRetireBelow());

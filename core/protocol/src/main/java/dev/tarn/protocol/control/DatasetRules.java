@@ -87,7 +87,7 @@ final class DatasetRules {
         if (spec.getPartitions() < 1) {
             throw Rejections.invalid("A dataset needs at least one partition");
         }
-        Limits.check("The number of partitions", spec.getPartitions(), Limits.PARTITIONS);
+        GrowthRules.check(spec, spec.getDoublings());
         if (spec.getReplicas() != 0) {
             checkReplicas(spec.getReplicas());
         }
@@ -192,7 +192,7 @@ final class DatasetRules {
 
     static void place(ClusterState.Builder state, String region, Place place) {
         Dataset dataset = States.requireDataset(state, place.getDataset(), place.getDatasetId());
-        int partitions = dataset.getSpec().getPartitions();
+        int partitions = Partitions.placed(dataset);
         if (place.getPartitionsMap().keySet().stream()
                 .anyMatch(partition -> partition < 0 || partition >= partitions)) {
             throw Rejections.invalid("Dataset " + place.getDataset() + " has only " + partitions + " partitions");

@@ -52,7 +52,7 @@ public final class DeleteRules {
             return push;
         }
         if (seal.hasRows()) {
-            if (seal.getRows().getPartitionsCount() != dataset.getSpec().getPartitions()) {
+            if (seal.getRows().getPartitionsCount() != Partitions.count(dataset)) {
                 throw Rejections.invalid("The push's rows don't cover the dataset's partitions");
             }
             push.setRows(seal.getRows());

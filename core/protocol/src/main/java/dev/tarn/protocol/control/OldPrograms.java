@@ -27,6 +27,9 @@ public final class OldPrograms {
 
     /** What the dataset has that a client of 0.3.0 would misread, if anything. */
     public static @Nullable String newerFeature(DatasetOrBuilder dataset) {
+        if (dataset.getSpec().getDoublings() > 0) {
+            return "partitions that were added later";
+        }
         return dataset.getGroup().isEmpty() ? null : "a group";
     }
 
@@ -59,17 +62,18 @@ public final class OldPrograms {
         ClusterState.Builder seen = state.toBuilder();
         state.getDatasetsMap().forEach((name, dataset) -> {
             Dataset.Builder changed = dataset.toBuilder();
-            changed.getVersionsBuilderList().forEach(OldPrograms::keepFromEmbedded);
+            changed.getVersionsBuilderList().forEach(version -> keepFromEmbedded(dataset, version));
             if (dataset.hasCanary()) {
-                keepFromEmbedded(changed.getCanaryBuilder());
+                keepFromEmbedded(dataset, changed.getCanaryBuilder());
             }
             seen.putDatasets(name, changed.build());
         });
         return seen.build();
     }
 
-    private static void keepFromEmbedded(Version.Builder version) {
-        for (int partition = 0; isLayered(version) && partition < version.getCutCount(); partition++) {
+    private static void keepFromEmbedded(Dataset dataset, Version.Builder version) {
+        boolean misread = isLayered(version) || newerFeature(dataset) != null;
+        for (int partition = 0; misread && partition < version.getCutCount(); partition++) {
             version.setCut(partition, -1);
         }
     }

@@ -80,6 +80,7 @@ final class Preconditions {
                     case SET_QUOTA -> "the quota of " + command.getDataset();
                     case ACCEPT_LOSS -> "the losses of " + command.getDataset();
                     case SET_SETTINGS -> "the settings of " + command.getDataset();
+                    case GROW_TO -> "the partitions of " + command.getDataset();
                     case SET_REPLICAS -> "the replicas of " + command.getDataset();
                     case ROLL_BACK_FROM -> "the version of " + command.getDataset();
                     // A resend must not be refused for the version that it has made itself.

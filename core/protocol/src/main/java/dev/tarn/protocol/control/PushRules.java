@@ -41,7 +41,7 @@ final class PushRules {
         if (!begin.getRun().isEmpty()) {
             JobRuns.begin(state, dataset, offset, begin.getRun());
         }
-        checkRoom(state, dataset, begin.getExpectedBytes());
+        checkRoom(state, dataset, "The push", begin.getExpectedBytes());
         if (States.upgraded(state)
                 && dataset.getPushesList().stream().filter(States::running).count() >= MOST_RUNNING) {
             throw Rejections.conflict("Dataset " + dataset.getSpec().getName() + " has " + MOST_RUNNING
@@ -176,7 +176,7 @@ final class PushRules {
                         PushFailure.newBuilder().setMessage(reason).build()));
     }
 
-    private static void checkRoom(ClusterState.Builder state, Dataset.Builder dataset, long bytes) {
+    static void checkRoom(ClusterState.Builder state, Dataset.Builder dataset, String what, long bytes) {
         for (String region : States.healthyRegions(state)) {
             long servers = Servers.of(state).values().stream()
                     .filter(server -> server.getUp() && server.getRegion().equals(region))
@@ -186,7 +186,7 @@ final class PushRules {
             if (room > 0 && bytes > room) {
                 throw new TarnException(
                         ErrorCode.TOO_LARGE,
-                        "The push needs about " + bytes + " bytes, but the servers of region " + region
+                        what + " needs about " + bytes + " bytes, but the servers of region " + region
                                 + " have room for " + room + ". Add servers or free some disk space");
             }
         }
@@ -253,7 +253,7 @@ final class PushRules {
             }
             return;
         }
-        if (seal.getManifest().getPartitionsCount() != dataset.getSpec().getPartitions()) {
+        if (seal.getManifest().getPartitionsCount() != Partitions.count(dataset)) {
             throw Rejections.invalid("The push's manifest doesn't cover the dataset's partitions");
         }
         boolean positioned = push.hasCheckpointOf() || (States.inFormat(state, 3) && seal.getMinPositionCount() > 0);

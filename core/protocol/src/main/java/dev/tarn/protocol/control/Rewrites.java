@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The rules for a <em>rewrite</em>: a push, made by the servers, of another push's rows without the erased ones. It takes the place
+ * The rules for a <em>rewrite</em>: a push, made by the servers, of another push's rows without the erased ones, and in all of the dataset's partitions. It takes the place
  * of that push's topic and files, and of nothing else. So versions, deltas and rollbacks go on naming the original.
  */
 public final class Rewrites {
@@ -28,6 +28,13 @@ public final class Rewrites {
         return States.neededPushes(dataset).stream()
                 .filter(push -> !push.hasOver() && push.getRewrites() == 0)
                 .toList();
+    }
+
+    /** The newest from before the dataset grew. Each new partition holds all its parent's rows of it. */
+    public static Optional<Push> unsplit(DatasetOrBuilder dataset) {
+        return layers(dataset).stream()
+                .filter(push -> Partitions.of(dataset, storage(dataset, push)) < Partitions.count(dataset))
+                .reduce((earlier, later) -> later);
     }
 
     public static Optional<Push> running(DatasetOrBuilder dataset) {
@@ -49,6 +56,8 @@ public final class Rewrites {
                 .setTopicId(command.getTopicId())
                 .setStage(Push.Stage.WRITING)
                 .addAllCut(States.currentVersion(dataset).getCutList())
+                .addAllMinPosition(States.currentVersion(dataset).getCutList())
+                .setCarriesErasures(!dataset.hasLedger())
                 .setTouchedOffset(offset));
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -121,7 +122,9 @@ final class Layout {
     }
 
     private int slice(int partition) {
-        return (int) ((long) partition * (targets.size() / copies) / lines.size());
+        // A growth's partitions make a round of their own.
+        int first = dataset.hasGrowth() && partition >= Partitions.count(dataset) ? Partitions.count(dataset) : 0;
+        return (int) ((long) (partition - first) * (targets.size() / copies) / (lines.size() - first));
     }
 
     /**

@@ -6,6 +6,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Place;
 import dev.tarn.proto.Placement;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -101,7 +102,7 @@ public final class Planner {
 
     private void load(String region, Dataset dataset, Readiness readiness) {
         Layout layout = new Layout(dataset, nodes.size(), targets);
-        for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+        for (int partition = 0; partition < Partitions.placed(dataset); partition++) {
             Line line = new Line(layout, partition, States.placement(dataset, region, partition), nodes, readiness);
             line.finishRebuilds();
             layout.lines.add(line);

@@ -11,6 +11,7 @@ import dev.tarn.proto.OffsetBlock;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.feed.PeerReader;
 import dev.tarn.server.feed.Timing;
@@ -198,7 +199,13 @@ final class BasePuller {
         Topic topic = Topic.batch(replica.id().datasetId(), hosted.push().getId());
         // Read once, since a job of an earlier source may still move it.
         long from = base.position();
-        cursor = host.resources().log().open(topic, replica.id().partition(), from, LogRecord.NO_EPOCH);
+        cursor = host.resources()
+                .log()
+                .open(
+                        topic,
+                        replica.id().partition() % Partitions.of(replica.dataset(), hosted.push()),
+                        from,
+                        LogRecord.NO_EPOCH);
         readLog(cursor, from);
     }
 

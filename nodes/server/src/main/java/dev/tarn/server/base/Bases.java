@@ -96,7 +96,7 @@ public final class Bases {
 
     /** By the id of its deltas: what lies beneath the version's base, and then each patch. Versions share the layers that they have in common. */
     private Map<Long, Optional<Beneath>> layersOf(Version version) {
-        int partition = replica.id().partition();
+        int partition = replica.streamPartition();
         Optional<Beneath> bottom = beneath(version.getPushId(), version.getCut(partition));
         Map<Long, Optional<Beneath>> layers = new LinkedHashMap<>(Map.of(sealId(version.getPushId()), bottom));
         for (Push patch : Patches.of(replica.dataset(), version)) {
@@ -188,7 +188,7 @@ public final class Bases {
 
     /** The kept versions whose bases are whole here, and whose deltas are ready. */
     public List<HeldVersion> heldVersions(HostedDeltas deltas) {
-        int partition = replica.id().partition();
+        int partition = replica.streamPartition();
         return States.readableVersions(replica.dataset()).stream()
                 .flatMap(version -> version.hasFormer() ? Stream.of(version, version.getFormer()) : Stream.of(version))
                 .flatMap(version -> ready(version, deltas)
@@ -199,7 +199,7 @@ public final class Bases {
 
     /** The pushes that the replica could serve now. */
     public List<Long> readyPushes() {
-        int partition = replica.id().partition();
+        int partition = replica.streamPartition();
         return whole().stream()
                 .map(HostedBase::push)
                 .filter(push -> !(replica.halted() && States.running(push)))

@@ -6,6 +6,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.host.Halt;
@@ -118,7 +119,7 @@ public final class HostedBase {
         if (stage != Stage.LOADING || base == null) {
             return;
         }
-        int partition = replica.id().partition();
+        int partition = replica.id().partition() % Partitions.of(replica.dataset(), push);
         Manifest manifest = push.getManifest();
         if (!push.hasManifest()
                 || base.position() < manifest.getPartitions(partition).getEndOffset()) {
@@ -186,8 +187,9 @@ public final class HostedBase {
     /** Whether the push has been sealed anew, with other deletes in this partition. */
     private boolean hasEarlierSeal() {
         return push.getSealId() != 0
-                && store().filter(base -> !base.sealedWith(
-                                push.getManifest().getPartitions(replica.id().partition())))
+                && store().filter(base -> !base.sealedWith(Partitions.at(
+                                push.getManifest().getPartitionsList(),
+                                replica.id().partition())))
                         .isPresent();
     }
 

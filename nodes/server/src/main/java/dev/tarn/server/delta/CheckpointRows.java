@@ -7,6 +7,7 @@ import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
@@ -46,6 +47,7 @@ public final class CheckpointRows implements LayerRows {
     private final Queue<StreamEntry> entries = new ArrayDeque<>();
     private final Queue<PendingPart> parts = new ArrayDeque<>();
     private long addedKeys;
+    private KeyShare share = KeyShare.ALL;
 
     private record PendingPart(byte[] key, int number, Part source) {}
 
@@ -62,6 +64,11 @@ public final class CheckpointRows implements LayerRows {
     }
 
     @Override
+    public void limitTo(KeyShare keys) {
+        share = keys;
+    }
+
+    @Override
     public long position() {
         return snapshot.stream().state().position();
     }
@@ -74,7 +81,10 @@ public final class CheckpointRows implements LayerRows {
                     Checkpoint.partKey(mark, part.key(), part.number()),
                     reader.load(part.key(), part.source()).toByteArray());
         } else if (!entries.isEmpty()) {
-            write(entries.remove(), output);
+            StreamEntry entry = entries.remove();
+            if (share.has(entry.key())) {
+                write(entry, output);
+            }
         } else {
             return keys.step(entries::add);
         }

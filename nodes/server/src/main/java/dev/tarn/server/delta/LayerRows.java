@@ -1,9 +1,13 @@
 package dev.tarn.server.delta;
 
+import dev.tarn.protocol.KeyShare;
 import java.util.function.BiConsumer;
 
 /** One partition of a layer that servers make. It blocks, and is for one thread at a time. */
 public interface LayerRows extends AutoCloseable {
+    /** Call it before the first step. */
+    void limitTo(KeyShare keys);
+
     /** The stream position that its rows rest on, or 0. */
     long position();
 

@@ -6,6 +6,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
@@ -68,8 +69,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
         /** For a push that lies over no other. */
         public static Beneath of(Push push, int partition, Base base, long cut) {
             long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
-            long copiedBelow = push.hasCheckpointOf() ? States.minPosition(push).get(partition) : 0;
-            PartitionManifest manifest = push.getManifest().getPartitions(partition);
+            long copiedBelow = push.hasCheckpointOf() ? Partitions.at(States.minPosition(push), partition) : 0;
+            PartitionManifest manifest = Partitions.at(push.getManifest().getPartitionsList(), partition);
             long deletesFrom = manifest.getDeletes() > 0 ? manifest.getDeletesFrom() : -1;
             return new Beneath(
                     base,

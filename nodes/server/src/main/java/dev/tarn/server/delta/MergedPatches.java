@@ -1,6 +1,7 @@
 package dev.tarn.server.delta;
 
 import com.google.common.primitives.Longs;
+import dev.tarn.protocol.KeyShare;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Lookup.ColdPagePolicy;
@@ -17,6 +18,7 @@ public final class MergedPatches implements LayerRows {
     private final long latestEventsFromMs;
     private final RowReader reader;
     private final PatchRows rows;
+    private KeyShare share = KeyShare.ALL;
 
     public MergedPatches(Layers merged, DatasetCodec codec, long pushId, int stepBytes) {
         this.pushId = pushId;
@@ -41,12 +43,20 @@ public final class MergedPatches implements LayerRows {
     @Override
     public boolean step(BiConsumer<byte[], byte[]> output) {
         return rows.step(stepBytes, (key, stored) -> {
+            if (!share.has(key)) {
+                return;
+            }
             output.accept(key, stored);
             long eventsFromMs = reader.eventsFromMs(key);
             if (takesEvents && eventsFromMs != latestEventsFromMs) {
                 output.accept(noteKey(pushId, key), Longs.toByteArray(eventsFromMs));
             }
         });
+    }
+
+    @Override
+    public void limitTo(KeyShare keys) {
+        share = keys;
     }
 
     @Override

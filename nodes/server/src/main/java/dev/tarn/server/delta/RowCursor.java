@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
@@ -37,6 +38,7 @@ public final class RowCursor implements AutoCloseable {
     private final Queue<StreamEntry> next = new ArrayDeque<>();
     private Map<ByteString, StreamEntry> later = Map.of();
     private @Nullable BaseScan pushed;
+    private KeyShare share = KeyShare.ALL;
     private long unfinished;
     private long orderedDeletes;
 
@@ -89,6 +91,13 @@ public final class RowCursor implements AutoCloseable {
         }
         later = draft.entries();
         later.values().stream().filter(entry -> !reader.isErased(entry.key())).forEach(next::add);
+    }
+
+    /** Call it before the first row. */
+    public RowCursor limitTo(KeyShare keys) {
+        share = keys;
+        next.removeIf(entry -> !keys.has(entry.key()));
+        return this;
     }
 
     public long position() {
@@ -171,7 +180,7 @@ public final class RowCursor implements AutoCloseable {
     }
 
     private void add(StreamEntry entry) {
-        if (!later.containsKey(unsafeWrap(entry.key())) && !reader.isErased(entry.key())) {
+        if (share.has(entry.key()) && !later.containsKey(unsafeWrap(entry.key())) && !reader.isErased(entry.key())) {
             next.add(entry);
         }
     }

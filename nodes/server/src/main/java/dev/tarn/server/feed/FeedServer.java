@@ -163,6 +163,7 @@ public final class FeedServer {
                 .setFormat(FeedChunk.FORMAT)
                 .setPosition(replica.position())
                 .setExact(replica.exact())
+                .setDoublings(replica.doublings())
                 .setServing(replica.view().serving())
                 .setIncomplete(!replica.stream().state().complete());
         Freshness freshness = replica.view().freshness();

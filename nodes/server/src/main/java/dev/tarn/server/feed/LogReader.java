@@ -74,14 +74,14 @@ public final class LogReader {
         this.activity = activity;
         Topic topic = Topic.stream(replica.id().datasetId());
         StreamState state = replica.stream().state();
-        cursor = host.resources().log().open(topic, replica.id().partition(), state.position(), state.epoch());
+        cursor = host.resources().log().open(topic, replica.streamPartition(), state.position(), state.epoch());
         heardMs = host.nowMs();
         expiry = new ExpiryLimits(
                 replica.dataset().getSpec().getTtlMs(), host.resources().clockWitness(), state, heardMs);
         StreamPartition partition = StreamPartition.newBuilder()
                 .setDatasetId(replica.id().datasetId())
                 .setTopicId(replica.dataset().getTopicId())
-                .setPartition(replica.id().partition())
+                .setPartition(replica.streamPartition())
                 .build();
         ends = host.logEnds().new Watch(partition, activity, this::proven);
         heartbeat();
@@ -132,7 +132,7 @@ public final class LogReader {
         activity.when(
                 host.resources()
                         .log()
-                        .append(topic, replica.id().partition(), beat.build().toByteArray()),
+                        .append(topic, replica.streamPartition(), beat.build().toByteArray()),
                 offset -> {
                     if (offset < held) {
                         replica.halt(Halt.logLost(

@@ -65,7 +65,7 @@ public record LossCheck(HostedReplica replica) {
         // Only an append shows for certain that the log is no shorter than the store.
         return log().append(
                         Topic.stream(replica.dataset()),
-                        replica.id().partition(),
+                        replica.streamPartition(),
                         StreamMarks.heartbeat(replica.dataset()))
                 .handleAsync(
                         (offset, failure) -> {
@@ -107,7 +107,7 @@ public record LossCheck(HostedReplica replica) {
 
     private CompletableFuture<LogRecord> read(long offset, int lastEpoch, long patienceMs) {
         Log.Cursor cursor =
-                log().open(Topic.stream(replica.id().datasetId()), replica.id().partition(), offset, lastEpoch);
+                log().open(Topic.stream(replica.id().datasetId()), replica.streamPartition(), offset, lastEpoch);
         CompletableFuture<LogRecord> record = cursor.next().thenApply(List::getFirst);
         loop().schedule(
                         patienceMs,

@@ -147,6 +147,9 @@ public final class PeerReader {
         if (!answer.feed().getExact() && host.needsExactFeed()) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "Its stream was stored by an earlier release");
         }
+        if (answer.feed().getDoublings() > replica.doublings()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "It has given up keys that this replica still keeps");
+        }
         if (answer.feed().getChunk().isEmpty()) {
             return CompletableFuture.completedFuture(new Step(answer, true));
         }

@@ -6,7 +6,9 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.records.DatasetCodec;
@@ -56,6 +58,7 @@ public final class StreamWriter {
     private final List<DeltaStore> deltas = new ArrayList<>();
     private final List<Long> holds = new ArrayList<>();
     private volatile long limit = Long.MAX_VALUE;
+    private volatile KeyShare kept = KeyShare.ALL;
     /** Stored, but its fold has failed, as on a full disk. Nothing else is taken until it has been shown. */
     private @Nullable FeedChunk unshown;
 
@@ -95,6 +98,22 @@ public final class StreamWriter {
     public void release(long position) {
         holds.remove(Long.valueOf(position));
         limit = holds.isEmpty() ? Long.MAX_VALUE : Collections.min(holds);
+    }
+
+    /** From now on it passes over the log's writes of other keys. */
+    public void keepOnly(KeyShare share) {
+        kept = share;
+    }
+
+    public boolean keeps(KeyShare share) {
+        return share.placement().doublings() >= kept.placement().doublings();
+    }
+
+    public void requireKept(KeyShare share) {
+        if (!keeps(share)) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE, "The dataset has grown, and the partition has given up some of those keys");
+        }
     }
 
     boolean holding() {
@@ -138,7 +157,9 @@ public final class StreamWriter {
     }
 
     /** The same as they would be if these records came next. Nothing is stored. */
-    public synchronized RowCursor snapshot(Layers version, List<LaterRecord> later, RecordScreen screen) {
+    public synchronized RowCursor snapshot(
+            Layers version, KeyShare share, List<LaterRecord> later, RecordScreen screen) {
+        requireKept(share);
         RowCursor rows = snapshot(version);
         try {
             Draft draft = new Draft(new WriteEncoder(screen.dataset()), 0);
@@ -152,7 +173,7 @@ public final class StreamWriter {
                 draft.add(check(logged, screen, true, new ArrayList<>()).orElseThrow(), logged);
             }
             draft.finish().ifPresent(chunk -> rows.continueWith(chunk, screen.dataset()));
-            return rows;
+            return rows.limitTo(share);
         } catch (RuntimeException e) {
             rows.close();
             throw e;
@@ -284,6 +305,7 @@ public final class StreamWriter {
             } else if (!record.hasHeartbeat()
                     && record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET
                     && AppendWindows.admit(record, logged.appendTimeMs())
+                    && (kept.isAll() || kept.has(record.getKey().toByteArray()))
                     // Reads hide the key anyway. This only keeps its later writes off the servers' disks.
                     && (erasures.isEmpty() || !erasures.contains(record.getKey().toByteArray()))
                     && (record.getIdBytes().isEmpty() || addId(record, logged))) {

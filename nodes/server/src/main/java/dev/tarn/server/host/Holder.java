@@ -2,6 +2,7 @@ package dev.tarn.server.host;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Placement;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.util.function.IntPredicate;
 
@@ -30,7 +31,7 @@ public sealed interface Holder {
     record Embedded(String region, IntPredicate partitions, int salt) implements Holder {
         @Override
         public boolean holds(Dataset dataset, int partition) {
-            return partitions.test(partition);
+            return partition < Partitions.read(dataset) && partitions.test(Partitions.inStream(dataset, partition));
         }
     }
 }

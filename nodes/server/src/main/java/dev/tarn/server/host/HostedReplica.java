@@ -4,7 +4,9 @@ import com.google.common.base.Preconditions;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Freshness;
@@ -61,6 +63,11 @@ public final class HostedReplica {
 
     private volatile OptionalInt lossesAccepted = OptionalInt.empty();
     private volatile boolean exact;
+
+    /** Its stream store is sure to have only the keys that its partition has after so many doublings. */
+    private volatile int doublings;
+
+    private boolean narrowing;
     private @Nullable RecordScreen screen;
     private List<Object> lastNews = List.of();
 
@@ -83,6 +90,7 @@ public final class HostedReplica {
             }
             Path directory = host.disk().claimStream(id);
             lossesAccepted = host.disk().lossesAccepted(id, dataset);
+            doublings = host.disk().raiseDoublings(id, Partitions.keptDoublings(dataset, id.partition()));
             store = StreamStore.open(directory, host.resources().sizes().segment());
             exact = Refetch.opensExact(host.disk().streamDir(id), store, host.needsExactFeed());
             return noted;
@@ -145,7 +153,7 @@ public final class HostedReplica {
         life.guard(() -> {
             if (screen == null || !latest.equals(dataset)) {
                 dataset = latest;
-                screen = new RecordScreen(latest, id.partition());
+                screen = new RecordScreen(latest, streamPartition());
             }
             HostedStream stream = open;
             if (stream != null) {
@@ -154,10 +162,45 @@ public final class HostedReplica {
                             latest.getLossesAccepted(), latest.getLogFault().getMessage()));
                 }
                 stream.view.setPredatesLoss(predatesLoss());
+                narrow(stream);
                 bases.update(latest);
                 stream.trim(this);
             }
         });
+    }
+
+    /** Gives up the keys that have moved. That is noted first, since the next start may find an older control state. */
+    private void narrow(HostedStream stream) {
+        int wanted = Partitions.keptDoublings(dataset, id.partition());
+        stream.view.setLacksKeys(doublings > wanted);
+        stream.writer.keepOnly(share(doublings));
+        if (wanted > doublings && !narrowing) {
+            narrowing = true;
+            Runnable again = () -> {
+                narrowing = false;
+                update(dataset);
+            };
+            life.when(
+                    life.call(host.resources().live().work(), () -> host.disk().raiseDoublings(id, wanted)),
+                    noted -> {
+                        doublings = noted;
+                        again.run();
+                    },
+                    failure -> life.after(RETRY_MS, again));
+        }
+    }
+
+    public int doublings() {
+        return doublings;
+    }
+
+    /** Its keys after so many doublings. */
+    public KeyShare share(int after) {
+        return KeyShare.of(dataset.getSpec(), after, id.partition());
+    }
+
+    public int streamPartition() {
+        return Partitions.inStream(dataset, id.partition());
     }
 
     /** Applies nothing more, and keeps its files. Most halts leave it answering from them, with a lag that grows. */

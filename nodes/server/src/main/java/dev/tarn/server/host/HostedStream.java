@@ -118,7 +118,7 @@ public final class HostedStream {
 
     /** Lets go of what lies below the dataset's trim mark. */
     void trim(HostedReplica replica) {
-        long mark = replica.dataset().getTrim(view.id().partition());
+        long mark = replica.dataset().getTrim(replica.streamPartition());
         if (trimming || feeding.stopped() || mark <= store().state().trim()) {
             return;
         }

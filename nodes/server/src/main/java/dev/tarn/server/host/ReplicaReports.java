@@ -27,6 +27,7 @@ final class ReplicaReports {
         return ReplicaReport.newBuilder()
                 .setDatasetId(replica.id().datasetId())
                 .setPartition(replica.id().partition())
+                .setStreamPartition(replica.streamPartition())
                 .setState(replica.state().name())
                 .setServing(replica.servesCurrentVersion())
                 .addAllReadyPushes(replica.bases().readyPushes())

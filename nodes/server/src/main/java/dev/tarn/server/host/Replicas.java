@@ -4,6 +4,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.base.ReplyArrays;
@@ -152,7 +153,7 @@ public final class Replicas {
     }
 
     private void assign(Dataset dataset) {
-        for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+        for (int partition = 0; partition < Partitions.placed(dataset); partition++) {
             if (host.holder().holds(dataset, partition)) {
                 assigned.put(new ReplicaId(dataset.getId(), partition), dataset);
             }
@@ -285,13 +286,13 @@ public final class Replicas {
      * A snapshot of a replica's rows, which the caller must close. Throws UNAVAILABLE unless it would answer a read of the
      * version at that position: a store that is being fetched again is whole too, as far as it has got.
      */
-    public CompletableFuture<RowCursor> snapshot(ReplicaId id, long version, long minPosition) {
+    public CompletableFuture<RowCursor> snapshot(ReplicaId id, long version, int doublings, long minPosition) {
         HostedReplica replica = get(id).orElseThrow(
                         () -> new TarnException(ErrorCode.UNAVAILABLE, "Partition " + id.partition() + " is not open"));
         if (!replica.view().serves(version) || replica.position() < minPosition) {
             throw new TarnException(ErrorCode.UNAVAILABLE, replica + " doesn't serve version " + version + " now");
         }
-        return RowScans.snapshot(replica, version);
+        return RowScans.snapshot(replica, version, doublings);
     }
 
     /** Whether each replica that the state gives it serves the current version. One that has halted never will. */

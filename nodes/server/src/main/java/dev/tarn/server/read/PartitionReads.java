@@ -45,6 +45,14 @@ final class PartitionReads {
     /** Null if this server can't read the partition at that version; {@link #refusal} then says why. */
     @Nullable
     Held find(DatasetView dataset, int partition, long version, long nowMs) {
+        int parent = dataset.parent(partition);
+        Held found = findExactly(dataset, parent, version, nowMs);
+        return found == null && parent != partition && dataset.replica(partition) != null
+                ? findExactly(dataset, partition, version, nowMs)
+                : found;
+    }
+
+    private @Nullable Held findExactly(DatasetView dataset, int partition, long version, long nowMs) {
         Held known = recent[partition & (RECENT - 1)];
         return known != null && known.partition == partition ? known : open(dataset, partition, version, nowMs);
     }

@@ -3,6 +3,7 @@ package dev.tarn.server.replica;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.protocol.runtime.Freshness;
@@ -18,6 +19,7 @@ public final class DatasetView {
     private final Dataset dataset;
     private final DatasetCodec codec;
     private final KeyPlacement placement;
+    private final int settled;
     private final long currentVersion;
     private final Set<Long> doubtfulVersions;
     private final DatasetReads reads;
@@ -38,10 +40,11 @@ public final class DatasetView {
         this.dataset = dataset;
         reads = previous == null ? new DatasetReads() : previous.reads;
         codec = DatasetCodec.of(dataset);
-        placement = KeyPlacement.of(dataset.getSpec());
+        placement = KeyPlacement.of(dataset.getSpec(), Partitions.placedDoublings(dataset));
+        settled = Partitions.count(dataset);
         currentVersion = States.currentVersion(dataset).getNumber();
         doubtfulVersions = DurationKeys.doubtfulVersions(dataset);
-        replicas = new Replica[dataset.getSpec().getPartitions()];
+        replicas = new Replica[placement.partitions()];
         held.forEach(replica -> replicas[replica.id().partition()] = replica);
         Map<Long, Freshness> before = previous == null ? Map.of() : previous.knownCurrent;
         for (Version version : dataset.getVersionsList()) {
@@ -127,6 +130,11 @@ public final class DatasetView {
     /** Not if a streamed value can expire, nor once a loss has been accepted, as offsets are then used again. */
     public boolean positionsNameValues() {
         return !expires() && dataset.getLossesAccepted() == 0;
+    }
+
+    /** The partition that a running growth takes this one's keys from, or else this one. Until the growth ends, both have them. */
+    public int parent(int partition) {
+        return partition < settled ? partition : partition % settled;
     }
 
     public int partitions() {

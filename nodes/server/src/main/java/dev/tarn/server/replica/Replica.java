@@ -19,6 +19,7 @@ public final class Replica {
     private volatile boolean caughtUp;
     private volatile boolean stopped;
     private volatile boolean predatesLoss;
+    private volatile boolean lacksKeys;
     private volatile long rationedMs = Freshness.NEVER;
     private volatile Shown shown = Shown.NOTHING;
 
@@ -42,7 +43,7 @@ public final class Replica {
 
     /** Whether it has caught up since it started, lacks nothing below its position, and is sound. */
     public boolean serving() {
-        return caughtUp && !stopped && stream.state().complete();
+        return caughtUp && !stopped && !lacksKeys && stream.state().complete();
     }
 
     /** Whether it can answer for a version whose cut and lowest position are these. */
@@ -125,6 +126,11 @@ public final class Replica {
     /** Whether it may hold records that have been given up, so that its position says nothing of a session's. */
     public boolean predatesLoss() {
         return predatesLoss;
+    }
+
+    /** Whether it has given up keys in a growth that the control state doesn't show yet. */
+    public void setLacksKeys(boolean lacks) {
+        lacksKeys = lacks;
     }
 
     public void setPredatesLoss(boolean predates) {

@@ -6,6 +6,7 @@ import dev.tarn.proto.CheckpointPart;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.control.Checkpoints;
@@ -42,6 +43,7 @@ public final class CheckpointWriter {
     private final Push push;
     private final HeldVersion source;
     private final BlockBuilder builder;
+    private final KeyShare share;
     private final CompletableFuture<CheckpointPart> result = new CompletableFuture<>();
     private volatile @Nullable LayerRows rows;
     private volatile long snapshotPosition;
@@ -73,6 +75,7 @@ public final class CheckpointWriter {
             throw new TarnException(ErrorCode.UNAVAILABLE, replica + " is not ready to write that checkpoint");
         }
         source = held;
+        share = replica.share(replica.dataset().getSpec().getDoublings());
         builder = new BlockBuilder(attempt);
     }
 
@@ -116,7 +119,7 @@ public final class CheckpointWriter {
         Dataset dataset = replica.dataset();
         resources
                 .log()
-                .append(Topic.stream(dataset), replica.id().partition(), StreamMarks.heartbeat(dataset))
+                .append(Topic.stream(dataset), replica.streamPartition(), StreamMarks.heartbeat(dataset))
                 .whenCompleteAsync(
                         (mark, failure) -> {
                             if (failure != null) {
@@ -159,6 +162,7 @@ public final class CheckpointWriter {
                             push.getId(),
                             resources.sizes().bulkChunk())
                     : LiveSteps.call(() -> writer.checkpoint(covered(), push.getId(), cut(), resources.sizes()));
+            from.limitTo(share);
             snapshotPosition = from.position();
             rows = from;
         }
@@ -197,6 +201,6 @@ public final class CheckpointWriter {
     }
 
     private long cut() {
-        return push.getCut(replica.id().partition());
+        return push.getCut(replica.streamPartition());
     }
 }

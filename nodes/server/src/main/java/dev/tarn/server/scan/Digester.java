@@ -9,6 +9,7 @@ import dev.tarn.proto.Digest;
 import dev.tarn.proto.DigestResult;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.feed.StreamWriter;
@@ -82,10 +83,11 @@ public final class Digester {
                     state.position() > request.getPosition() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
                     "The replica is at position " + state.position() + ", not " + request.getPosition()));
         }
-        if (!state.complete() || state.trim() > version.cut()) {
+        KeyShare share = replica.share(request.getDoublings());
+        if (!state.complete() || state.trim() > version.cut() || !writer.keeps(share)) {
             return failedFuture(notServed());
         }
-        return completedFuture(writer.snapshot(version.layers()));
+        return completedFuture(writer.snapshot(version.layers()).limitTo(share));
     }
 
     private void step(RowCursor rows) {

@@ -3,10 +3,12 @@ package dev.tarn.server.scan;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.delta.CarriedDeletes;
+import dev.tarn.server.delta.MergedPatches;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
@@ -21,7 +23,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Appends one partition of a push to its rewrite's batch log, without the erased keys, a step at a time under the budget. */
+/** Appends one partition of a push to its rewrite's batch log, without the erased keys and those of other partitions, a step at a time under the budget. */
 public final class RewriteWriter {
     private static final long PATIENCE_MS = 60_000;
 
@@ -37,6 +39,8 @@ public final class RewriteWriter {
     /** Whether a key stands for one of the ordered deletes that the push carries. They follow its rows. */
     private final Predicate<byte[]> isCarried;
 
+    private final Predicate<byte[]> isOwn;
+
     private final CompletableFuture<PartitionManifest> result = new CompletableFuture<>();
     private long deletes;
     private long deletesFrom;
@@ -45,7 +49,7 @@ public final class RewriteWriter {
 
     /** Whether the replica knows every erasure that the rewrite is to leave out. */
     public static boolean canStart(HostedReplica replica, long pushId) {
-        int partition = replica.id().partition();
+        int partition = replica.streamPartition();
         return replica.base(pushId)
                 .map(HostedBase::push)
                 .filter(push -> push.getRewrites() != 0 && push.getCarriesErasures())
@@ -73,6 +77,8 @@ public final class RewriteWriter {
         batchLog = BatchPartition.of(replica, pushId);
         blocks = new BatchAppender(batchLog, attempt);
         isCarried = key -> Checkpoint.isPartKey(original, key);
+        KeyShare share = replica.share(replica.dataset().getSpec().getDoublings());
+        isOwn = key -> share.has(key) || MergedPatches.isNote(original, key);
     }
 
     public CompletableFuture<PartitionManifest> run() {
@@ -115,7 +121,8 @@ public final class RewriteWriter {
         boolean more = scan.step(resources.sizes().bulkChunk(), (key, stored) -> {
             bytes[0] += (long) key.length + stored.length;
             boolean carried = isCarried.test(key);
-            if (!erasures.contains(carried ? CarriedDeletes.deletedKey(stored) : key)) {
+            byte[] named = carried ? CarriedDeletes.deletedKey(stored) : key;
+            if (isOwn.test(named) && !erasures.contains(named)) {
                 blocks.add(key, stored);
                 deletes += carried ? 1 : 0;
             }

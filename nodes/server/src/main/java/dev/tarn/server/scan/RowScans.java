@@ -66,6 +66,7 @@ public final class RowScans {
     public CompletableFuture<RowPage> answer(HostedReplica replica, ScanRows call) {
         if (call.getScanId() == 0) {
             HeldVersion version = requireWhole(replica, call.getVersion());
+            replica.writer().requireKept(replica.share(call.getDoublings()));
             RowPage.Builder page = standing(replica);
             DatasetCodec codec = DatasetCodec.of(replica.dataset());
             return call.hasOriginOf()
@@ -109,11 +110,12 @@ public final class RowScans {
     }
 
     /** The caller must close it. */
-    public static CompletableFuture<RowCursor> snapshot(HostedReplica replica, long number) {
-        return snapshot(replica, number, List.of());
+    public static CompletableFuture<RowCursor> snapshot(HostedReplica replica, long number, int doublings) {
+        return snapshot(replica, number, doublings, List.of());
     }
 
-    private static CompletableFuture<RowCursor> snapshot(HostedReplica replica, long number, List<LaterRecord> later) {
+    private static CompletableFuture<RowCursor> snapshot(
+            HostedReplica replica, long number, int doublings, List<LaterRecord> later) {
         HeldVersion version = requireWhole(replica, number);
         StreamWriter writer = replica.writer();
         RecordScreen screen = replica.screen();
@@ -121,7 +123,8 @@ public final class RowScans {
                 .use(
                         replica.activity(),
                         replica.host().resources().bulk().work(),
-                        () -> LiveSteps.call(() -> writer.snapshot(version.layers(), later, screen)));
+                        () -> LiveSteps.call(
+                                () -> writer.snapshot(version.layers(), replica.share(doublings), later, screen)));
     }
 
     private static RowPage.Builder standing(HostedReplica replica) {
@@ -182,16 +185,17 @@ public final class RowScans {
                         begun = standing(replica).build();
                         List<LaterRecord> later =
                                 begun.getBeforeLoss() || begun.getMayLackLost() ? call.getLaterList() : List.of();
-                        return snapshot(replica, call.getVersion(), later).thenApply(snapshot -> {
-                            if (!begun.getBeforeLoss() && !begun.getMayLackLost()) {
-                                begun = begun.toBuilder()
-                                        .setRowsEnd(snapshot.position())
-                                        .build();
-                            }
-                            filler = filler(call, snapshot);
-                            rows = snapshot;
-                            return snapshot;
-                        });
+                        return snapshot(replica, call.getVersion(), call.getDoublings(), later)
+                                .thenApply(snapshot -> {
+                                    if (!begun.getBeforeLoss() && !begun.getMayLackLost()) {
+                                        begun = begun.toBuilder()
+                                                .setRowsEnd(snapshot.position())
+                                                .build();
+                                    }
+                                    filler = filler(call, snapshot);
+                                    rows = snapshot;
+                                    return snapshot;
+                                });
                     });
         }
 

@@ -130,11 +130,15 @@ public record SourceRule(HostedReplica replica, Survey survey) {
     }
 
     private boolean canLead(Answer peer) {
-        return !peer.feed().getIncomplete() && replica.host().nowMs() - peer.freshAsOfMs() <= Timing.STALE_MS;
+        return !lacksWrites(peer) && replica.host().nowMs() - peer.freshAsOfMs() <= Timing.STALE_MS;
+    }
+
+    private boolean lacksWrites(Answer peer) {
+        return peer.feed().getIncomplete() || peer.feed().getDoublings() > replica.doublings();
     }
 
     private boolean worthCopying(Answer peer) {
-        if (peer.position() <= replica.position() || peer.feed().getIncomplete()) {
+        if (peer.position() <= replica.position() || lacksWrites(peer)) {
             return false;
         }
         if (!(replica.state() instanceof Leading) || logAway()) {

@@ -13,6 +13,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogNote;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Formats;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.LogNotes;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
@@ -36,8 +37,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -329,6 +332,23 @@ public final class ServerDisk implements AutoCloseable {
         } catch (IOException e) {
             throw failure("use", replicaDir(id), e);
         }
+    }
+
+    /** Notes in a stream store that it may lack the keys which so many doublings have moved away. Returns the highest such note. */
+    public int raiseDoublings(ReplicaId id, int doublings) {
+        IntFunction<Path> note = count -> streamDir(id).resolve("doublings-" + count);
+        int noted = IntStream.rangeClosed(1, Limits.DOUBLINGS)
+                .filter(count -> Files.exists(note.apply(count)))
+                .max()
+                .orElse(0);
+        try {
+            if (doublings > noted) {
+                replace(note.apply(doublings), new byte[0]);
+            }
+        } catch (IOException e) {
+            throw failure("write", note.apply(doublings), e);
+        }
+        return Math.max(noted, doublings);
     }
 
     /** Notes in a stream store that it matches the log as that is after so many accepted losses. */

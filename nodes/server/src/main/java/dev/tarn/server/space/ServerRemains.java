@@ -66,7 +66,7 @@ public record ServerRemains(Host host, Activity activity, Replicas replicas, Pur
                 || !stream.deltas.isSettled()) {
             return completedFuture("it has yet to delete a version's files");
         }
-        long trim = goal.trim().get(stored.id().partition());
+        long trim = goal.trim().get(replica.streamPartition());
         return replica.jobs()
                 .use(
                         replica.activity(),

@@ -19,6 +19,7 @@ import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.OffsetUpdates;
 import dev.tarn.proto.Part;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
@@ -137,9 +138,10 @@ class RestoredRowsTest {
         BareReplica copy = replica();
         copy.nowMs = running.nowMs;
         RecordScreen screen = new RecordScreen(dataset(), 0);
-        Layers restored = copy.serve(restore(keptKeys(halted.writer.snapshot(held, records, screen)), copy));
+        Layers restored =
+                copy.serve(restore(keptKeys(halted.writer.snapshot(held, KeyShare.ALL, records, screen)), copy));
 
-        assertThat(rows(halted.writer.snapshot(held, records, screen)))
+        assertThat(rows(halted.writer.snapshot(held, KeyShare.ALL, records, screen)))
                 .isEqualTo(rows(running.writer.snapshot(expected)))
                 .isNotEqualTo(rows(halted.writer.snapshot(held)));
         assertThat(backUp(halted, held)).isEqualTo(before);

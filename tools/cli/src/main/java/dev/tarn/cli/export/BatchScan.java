@@ -12,6 +12,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
@@ -47,7 +48,7 @@ public final class BatchScan {
     /** For a checkpoint, those of the push beneath it. Returns how many deletes it passed over. */
     public long run(Push push) {
         Optional<Push> pushed = States.pushBeneath(dataset, push.getId()).map(rows -> Rewrites.storage(dataset, rows));
-        pushed.ifPresent(rows -> IntStream.range(0, dataset.getSpec().getPartitions())
+        pushed.ifPresent(rows -> IntStream.range(0, Partitions.of(dataset, rows))
                 .parallel()
                 .forEach(partition -> scan(rows, partition)));
         return deletes.sum();

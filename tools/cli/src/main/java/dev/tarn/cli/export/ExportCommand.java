@@ -21,6 +21,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
@@ -131,7 +132,7 @@ public final class ExportCommand extends Subcommand {
         Version version = Patches.floor(dataset, States.currentVersion(dataset), true);
         Exported.Builder age = age(client.admin().state(), dataset, version);
         age.getWritesBuilder().setDatasetId(dataset.getId()).setBeforeMs(0);
-        age.addAllEnds(Collections.nCopies(dataset.getSpec().getPartitions(), ServerScan.UNKNOWN_END))
+        age.addAllEnds(Collections.nCopies(Partitions.count(dataset), ServerScan.UNKNOWN_END))
                 .setLossesAccepted(dataset.getLossesAccepted())
                 .setHasErasures(dataset.hasLedger())
                 .setTakesEventTimes(States.mayTakeEventTimes(client.admin().state(), dataset));
@@ -192,7 +193,7 @@ public final class ExportCommand extends Subcommand {
     }
 
     private Exported.Part fitting(Exported.Part wanted, Dataset dataset) {
-        int partitions = dataset.getSpec().getPartitions();
+        int partitions = Partitions.count(dataset);
         if (wanted.getCount() > partitions) {
             throw new TarnException(
                     ErrorCode.INVALID,

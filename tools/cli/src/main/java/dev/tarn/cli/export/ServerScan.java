@@ -13,6 +13,7 @@ import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.RowPage;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.records.DatasetCodec;
@@ -82,7 +83,7 @@ public final class ServerScan {
     }
 
     public void run() {
-        List<Integer> partitions = IntStream.range(0, dataset.getSpec().getPartitions())
+        List<Integer> partitions = IntStream.range(0, Partitions.count(dataset))
                 .filter(out::has)
                 .boxed()
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -107,7 +108,7 @@ public final class ServerScan {
 
     /** Per partition: the rows have exactly the streamed writes below this. */
     List<Long> rowsEnds() {
-        return IntStream.range(0, dataset.getSpec().getPartitions())
+        return IntStream.range(0, Partitions.count(dataset))
                 .mapToObj(partition -> rowsEnds.getOrDefault(partition, UNKNOWN_END))
                 .toList();
     }
@@ -161,7 +162,11 @@ public final class ServerScan {
         if (ends != null) {
             try {
                 return LaterWrites.read(
-                        client.log(), dataset, partition, held, ends.offsets().get(partition));
+                        client.log(),
+                        dataset,
+                        Partitions.inStream(dataset, partition),
+                        held,
+                        Partitions.at(ends.offsets(), partition));
             } catch (TarnException e) {
                 LOG.warn("Can't take partition {} of the log: {}", partition, e.getMessage());
             }
@@ -178,7 +183,7 @@ public final class ServerScan {
                     scan.forBackup();
                 }
                 long provenNanos = awaitProof(scan);
-                scan.run(client.region(), ends == null ? 0 : ends.offsets().get(partition), spool);
+                scan.run(client.region(), ends == null ? 0 : Partitions.at(ends.offsets(), partition), spool);
                 return provenNanos;
             } catch (TarnException e) {
                 if (round == ROUNDS

@@ -16,6 +16,7 @@ import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.write.StreamScan;
@@ -56,7 +57,8 @@ public final class Explanation {
     public static ObjectNode of(TarnClient client, String name, String keyText, int listed, Consumer<String> progress) {
         Dataset dataset = States.asServedIn(await(client.admin().describe(name)), client.region());
         byte[] key = DatasetCodec.of(dataset).keys().fromText(keyText);
-        int partition = KeyPlacement.of(dataset.getSpec()).partition(key);
+        int partition = KeyPlacement.of(dataset.getSpec(), dataset.getSpec().getDoublings())
+                .partition(key);
         RowPage page = client.admin().scan(dataset, partition).origin(client.region(), key);
         if (page.getOrigin().getErased()) {
             return JsonNodeFactory.instance
@@ -69,7 +71,8 @@ public final class Explanation {
         DatasetCodec codec = DatasetCodec.of(await(client.admin().describe(name)));
         Explanation explanation =
                 new Explanation(dataset, codec, page.getOrigin().getPatchId());
-        KeyHistory history = explanation.replay(client, partition, ByteString.copyFrom(key), page, listed, progress);
+        KeyHistory history = explanation.replay(
+                client, Partitions.inStream(dataset, partition), ByteString.copyFrom(key), page, listed, progress);
         return explanation.describe(key, partition, page, history);
     }
 

@@ -1,0 +1,95 @@
+package dev.tarn.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.client.Cut;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.Session;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.control.Rewrites;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.AsOf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class GrowthTest {
+    private static final List<Long> KEYS =
+            LongStream.range(0, Rows.KEYS).boxed().toList();
+
+    private static DatasetSpec.Builder spec(long overlapMs) {
+        return DatasetSpec.newBuilder().setRetireMs(overlapMs);
+    }
+
+    @Test
+    void sessionsCutsAndRollbacksOutlastIt() {
+        Quiet.play(spec(0), quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            quiet.push(AsOf.NOW, 2);
+            Cut cut = quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET));
+            Session session = new Session();
+            quiet.tryPut(3, 30, session).requireSaved();
+            assertThatThrownBy(() -> grow(quiet, 3)).hasStackTraceContaining("can only double");
+            grow(quiet, 4);
+
+            quiet.await(quiet.admin().rollBack(Rows.DATASET));
+            assertThat(read(quiet, session)).containsExactly(1L, 1L, 1L, 30L, 1L, 1L, 1L, 1L);
+            quiet.push(AsOf.cut(cut), 5);
+            assertThat(read(quiet, session)).containsExactly(5L, 5L, 5L, 30L, 5L, 5L, 5L, 5L);
+        });
+    }
+
+    @Test
+    void eachRowEndsUpInOnePartitionAlsoInAnEmbeddedReader() {
+        Quiet.play(spec(5_000), quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            SimApplication application = new SimApplication(quiet.world, "app", "east", List.of(0));
+            application.start();
+            quiet.world.scheduler.await(5_000, application::behind);
+            grow(quiet, 4);
+            for (int step = 0; step < 40; step++) {
+                quiet.put(step % Rows.KEYS, 10 + step);
+                List<Long> scanned = new ArrayList<>();
+                application.reader().scan(row -> scanned.add(row.key().asLong()), quiet::await);
+                assertThat(scanned).containsExactlyInAnyOrderElementsOf(KEYS);
+                quiet.runFor(500);
+            }
+            quiet.world.scheduler.await(5_000, application::behind);
+            assertThat(application.status().forwardedReads()).isZero();
+            assertThat(quiet.dataset().getSpec().getDoublings()).isEqualTo(2);
+            assertThat(Rewrites.unsplit(quiet.dataset())).isEmpty();
+            assertThat(States.storedPushes(quiet.dataset()))
+                    .map(push -> States.keys(push.getManifest()))
+                    .containsExactly((long) Rows.KEYS);
+        });
+    }
+
+    @Test
+    void aServerThatHasNotHeardOfItTakesNoFeedThatLacksItsKeys() {
+        Quiet.play(spec(1_000), quiet -> {
+            quiet.put(0, 1);
+            SimServer deaf = quiet.world.line("east", 0).getLast();
+            quiet.runFor(2_000);
+            quiet.world.network.deafToControlState.add(deaf.machine().name());
+            grow(quiet, 4);
+            quiet.runFor(5_000);
+            assertThat(quiet.dataset().hasGrowth()).isFalse();
+            KEYS.forEach(key -> quiet.put(key, 7));
+            quiet.runFor(5_000);
+            assertThat(KEYS).map(key -> quiet.ask(deaf, key).stamp()).containsOnly(7L);
+        });
+    }
+
+    private static void grow(Quiet quiet, int partitions) {
+        quiet.await(quiet.admin().grow(Rows.DATASET, partitions, Duration.ofMinutes(1)));
+    }
+
+    private static List<Long> read(Quiet quiet, Session session) {
+        return KEYS.stream()
+                .map(key -> quiet.read(key, ReadOptions.in(Session.fromToken(session.token()))))
+                .toList();
+    }
+}
