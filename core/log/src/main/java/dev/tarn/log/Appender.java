@@ -62,7 +62,7 @@ final class Appender implements AutoCloseable {
     private final @Nullable WriterClock clock;
     private final Thread thread;
     /** Ends the thread's wait, and is never sent. */
-    private final Append wakeUp = new Append("", 0, 0, SENT);
+    private final Append wakeUp = new Append("", 0, 0, SENT, null, 0);
 
     private final boolean halts;
     private final AtomicBoolean aborted = new AtomicBoolean();
@@ -77,6 +77,7 @@ final class Appender implements AutoCloseable {
     private final StallWatch stalls;
     private final Deadlines deadlines;
     private RetryCount retries = RetryCount.UNKNOWN;
+    private RetryCount.Mark retriesNow = RetryCount.NO_MARK;
     /** When the producer last took a record, or there was none to offer. */
     private long flowingNanos = System.nanoTime();
 
@@ -104,23 +105,31 @@ final class Appender implements AutoCloseable {
     }
 
     CompletableFuture<RecordMetadata> append(String topic, long identity, int partition, byte[] value) {
-        Append append = new Append(topic, identity, partition, value);
+        return add(new Append(topic, identity, partition, value, null, 0));
+    }
+
+    void append(String topic, long identity, int partition, byte[] value, Log.Ends ends, int index) {
+        var unused = add(new Append(topic, identity, partition, value, ends, index));
+    }
+
+    private Append add(Append append) {
         // A push has a window of its own, and a refusal would fail its task.
         if (waitingBytes.addAndGet(append.bytes()) > MAX_WAITING_BYTES && lane != Lane.BULK) {
             refuse(append, new TarnException(ErrorCode.OVERLOADED, "Too many writes are waiting for the log"));
-            return append.result;
+            return append;
         }
         arrivals.add(append);
         if (closed && arrivals.remove(append)) {
             refuse(append, closedError());
         }
-        return append.result;
+        return append;
     }
 
     private void run() {
         try {
             while (!closed) {
                 lineUpArrivals();
+                retriesNow = retries.mark();
                 lines.values().forEach(this::send);
                 lines.values().removeIf(Queue::isEmpty);
                 deadlines.check();
@@ -184,7 +193,7 @@ final class Appender implements AutoCloseable {
 
     private void send(Queue<Append> line) {
         for (Append append = line.peek(); append != null; append = line.peek()) {
-            boolean cancelled = append.result.isCancelled();
+            boolean cancelled = append.isCancelled();
             if (pacer != null && !pacer.hasRoom() && !append.expired() && !cancelled) {
                 return;
             }
@@ -194,9 +203,9 @@ final class Appender implements AutoCloseable {
                 flowingNanos = System.nanoTime();
                 waitingBytes.addAndGet(-append.bytes());
                 append.value = SENT;
-                stalls.sent(append.topic, append.result);
+                stalls.sent(append.topic, append);
                 pace(append);
-                deadlines.watch(append.result);
+                deadlines.watch(append);
             } else if (refusal instanceof TarnException known) {
                 refuse(append, known);
             } else if (refusal instanceof AuthenticationException) {
@@ -221,7 +230,7 @@ final class Appender implements AutoCloseable {
             long sentNanos = System.nanoTime();
             long bytes = append.bytes();
             pacing.sent(bytes);
-            append.result.whenComplete((saved, failure) -> {
+            append.whenComplete((saved, failure) -> {
                 if (failure == null) {
                     pacing.saved(bytes, System.nanoTime() - sentNanos);
                 } else {
@@ -240,6 +249,7 @@ final class Appender implements AutoCloseable {
             if (producer == null) {
                 producer = producers.apply(identities);
                 retries = RetryCount.of(producer);
+                retriesNow = retries.mark();
             }
             Exception obstacle = identities.obstacle(producer, append.topic, append.identity);
             if (obstacle != null) {
@@ -247,7 +257,7 @@ final class Appender implements AutoCloseable {
             }
             append.producer = producer;
             append.refusal = null;
-            append.retriesBefore = retries.mark();
+            append.retriesBefore = retriesNow;
             producer.send(append.withDeadline(), append);
             return append.refusal;
         } catch (KafkaException | IllegalStateException broken) {
@@ -273,7 +283,7 @@ final class Appender implements AutoCloseable {
         halted = halts;
         waitingBytes.addAndGet(-append.bytes());
         if (!append.givenUp) {
-            append.result.completeExceptionally(reason);
+            append.completeExceptionally(reason);
         }
     }
 
@@ -299,12 +309,14 @@ final class Appender implements AutoCloseable {
         Threads.awaitEnd(thread);
     }
 
-    private final class Append implements Callback {
+    /** It is its own result, since the collector copies every object that lives until a save. */
+    private final class Append extends CompletableFuture<RecordMetadata> implements Callback {
         final String topic;
         final int partition;
         final int valueBytes;
         final long identity;
-        final CompletableFuture<RecordMetadata> result = new CompletableFuture<>();
+        final Log.@Nullable Ends ends;
+        final int index;
         final long arrivalNanos = System.nanoTime();
 
         RetryCount.Mark retriesBefore = RetryCount.NO_MARK;
@@ -318,16 +330,38 @@ final class Appender implements AutoCloseable {
         volatile @Nullable Producer<byte[], byte[]> producer;
 
         /** When the producer took it, if it has a deadline. */
-        volatile OptionalLong sentNanos = OptionalLong.empty();
+        volatile long sentNanos;
+
+        volatile boolean hasDeadline;
 
         volatile boolean givenUp;
 
-        Append(String topic, long identity, int partition, byte[] value) {
+        Append(String topic, long identity, int partition, byte[] value, Log.@Nullable Ends ends, int index) {
+            this.ends = ends;
+            this.index = index;
             this.topic = topic;
             this.partition = partition;
             this.value = value;
             valueBytes = value.length;
             this.identity = identity;
+        }
+
+        @Override
+        public boolean complete(RecordMetadata saved) {
+            boolean first = super.complete(saved);
+            if (first && ends != null) {
+                ends.ended(index, saved.offset(), null);
+            }
+            return first;
+        }
+
+        @Override
+        public boolean completeExceptionally(Throwable failure) {
+            boolean first = super.completeExceptionally(failure);
+            if (first && ends != null) {
+                ends.ended(index, -1, failure);
+            }
+            return first;
         }
 
         long bytes() {
@@ -339,7 +373,8 @@ final class Appender implements AutoCloseable {
             if (logMs.isEmpty()) {
                 return new ProducerRecord<>(topic, partition, null, value);
             }
-            sentNanos = OptionalLong.of(System.nanoTime());
+            sentNanos = System.nanoTime();
+            hasDeadline = true;
             return new ProducerRecord<>(topic, partition, AppendDeadlines.timestamp(logMs.getAsLong()), null, value);
         }
 
@@ -347,10 +382,10 @@ final class Appender implements AutoCloseable {
         void giveUp(Exception cause) {
             givenUp = true;
             // The producer's own timeout comes after the deadline of the batch's first record.
-            long leftMs = closed || sentNanos.isEmpty() || cause instanceof TimeoutException
+            long leftMs = closed || !hasDeadline || cause instanceof TimeoutException
                     ? 0
                     : lane.deliveryTimeoutMs - sinceSentMs();
-            Runnable fail = () -> result.completeExceptionally(unknown(cause));
+            Runnable fail = () -> completeExceptionally(unknown(cause));
             if (leftMs > 0) {
                 CompletableFuture.delayedExecutor(leftMs, TimeUnit.MILLISECONDS, Runnable::run)
                         .execute(fail);
@@ -360,11 +395,11 @@ final class Appender implements AutoCloseable {
         }
 
         private long sinceSentMs() {
-            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos.getAsLong());
+            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos);
         }
 
         private void readClock(RecordMetadata saved, @Nullable Exception failure) {
-            if (clock != null && sentNanos.isPresent()) {
+            if (clock != null && hasDeadline) {
                 OptionalLong logMs = failure != null
                         ? AppendDeadlines.timeIn(failure)
                         : saved.hasOffset() ? OptionalLong.of(saved.timestamp()) : OptionalLong.empty();
@@ -399,18 +434,18 @@ final class Appender implements AutoCloseable {
             }
             if (failure instanceof AuthorizationException && retriesBefore.noneSince()) {
                 // Had it been retried, an attempt from before the right was withdrawn might have been saved.
-                result.completeExceptionally(notSent(ErrorCode.FORBIDDEN, failure));
+                completeExceptionally(notSent(ErrorCode.FORBIDDEN, failure));
             } else if (failure instanceof PolicyViolationException && retriesBefore.noneSince()) {
                 boolean tooFast = String.valueOf(failure.getMessage()).startsWith(KafkaLayout.OVER_QUOTA);
-                result.completeExceptionally(notSent(tooFast ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE, failure));
+                completeExceptionally(notSent(tooFast ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE, failure));
             } else if (failure != null) {
                 giveUp(failure);
             } else if (identities.replaced(Objects.requireNonNull(producer), topic, identity)) {
-                result.completeExceptionally(unknown(new KafkaException(TopicIdentities.REPLACED)));
+                completeExceptionally(unknown(new KafkaException(TopicIdentities.REPLACED)));
             } else if (saved.hasOffset()) {
-                result.complete(saved);
+                complete(saved);
             } else {
-                result.completeExceptionally(unknown(new KafkaException("the broker named no offset")));
+                completeExceptionally(unknown(new KafkaException("the broker named no offset")));
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import dev.tarn.protocol.TarnException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,10 +17,12 @@ final class Deadlines {
     /** Lets the producer's own verdict, which names the cause, come first. */
     private static final long GRACE_MS = 2_000;
 
-    private record Open(CompletableFuture<?> result, long sentNanos) {}
+    /** Those that were sent between two checks, by the time of the later. */
+    private record Open(List<CompletableFuture<?>> results, long sentNanos) {}
 
     private final long limitMs;
     private final List<Open> open = new ArrayList<>();
+    private List<CompletableFuture<?>> latest = new ArrayList<>();
     private long checkedNanos = System.nanoTime();
     private boolean cancelled;
 
@@ -28,11 +31,11 @@ final class Deadlines {
     }
 
     void watch(CompletableFuture<?> result) {
-        open.add(new Open(result, System.nanoTime()));
+        latest.add(result);
     }
 
     boolean isIdle() {
-        return open.isEmpty();
+        return open.isEmpty() && latest.isEmpty();
     }
 
     void check() {
@@ -41,22 +44,25 @@ final class Deadlines {
             return;
         }
         checkedNanos = nowNanos;
-        for (Open append : open) {
-            if (TimeUnit.NANOSECONDS.toMillis(nowNanos - append.sentNanos) > limitMs) {
-                append.result.completeExceptionally(
-                        Appender.unknown(new TimeoutException("no answer in " + limitMs / 1000 + " s")));
+        open.add(new Open(latest, nowNanos));
+        latest = new ArrayList<>();
+        for (Open appends : open) {
+            if (TimeUnit.NANOSECONDS.toMillis(nowNanos - appends.sentNanos) > limitMs) {
+                TarnException late = Appender.unknown(new TimeoutException("no answer in " + limitMs / 1000 + " s"));
+                appends.results.forEach(result -> result.completeExceptionally(late));
             }
+            appends.results.removeIf(result -> {
+                boolean done = result.isDone();
+                cancelled |= result.isCancelled();
+                return done;
+            });
         }
-        open.removeIf(append -> {
-            boolean done = append.result.isDone();
-            cancelled |= append.result.isCancelled();
-            return done;
-        });
+        open.removeIf(appends -> appends.results.isEmpty());
     }
 
     /** True once after appends were cancelled, as soon as no other is open. */
     boolean onlyCancelledLeft() {
-        boolean left = cancelled && open.isEmpty();
+        boolean left = cancelled && isIdle();
         cancelled &= !left;
         return left;
     }

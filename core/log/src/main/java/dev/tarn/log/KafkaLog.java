@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 
@@ -99,10 +100,7 @@ public final class KafkaLog implements Log {
     private <T> CompletableFuture<T> append(
             Topic topic, int partition, byte[] value, Function<RecordMetadata, T> outcome) {
         try {
-            Limits.check("A log record's size in bytes", value.length, Limits.LOG_RECORD_BYTES);
-            if (partition < 0) {
-                throw new TarnException(ErrorCode.INVALID, "There is no partition " + partition);
-            }
+            check(partition, value);
             Lane lane = Lane.of(topic);
             CompletableFuture<RecordMetadata> appended =
                     appender(lane, partition).append(names.getUnchecked(topic), topic.identity(), partition, value);
@@ -114,6 +112,30 @@ public final class KafkaLog implements Log {
             return result;
         } catch (TarnException refused) {
             return CompletableFuture.failedFuture(refused);
+        }
+    }
+
+    @Override
+    public void appendAll(Topic topic, int[] partitions, IntFunction<byte[]> values, Ends ends) {
+        String name = names.getUnchecked(topic);
+        for (int i = 0; i < partitions.length; i++) {
+            byte[] value = values.apply(i);
+            Appender appender;
+            try {
+                check(partitions[i], value);
+                appender = appender(Lane.of(topic), partitions[i]);
+            } catch (TarnException refused) {
+                ends.ended(i, -1, refused);
+                continue;
+            }
+            appender.append(name, topic.identity(), partitions[i], value, ends, i);
+        }
+    }
+
+    private static void check(int partition, byte[] value) {
+        Limits.check("A log record's size in bytes", value.length, Limits.LOG_RECORD_BYTES);
+        if (partition < 0) {
+            throw new TarnException(ErrorCode.INVALID, "There is no partition " + partition);
         }
     }
 

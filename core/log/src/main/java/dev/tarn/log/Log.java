@@ -3,6 +3,8 @@ package dev.tarn.log;
 import dev.tarn.proto.Members;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Appends to and reads the replicated log. No method blocks; any thread may call, and futures complete on any. */
 public interface Log extends AutoCloseable {
@@ -17,6 +19,23 @@ public interface Log extends AutoCloseable {
      * <p>Cancelling an append to a batch topic frees what it holds. The record may be saved all the same.
      */
     CompletableFuture<Long> append(Topic topic, int partition, byte[] value);
+
+    /** As {@link #append} for a record in each of these partitions, but with no future for each. */
+    default void appendAll(Topic topic, int[] partitions, IntFunction<byte[]> values, Ends ends) {
+        for (int i = 0; i < partitions.length; i++) {
+            ends.await(i, append(topic, partitions[i], values.apply(i)));
+        }
+    }
+
+    /** Hears once of each append of a batch. */
+    interface Ends {
+        /** The offset counts only if there is no failure. */
+        void ended(int index, long offset, @Nullable Throwable failure);
+
+        default void await(int index, CompletableFuture<Long> append) {
+            append.whenComplete((offset, failure) -> ended(index, failure == null ? offset : -1, failure));
+        }
+    }
 
     /** As {@link #append}, for a caller that needs the record's append time too. */
     default CompletableFuture<Saved> appendTimed(Topic topic, int partition, byte[] value) {

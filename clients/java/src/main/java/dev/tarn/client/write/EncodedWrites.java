@@ -9,6 +9,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -37,6 +38,8 @@ final class EncodedWrites {
     final int[] partitions;
 
     private final byte[][] records;
+    private final long[] keyHashes;
+    /** Empty for joined writes. */
     private final ByteString[] keys;
 
     /** Null unless some write has one. */
@@ -48,13 +51,13 @@ final class EncodedWrites {
     private final boolean hasIds;
     private int format = 1;
     private @Nullable Long earliestEventMs;
-    private final DatasetCodec codec;
 
     EncodedWrites(Dataset dataset, List<Write> writes, UnaryOperator<StreamRecord> packer) {
         Limits.check("The number of writes in a request", writes.size(), Limits.KEYS_PER_REQUEST);
         this.dataset = dataset;
+        keyHashes = new long[writes.size()];
         keys = new ByteString[writes.size()];
-        codec = DatasetCodec.of(dataset);
+        DatasetCodec codec = DatasetCodec.of(dataset);
         records = new byte[writes.size()][];
         partitions = new int[writes.size()];
         plainBytes = new int[writes.size()];
@@ -67,8 +70,9 @@ final class EncodedWrites {
             note(index, write.record());
             byte[] key = write.record().getKey().toByteArray();
             Limits.checkKey(key);
+            keyHashes[index] = KeyHash.of(key);
             partitions[index] = placement.partition(key);
-            StreamRecord record = checked(write.record());
+            StreamRecord record = checked(write.record(), codec);
             plainBytes[index] = record.getSerializedSize();
             records[index++] = packer.apply(record).toByteArray();
             bytes += key.length + StreamRecords.valueBytes(write.record());
@@ -77,22 +81,58 @@ final class EncodedWrites {
         hasIds = anyId;
     }
 
+    /** Joins writes that {@link #canBeJoined}, and were encoded for one state of their dataset. */
+    EncodedWrites(List<EncodedWrites> singles) {
+        dataset = singles.get(0).dataset;
+        keyHashes = new long[singles.size()];
+        keys = new ByteString[0];
+        records = new byte[singles.size()][];
+        partitions = new int[singles.size()];
+        plainBytes = new int[singles.size()];
+        boolean anyId = false;
+        for (int index = 0; index < records.length; index++) {
+            EncodedWrites single = singles.get(index);
+            keyHashes[index] = single.keyHashes[0];
+            records[index] = single.takeRecord(0);
+            partitions[index] = single.partitions[0];
+            plainBytes[index] = single.plainBytes[0];
+            anyId |= single.hasIds;
+            format = Math.max(format, single.format);
+        }
+        hasIds = anyId;
+    }
+
+    /** An event time can have its whole batch refused. */
+    boolean canBeJoined() {
+        return size() == 1 && !hasWindows() && earliestEventMs == null;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost more than another batch.
+    boolean hasStateOf(EncodedWrites other) {
+        return dataset == other.dataset;
+    }
+
+    boolean hasWindows() {
+        return windows != null;
+    }
+
     private void note(int index, StreamRecord record) {
         keys[index] = record.getKey();
+
         format = Math.max(format, record.getFormat());
         if (record.hasEventMs() && (earliestEventMs == null || record.getEventMs() < earliestEventMs)) {
             earliestEventMs = record.getEventMs();
         }
         if (record.hasWindow()) {
             if (windows == null) {
-                windows = new @Nullable AppendWindow[keys.length];
+                windows = new @Nullable AppendWindow[size()];
             }
             windows[index] = record.getWindow();
         }
     }
 
     int size() {
-        return keys.length;
+        return records.length;
     }
 
     /** Once for each write. */
@@ -136,9 +176,9 @@ final class EncodedWrites {
     }
 
     /** Bytes that would be corrupt in a store are merely invalid as input. */
-    private StreamRecord checked(StreamRecord record) {
+    private StreamRecord checked(StreamRecord record, DatasetCodec codec) {
         try {
-            StreamRecord sound = validated(record);
+            StreamRecord sound = validated(record, codec);
             return States.limitsExpiry(dataset)
                     ? sound.toBuilder()
                             .setExpiry(ExpiryLimit.getDefaultInstance())
@@ -149,24 +189,29 @@ final class EncodedWrites {
         }
     }
 
-    private StreamRecord validated(StreamRecord record) {
+    private StreamRecord validated(StreamRecord record, DatasetCodec codec) {
         Limits.check("A value's size in bytes", StreamRecords.valueBytes(record), Limits.VALUE_BYTES);
         if (codec.isBytes() && !record.hasPut() && !record.hasDelete()) {
             throw invalid("holds opaque bytes, which have no fields to set");
         }
         StreamRecords.validate(record, codec, Origin.NEW);
-        checkOrder(record);
+        checkOrder(record, codec);
         StreamRecord sent = StreamRecords.withNewestTies(record, codec);
         OptionalInt schemaId = StreamRecords.schemaId(sent, codec);
-        return schemaId.isPresent() ? withFingerprint(sent, schemaId.getAsInt()) : sent;
+        return schemaId.isPresent() ? withFingerprint(sent, schemaId.getAsInt(), codec) : sent;
     }
 
     ByteString key(int index) {
         return keys[index];
     }
 
+    /** Two keys that share one are kept in order as if they were the same. */
+    long keyHash(int index) {
+        return keyHashes[index];
+    }
+
     /** Replicas apply a write that has no order, which would let an old event overwrite a new one. */
-    private void checkOrder(StreamRecord record) {
+    private void checkOrder(StreamRecord record, DatasetCodec codec) {
         String column = dataset.getSpec().getOrderBy();
         if (column.isEmpty()) {
             if (record.hasOrder() || record.hasDeletesUpTo()) {
@@ -187,7 +232,7 @@ final class EncodedWrites {
                 ErrorCode.INVALID, "Dataset " + dataset.getSpec().getName() + " " + what);
     }
 
-    private StreamRecord withFingerprint(StreamRecord record, int schemaId) {
+    private StreamRecord withFingerprint(StreamRecord record, int schemaId, DatasetCodec codec) {
         long fingerprint = codec.schemas().fingerprint(schemaId);
         return record.toBuilder().setSchemaFingerprint(fingerprint).build();
     }

@@ -2,9 +2,10 @@ package dev.tarn.client.write;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("UndefinedEquals") // Futures are meant to be compared by identity.
 final class KeyTurns {
+    private static final Turn[] NO_TURNS = {};
+
     /** Writes of a key that follow each other on one connection. */
     private static final class Turn {
         final Way via;
@@ -48,30 +51,52 @@ final class KeyTurns {
         /** The caller completes it once the batch is on that connection, or never will be. A sequence may hold it back. */
         final CompletableFuture<Void> released = new CompletableFuture<>();
 
-        private final Turn[] turns;
+        /** Empty for as long as only plain writes are under way. */
+        private @Nullable Turn[] turns = NO_TURNS;
+
+        /** Those that have ended in that time. */
+        private final BitSet left = new BitSet(0);
+
+        private int leftCount;
         /** Null if the batch can go at once. */
         @Nullable
         Wait waits;
 
-        private Ticket(Way own, Way via, int writes) {
+        private Ticket(Way own, Way via) {
             this.own = own;
             this.via = via;
-            turns = new Turn[writes];
         }
     }
 
     /** {@code due} may complete under the caller's lock. It must complete {@code sent} once it has sent or refused the batch. */
     record Wait(CompletableFuture<Void> due, CompletableFuture<Void> sent) {}
 
-    private final Map<ByteString, Turn> lastTurns = new HashMap<>();
+    private final Map<Long, Turn> lastTurns = new HashMap<>();
     private final Map<Way, CompletableFuture<Void>> lastWaiters = new HashMap<>();
+
+    /** Plain writes need no turns among themselves, so they get theirs only once a sequence writes. */
+    private final Map<Ticket, EncodedWrites> withoutTurns = new LinkedHashMap<>();
 
     /** In the order of the calls. */
     Ticket enter(Way way, EncodedWrites writes) {
-        Ticket ticket = new Ticket(way, carrier(way, writes), writes.size());
+        if (way.order == null && lastTurns.isEmpty()) {
+            Ticket ticket = new Ticket(way, way);
+            withoutTurns.put(ticket, writes);
+            return ticket;
+        }
+        withoutTurns.forEach(this::giveTurns);
+        withoutTurns.clear();
+        Ticket ticket = new Ticket(way, carrier(way, writes));
+        giveTurns(ticket, writes);
+        return ticket;
+    }
+
+    private void giveTurns(Ticket ticket, EncodedWrites writes) {
+        Way way = ticket.own;
+        ticket.turns = new @Nullable Turn[writes.size()];
         Set<CompletableFuture<Void>> gates = new HashSet<>();
-        for (int i = 0; i < ticket.turns.length; i++) {
-            Turn turn = lastTurns.compute(writes.key(i), (key, last) -> next(last, ticket));
+        for (int i = ticket.left.nextClearBit(0); i < ticket.turns.length; i = ticket.left.nextClearBit(i + 1)) {
+            Turn turn = lastTurns.compute(writes.keyHash(i), (key, last) -> next(last, ticket));
             turn.unended++;
             ticket.turns[i] = turn;
             if (turn.gate != null && !turn.gate.isDone()) {
@@ -91,19 +116,18 @@ final class KeyTurns {
             CompletableFuture<Void> sent = new CompletableFuture<>();
             ticket.waits = new Wait(CompletableFuture.allOf(gates.toArray(CompletableFuture<?>[]::new)), sent);
             for (Turn turn : ticket.turns) {
-                turn.gate = sent;
+                requireNonNull(turn).gate = sent;
             }
             if (way.order != null) {
                 lastWaiters.put(way, sent);
             }
         }
-        return ticket;
     }
 
     private Way carrier(Way own, EncodedWrites writes) {
         Way best = own.host != null && own.host.isBetterHostThan(own) ? own.host : own;
         for (int i = 0; i < writes.size(); i++) {
-            Turn last = lastTurns.get(writes.key(i));
+            Turn last = lastTurns.get(writes.keyHash(i));
             if (last != null && last.via.isBetterHostThan(best)) {
                 best = last.via;
             }
@@ -118,8 +142,15 @@ final class KeyTurns {
 
     /** Once for each write, be it saved, failed or never sent. */
     void leave(Ticket ticket, EncodedWrites writes, int index) {
-        Turn turn = ticket.turns[index];
-        if (--turn.unended == 0 && !lastTurns.remove(writes.key(index), turn)) {
+        if (ticket.turns.length == 0) {
+            ticket.left.set(index);
+            if (++ticket.leftCount == writes.size()) {
+                withoutTurns.remove(ticket);
+            }
+            return;
+        }
+        Turn turn = requireNonNull(ticket.turns[index]);
+        if (--turn.unended == 0 && !lastTurns.remove(writes.keyHash(index), turn)) {
             requireNonNull(turn.ended).complete(null);
         }
         if (!ticket.via.equals(ticket.own)) {

@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -53,6 +54,7 @@ public final class Writer {
             Supplier<Optional<TarnException>> lastRefusal,
             Way way) {}
 
+    private static final Supplier<Optional<TarnException>> NO_REFUSAL = Optional::empty;
     private static final int PACKERS = 64;
 
     /** The quota may be raised meanwhile. */
@@ -67,6 +69,7 @@ public final class Writer {
     private final Handover handover;
     private final LossNews losses;
     private final WriteQueue queue;
+    private final Gatherer gatherer;
     private final WriteDebts debts = new WriteDebts();
     private final AtomicLong sequences = new AtomicLong();
     private final boolean compresses = Boolean.parseBoolean(System.getProperty(PutPacker.ENABLED, "true"));
@@ -88,11 +91,12 @@ public final class Writer {
                 lifetime,
                 control.follower.freshness()::asOfMs,
                 Runtime.getRuntime().maxMemory());
+        gatherer = new Gatherer(loop, (name, writes, each) -> queue.submit(name, new Gathered(name, writes, each)));
     }
 
     public CompletableFuture<WriteResult> write(
             String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
-        return submit(new Request(name, schemas, encoder, session, Optional::empty, plain));
+        return submit(new Request(name, schemas, encoder, session, NO_REFUSAL, plain));
     }
 
     public CompletableFuture<WriteResult> write(
@@ -120,7 +124,18 @@ public final class Writer {
         if (NoLog.is(log)) {
             return completedFuture(WriteResult.refused(NoLog.refusal()));
         }
-        return queue.submit(request.name(), new Call(request, tryEncode(request, known(request.name()))));
+        EncodedWrites writes = tryEncode(request, known(request.name()));
+        if (writes != null
+                && request.session() == null
+                && request.lastRefusal().equals(NO_REFUSAL)
+                && isOpenFor(writes, writes.dataset)) {
+            CompletableFuture<WriteResult> gathered = gatherer.offer(request.name(), writes);
+            if (gathered != null) {
+                return gathered;
+            }
+        }
+        gatherer.flush(request.name());
+        return queue.submit(request.name(), new Call(request, writes));
     }
 
     /** It also waits out the dataset's quota, so that a loader isn't refused. */
@@ -136,6 +151,7 @@ public final class Writer {
     }
 
     public void close() {
+        gatherer.close();
         queue.close();
     }
 
@@ -270,7 +286,12 @@ public final class Writer {
                 (done, version) -> session.observe(version, partition, position));
     }
 
-    private CompletableFuture<WriteResult> send(EncodedWrites writes, Request request, Way via, IntConsumer ended) {
+    private CompletableFuture<WriteResult> send(
+            EncodedWrites writes,
+            Request request,
+            Way via,
+            IntConsumer ended,
+            @Nullable ObjIntConsumer<WriteResult> each) {
         Session session = request.session();
         Topic topic = Topic.stream(writes.dataset);
         TarnException refusal = WriteRefusals.of(
@@ -283,29 +304,34 @@ public final class Writer {
         if (refusal == null && WriteDebts.quota(writes.dataset) > 0) {
             debts.add(writes.dataset, writes.bytes(), loop.nowMs());
         }
-        Outcomes outcomes = new Outcomes(writes.size());
-        for (int i = 0; i < writes.size(); i++) {
-            int index = i;
-            CompletableFuture<Long> appended = refusal == null
-                    ? append(request.way(), via, topic, writes, i)
-                    : CompletableFuture.failedFuture(refusal);
-            appended.whenComplete((offset, failure) -> {
-                try {
-                    ended.accept(index);
-                    int partition = writes.partitions[index];
-                    if (failure == null) {
-                        requirePastCuts(writes.dataset, partition, offset);
-                    }
-                    if (failure != null || session == null) {
-                        outcomes.end(index, failure);
-                    } else {
-                        join(session, writes.dataset, writes.key(index).toByteArray(), partition, offset + 1)
-                                .whenComplete((joined, unjoined) -> outcomes.end(index, unjoined));
-                    }
-                } catch (RuntimeException unsound) {
-                    outcomes.end(index, unsound);
+        Outcomes outcomes = new Outcomes(writes.size(), each);
+        Log.Ends ends = (index, offset, failure) -> {
+            try {
+                ended.accept(index);
+                int partition = writes.partitions[index];
+                if (failure == null) {
+                    requirePastCuts(writes.dataset, partition, offset);
                 }
-            });
+                if (failure != null || session == null) {
+                    outcomes.end(index, failure);
+                } else {
+                    join(session, writes.dataset, writes.key(index).toByteArray(), partition, offset + 1)
+                            .whenComplete((joined, unjoined) -> outcomes.end(index, unjoined));
+                }
+            } catch (RuntimeException unsound) {
+                outcomes.end(index, unsound);
+            }
+        };
+        if (refusal == null && request.way().order == null && via.order == null && !writes.hasWindows()) {
+            via.log.appendAll(topic, writes.partitions, writes::takeRecord, ends);
+        } else {
+            for (int i = 0; i < writes.size(); i++) {
+                ends.await(
+                        i,
+                        refusal == null
+                                ? append(request.way(), via, topic, writes, i)
+                                : CompletableFuture.failedFuture(refusal));
+            }
         }
         return outcomes.result;
     }
@@ -316,6 +342,45 @@ public final class Writer {
             throw new TarnException(
                     ErrorCode.OUTCOME_UNKNOWN,
                     "The log has lost records, and took the write below a version's cut, where it isn't read");
+        }
+    }
+
+    /** Single writes that were ready as they came. */
+    private final class Gathered implements WriteQueue.Batch {
+        private final Request request;
+        private final EncodedWrites encoded;
+        private final ObjIntConsumer<WriteResult> each;
+
+        Gathered(String name, EncodedWrites encoded, ObjIntConsumer<WriteResult> each) {
+            request = new Request(name, List.of(), dataset -> List.of(), null, NO_REFUSAL, plain);
+            this.encoded = encoded;
+            this.each = each;
+        }
+
+        @Override
+        public EncodedWrites encoded() {
+            return encoded;
+        }
+
+        @Override
+        public Way way() {
+            return plain;
+        }
+
+        @Override
+        public boolean isReady() {
+            return true;
+        }
+
+        @Override
+        public CompletableFuture<EncodedWrites> prepare() {
+            States.requireDataset(control.state(), request.name(), encoded.dataset.getId());
+            return completedFuture(encoded);
+        }
+
+        @Override
+        public CompletableFuture<WriteResult> send(EncodedWrites writes, Way via, IntConsumer ended) {
+            return Writer.this.send(writes, request, via, ended, each);
         }
     }
 
@@ -354,7 +419,7 @@ public final class Writer {
 
         @Override
         public CompletableFuture<WriteResult> send(EncodedWrites writes, Way via, IntConsumer ended) {
-            return Writer.this.send(writes, request, via, ended);
+            return Writer.this.send(writes, request, via, ended, null);
         }
     }
 }

@@ -30,6 +30,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,44 @@ class WriteOverloadTest {
     private final FarLog log = new FarLog();
     private final TarnClient client = cluster.connect(log);
     private final List<Call> calls = new ArrayList<>();
+    private int valueBytes = VALUE_BYTES;
+
+    @Test
+    void quickSingleWritesAreJoinedAndKeepTheirOrderAmongBatches() {
+        valueBytes = 100;
+        offer("d", 20_000, 2, HOT);
+        offer("d", 300, 2, HOT, COLD);
+        finishAfter(2);
+        assertThat(calls).allMatch(Call::saved);
+        assertOnlySavedCallsLandedAndInOrder();
+        assertThat(log.batches).isLessThan(calls.size() / 5);
+    }
+
+    @Test
+    void joinedWritesEachHaveTheirOwnOutcomeAndTime() {
+        valueBytes = 100;
+        log.refused = partitionOf(COLD);
+        offer("d", 10_000, 1, HOT);
+        offer("d", 10_000, 1, COLD);
+        finishAfter(1);
+        assertThat(calls).allMatch(call -> call.saved() == call.keys.contains(HOT));
+        assertThat(calls(call -> !call.saved() && call.number > 10_000)).allMatch(call -> call.tookMs() <= 1);
+        assertSavedInOrderOrNeverSent();
+    }
+
+    @Test
+    void joinedWritesAreRefusedInAnOverloadAndAtAClose() {
+        valueBytes = 1_800;
+        log.stalledUntilMs = loop.nowMs() + 12_000;
+        offer("d", 10_000, 16, HOT);
+        loop.runFor(15_999);
+        client.close();
+        finishAfter(1);
+        assertThat(calls(call -> !call.saved()))
+                .anyMatch(call -> call.result.failure().code() == ErrorCode.OVERLOADED)
+                .allMatch(call -> call.result.outcome() == Outcome.REFUSED);
+        assertOnlySavedCallsLandedAndInOrder();
+    }
 
     @Test
     void theExcessIsRefusedAtOnceAndGoodputStaysAtItsPeak() {
@@ -305,7 +344,7 @@ class WriteOverloadTest {
         Call(String dataset, List<byte[]> keys) {
             this.keys = keys;
             calls.add(this);
-            byte[] value = Arrays.copyOf(Ints.toByteArray(number), VALUE_BYTES);
+            byte[] value = Arrays.copyOf(Ints.toByteArray(number), valueBytes);
             var unused = client.raw(dataset)
                     .writeAsync(keys.stream().map(key -> Write.put(key, value)).toList())
                     .thenAccept(ended -> {
@@ -338,13 +377,24 @@ class WriteOverloadTest {
         long stalledUntilMs;
         long bytes;
         long mostBytes;
+        int batches;
+        int refused = -1;
 
         FarLog() {
             loop.repeat(SAVE_MS, () -> List.copyOf(queues.keySet()).forEach(this::save));
         }
 
         @Override
+        public void appendAll(Topic topic, int[] partitions, IntFunction<byte[]> values, Ends ends) {
+            batches++;
+            Log.super.appendAll(topic, partitions, values, ends);
+        }
+
+        @Override
         public CompletableFuture<Long> append(Topic topic, int partition, byte[] value) {
+            if (partition == refused) {
+                return CompletableFuture.failedFuture(TarnException.remote(ErrorCode.OVERLOADED, "Refused"));
+            }
             Append append = new Append(value, loop.nowMs(), new CompletableFuture<>());
             queues.computeIfAbsent(partition, unused -> new ArrayDeque<>()).add(append);
             bytes += value.length;
