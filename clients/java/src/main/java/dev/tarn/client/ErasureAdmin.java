@@ -28,7 +28,7 @@ public final class ErasureAdmin {
     private final Commands commands;
     private final String name;
 
-    /** @param waitingFor what may still hold the keys' bytes */
+    /** Names what may still hold an erasure's bytes. */
     public record Status(List<String> waitingFor) {
         public boolean purged() {
             return waitingFor.isEmpty();

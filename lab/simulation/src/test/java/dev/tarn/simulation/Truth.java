@@ -76,7 +76,7 @@ final class Truth {
             switch (topic.kind()) {
                 case CONTROL -> fold(ControlRecord.parseFrom(value));
                 case STREAM -> addToStream(streams.get(partition), value, appendTimeMs);
-                case BATCH -> {}
+                case BATCH, LEDGER -> {}
             }
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException(e);
