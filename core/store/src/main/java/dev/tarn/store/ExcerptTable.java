@@ -6,8 +6,8 @@ import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
 
 /**
- * What the {@link ExcerptReader}s of a server have learned: two words for each tag, until another tag takes the slot.
- * Threads share it without locks. A slot's first word is its tag XOR the other two, so a torn slot matches no tag.
+ * What a server's reads have learned: two words for each tag, until two other tags have come to its pair of slots.
+ * Threads share it without locks. A slot's first word mixes its tag with the other two, so a torn slot matches no tag.
  */
 public final class ExcerptTable {
     private static final int SLOT_WORDS = 3;
@@ -24,23 +24,36 @@ public final class ExcerptTable {
     /** Copies a tag's words to {@code target[at]} and the next, or zeros if it has none. */
     void get(long tag, long[] target, int at) {
         long[] table = words.get();
-        int slot = slotOf(tag);
+        int pair = pairOf(tag);
+        int slot = holds(table, pair, tag) ? pair : pair + SLOT_WORDS;
         long first = table[slot + 1];
         long second = table[slot + 2];
-        boolean found = (table[slot] ^ first ^ second) == tag;
+        boolean found = table[slot] == seal(tag, first, second);
         target[at] = found ? first : 0;
         target[at + 1] = found ? second : 0;
     }
 
     void put(long tag, long first, long second) {
         long[] table = words.get();
-        int slot = slotOf(tag);
-        table[slot] = tag ^ first ^ second;
+        int slot = pairOf(tag);
+        if (!holds(table, slot, tag)) {
+            System.arraycopy(table, slot, table, slot + SLOT_WORDS, SLOT_WORDS);
+        }
+        table[slot] = seal(tag, first, second);
         table[slot + 1] = first;
         table[slot + 2] = second;
     }
 
-    private int slotOf(long tag) {
-        return (int) unsignedMultiplyHigh(tag * SCATTER, slots) * SLOT_WORDS;
+    private static boolean holds(long[] table, int slot, long tag) {
+        return table[slot] == seal(tag, table[slot + 1], table[slot + 2]);
+    }
+
+    /** The words may be small numbers, whose changes would cancel out if neither were scattered. */
+    private static long seal(long tag, long first, long second) {
+        return tag ^ (first * SCATTER) ^ second;
+    }
+
+    private int pairOf(long tag) {
+        return (int) unsignedMultiplyHigh(tag * SCATTER, slots / 2) * 2 * SLOT_WORDS;
     }
 }

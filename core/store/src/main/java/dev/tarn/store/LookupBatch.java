@@ -103,6 +103,11 @@ public final class LookupBatch {
         return probes[key].stop == Stop.UNCHANGED;
     }
 
+    /** Whether a located key's entry may be the sum of partial updates. */
+    public boolean mayHaveUpdates(int key) {
+        return probes[key].mayBeAtDelta();
+    }
+
     private void grow() {
         probes = Arrays.copyOf(probes, Math.max(1, count * 2));
         for (int i = count; i < probes.length; i++) {
@@ -307,6 +312,21 @@ public final class LookupBatch {
         return probes[key];
     }
 
+    /** The {@link #buffer}, with room for so many bytes. */
+    byte[] bufferOf(int size) {
+        if (buffer.length < size) {
+            buffer = new byte[Math.max(size, Math.min(buffer.length * 2, KEPT_BUFFER_BYTES))];
+        }
+        return buffer;
+    }
+
+    /** Has the accessors describe a value that another has put in the buffer. */
+    void show(int start, int length, long offset) {
+        valueStart = start;
+        valueLength = length;
+        streamOffset = offset;
+    }
+
     private static void start(Probe probe) {
         while (true) {
             try {
@@ -378,18 +398,14 @@ public final class LookupBatch {
     }
 
     private void copy(Probe probe, int size) {
-        if (buffer.length < size) {
-            buffer = new byte[Math.max(size, Math.min(buffer.length * 2, KEPT_BUFFER_BYTES))];
-        }
         // A copy from a file that was cut short fails late. It must not leave the last entry looking valid.
-        EntryLayout.invalidate(buffer, 0);
+        EntryLayout.invalidate(bufferOf(size), 0);
         probe.mapping().copy(probe.position, buffer, 0, size);
     }
 
     private boolean accept(Probe probe, EntryLayout layout) {
         int keyEnd = layout.headerBytes() + EntryLayout.keyLength(buffer, 0);
-        int wantedEnd = probe.keyStart + probe.keyLength;
-        if (!Arrays.equals(buffer, layout.headerBytes(), keyEnd, probe.keyBytes(), probe.keyStart, wantedEnd)) {
+        if (!probe.hasKey(buffer, layout.headerBytes(), keyEnd)) {
             return false;
         }
         valueStart = keyEnd;

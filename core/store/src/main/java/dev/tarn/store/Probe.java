@@ -47,6 +47,10 @@ final class Probe {
     /** In a base its number, and in the stream's index its address. */
     private long slot;
 
+    // Where the entry is stored, if the mapping is a copy of it.
+    private long copiedFileId;
+    private long copiedPosition;
+
     void set(byte[] keyBytes, int keyStart, int keyLength, long hash, Source source) {
         this.keyBytes = keyBytes;
         this.keyStart = keyStart;
@@ -194,8 +198,26 @@ final class Probe {
         return indexHash;
     }
 
+    boolean mayBeAtDelta() {
+        return atEntry() && (layer == IN_STREAM ? !source().plain : checkpoint() != null);
+    }
+
+    long fileId() {
+        return mapping().id == 0 ? copiedFileId : mapping().id;
+    }
+
+    long placeInFile() {
+        return mapping().id == 0 ? copiedPosition : position;
+    }
+
+    boolean hasKey(byte[] bytes, int start, int end) {
+        return Arrays.equals(bytes, start, end, keyBytes(), keyStart, keyStart + keyLength);
+    }
+
     /** Has the entry read from a copy. */
     void redirect(Mapping copy, long at) {
+        copiedFileId = fileId();
+        copiedPosition = placeInFile();
         mapping = copy;
         position = at;
         fileBytes = at + size;

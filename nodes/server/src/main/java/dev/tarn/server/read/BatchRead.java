@@ -332,7 +332,7 @@ final class BatchRead {
     }
 
     private void writeAnswers(ByteBuf out, @Nullable ViewRead view, int storedBytes) {
-        CheckedAnswers checked = new CheckedAnswers(lookups, source().codec(), view, out, storedBytes, group.lane);
+        CheckedAnswers checked = new CheckedAnswers(group, source(), view, out, storedBytes);
         for (int key = 0; key < request.count(); key++) {
             int slot = slots[key];
             if (slot < 0) {

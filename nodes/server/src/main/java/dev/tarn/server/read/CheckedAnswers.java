@@ -1,5 +1,8 @@
 package dev.tarn.server.read;
 
+import dev.tarn.server.replica.DatasetView;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tarn.store.DerivedValues;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.Coding;
@@ -25,6 +28,8 @@ final class CheckedAnswers {
     private static final long MOST_MERGED_BYTES = Runtime.getRuntime().maxMemory() / AsideReads.COPIES;
 
     private final LookupBatch lookups;
+    private final DerivedValues derived;
+    private final DatasetView dataset;
     private final DatasetCodec codec;
     private final @Nullable ViewRead view;
     private final ByteBuf out;
@@ -35,11 +40,12 @@ final class CheckedAnswers {
     private long lowestPosition;
 
     /** @param storedBytes what the reply holds already */
-    CheckedAnswers(
-            LookupBatch lookups, DatasetCodec codec, @Nullable ViewRead view, ByteBuf out, int storedBytes, Lane lane) {
-        this.lane = lane;
-        this.lookups = lookups;
-        this.codec = codec;
+    CheckedAnswers(ReadGroup group, DatasetView dataset, @Nullable ViewRead view, ByteBuf out, int storedBytes) {
+        lane = group.lane;
+        lookups = group.lookups;
+        derived = group.derived;
+        codec = dataset.codec();
+        this.dataset = dataset;
         this.view = view;
         this.out = out;
         valueBytes = storedBytes;
@@ -54,20 +60,29 @@ final class CheckedAnswers {
             writeFound(view.excerptPosition(), viewed, 0, viewed.length);
             return;
         }
+        if ((view != null && derived.recall(lookups, lookup, view.purpose()))
+                || (keepsMerged(lookup) && derived.recall(lookups, lookup, purposeOfMerged(held)))) {
+            writeDerived(lookups.streamOffset() + 1, lookups.buffer(), lookups.valueStart(), lookups.valueLength());
+        } else {
+            read(lookup, held);
+        }
+    }
+
+    private void read(int lookup, Held held) {
         Result result = lookups.read(lookup);
         switch (result) {
             case FOUND -> writeStored(lookup, held);
             case ABSENT -> {
                 if (lookups.streamOffset() < 0 && held.version().likelyPatch(lookups.hash(lookup)) != null) {
                     // The patch has another key with a like hash.
-                    writeResolved(held, reader -> reader.read(lookups.key(lookup)));
+                    writeResolved(lookup, held, reader -> reader.read(lookups.key(lookup)));
                 } else {
                     writeAbsent(lookups.streamOffset() + 1);
                 }
             }
             case DELTA ->
                 writeResolved(
-                        held,
+                        lookup, held,
                         reader -> reader.resolve(
                                 lookups.entry(lookup),
                                 held.state(),
@@ -87,10 +102,9 @@ final class CheckedAnswers {
             writeAbsent(position);
         } else if (view != null && position == 0 && Coding.mayBeCompressed(bytes, start, length)) {
             // A view needs the record itself. A whole value is sent as it is stored, and the client decodes it.
-            byte[] value = held.version().layers().beneath().decode(lookups.value());
-            writeValue(position, value, 0, value.length);
-        } else if (PackedValues.isPacked(bytes, start, length)) {
-            writeStreamed(position, lookups.value());
+            keepAndWrite(lookup, view.purpose(), position, held.version().layers().beneath().decode(lookups.value()));
+        } else if (view != null && PackedValues.isPacked(bytes, start, length)) {
+            keepAndWrite(lookup, view.purpose(), position, PackedValues.unpack(lookups.value()));
         } else {
             if (view != null) {
                 view.remember(lookup, ByteBuffer.wrap(bytes, start, length));
@@ -99,7 +113,7 @@ final class CheckedAnswers {
         }
     }
 
-    private void writeResolved(Held held, Function<RowReader, RowReader.Resolved> resolving) {
+    private void writeResolved(int lookup, Held held, Function<RowReader, RowReader.Resolved> resolving) {
         examine(lookups.valueLength());
         RowReader reader = new RowReader(held.version().layers(), codec, lane.coldPages);
         RowReader.Resolved resolved;
@@ -115,11 +129,46 @@ final class CheckedAnswers {
             }
             return;
         }
-        byte[] value = resolved.stored();
-        if (value == null) {
+        byte[] stored = resolved.stored();
+        if (stored == null) {
             writeAbsent(resolved.position());
+            return;
+        }
+        byte[] value = view == null ? stored : PackedValues.unpack(stored);
+        if (keepsMerged(lookup)) {
+            keepAndWrite(lookup, purposeOfMerged(held), resolved.position(), value);
         } else {
-            writeStreamed(resolved.position(), value);
+            writeValue(resolved.position(), value, 0, value.length);
+        }
+    }
+
+    /** A row that can expire changes without a write. A put with a time needs no merging, but a view has to unpack it. */
+    private boolean keepsMerged(int lookup) {
+        return (view == null ? lookups.mayHaveUpdates(lookup) : lookups.locatedBytes(lookup) > 0) && !dataset.expires();
+    }
+
+    /** A merged row also depends on the layers beneath its delta, and on the schemas. */
+    private long purposeOfMerged(Held held) {
+        return Hashing.komihash5_0()
+                .hashLongLongLongToLong(
+                        held.version().id(), dataset.dataset().getSchemasCount(), view == null ? 0 : view.purpose());
+    }
+
+    /** For a value that took many times longer to work out than to copy. */
+    private void keepAndWrite(int lookup, long purpose, long position, byte[] value) {
+        byte[] kept = view == null ? value : view.excerptOf(value);
+        derived.keep(lookups, lookup, purpose, position - 1, kept);
+        examine(value.length - kept.length);
+        writeDerived(position, kept, 0, kept.length);
+    }
+
+    private void writeDerived(long position, byte[] bytes, int start, int length) {
+        examine(length);
+        if (view == null) {
+            writeFound(position, bytes, start, length);
+        } else {
+            byte[] viewed = view.ofExcerpt(ByteBuffer.wrap(bytes, start, length));
+            writeFound(position, viewed, 0, viewed.length);
         }
     }
 
@@ -130,11 +179,6 @@ final class CheckedAnswers {
             throw new Postponed(Lane.LARGE);
         }
         examine(bytes);
-    }
-
-    private void writeStreamed(long position, byte[] stored) {
-        byte[] value = view == null ? stored : PackedValues.unpack(stored);
-        writeValue(position, value, 0, value.length);
     }
 
     private void writeValue(long position, byte[] bytes, int start, int length) {

@@ -1,5 +1,6 @@
 package dev.tarn.server.read;
 
+import dev.tarn.store.DerivedValues;
 import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.server.replica.Catalog;
@@ -28,6 +29,8 @@ final class ReadGroup {
     final Admission admission;
     final ColdBatch cold = new ColdBatch(lookups);
 
+    final DerivedValues derived;
+
     /** When the first member came. */
     long startNanos;
 
@@ -43,10 +46,11 @@ final class ReadGroup {
 
     private int size;
 
-    ReadGroup(Catalog catalog, ExcerptTable excerptTable, MathChoice math, Admission admission) {
+    ReadGroup(Catalog catalog, ExcerptTable excerptTable, DerivedValues derived, MathChoice math, Admission admission) {
         this.admission = admission;
         this.catalog = catalog;
         this.math = math;
+ this.derived = derived;
         excerpts = new ExcerptReader(lookups, excerptTable);
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.server.read;
 
+import dev.tarn.store.DerivedValues;
 import static java.util.Objects.requireNonNullElseGet;
 
 import dev.tarn.protocol.ErrorCode;
@@ -36,6 +37,7 @@ public final class ReadService implements GetService {
     private final ReadMeters meters;
     private final Quotas quotas = new Quotas();
     private final ExcerptTable excerptTable = new ExcerptTable();
+    private final DerivedValues derived = new DerivedValues();
     private final WaitingReads waiting;
     private final FastThreadLocal<ReadGroup> groups;
     private final Supplier<ReadGroup> newGroup;
@@ -62,7 +64,7 @@ public final class ReadService implements GetService {
         waiting = new WaitingReads(catalog, loop);
         MathChoice math = new MathChoice(loop, mayBlock, meters::nanoTime);
         this.mayBlock = mayBlock;
-        newGroup = () -> new ReadGroup(catalog, excerptTable, math, new Admission(quotas, meters, loop));
+        newGroup = () -> new ReadGroup(catalog, excerptTable, derived, math, new Admission(quotas, meters, loop));
         groups = perThread(newGroup);
     }
 

@@ -16,6 +16,7 @@ final class ViewRead {
     private final ViewFunction function;
     private final ExcerptReader excerpts;
     private final List<String> fields;
+    private final long purpose;
     private int excerptBytes;
 
     /** @param schemaId the newest that the caller shows, which may be a held push's */
@@ -33,7 +34,8 @@ final class ViewRead {
         // A score and a projection of one field may need different parts of the record.
         subject.putBoolean(view instanceof View.Score);
         fields.forEach(subject::putString);
-        excerpts.prepare(keys, subject.getAsLong());
+        purpose = subject.getAsLong();
+ excerpts.prepare(keys, purpose);
     }
 
     /** Null if the key has to be read whole. */
@@ -41,9 +43,27 @@ final class ViewRead {
         if (!excerpts.read(key)) {
             return null;
         }
-        ByteBuffer excerpt = excerpts.excerpt();
+        return ofExcerpt(excerpts.excerpt());
+    }
+
+    byte[] ofExcerpt(ByteBuffer excerpt) {
         excerptBytes = excerpt.remaining();
         return function.applyToExcerpt(excerpt);
+    }
+
+    /** The bytes of a value that this view depends on. */
+    byte[] excerptOf(byte[] value) {
+        ViewFunction.Span span = function.span(ByteBuffer.wrap(value));
+        int rangeBytes = span.end() - span.start();
+        return ByteBuffer.allocate(span.idBytes() + rangeBytes)
+                .put(value, 0, span.idBytes())
+                .put(value, span.start(), rangeBytes)
+                .array();
+    }
+
+    /** A hash of all that decides which excerpt of a given value is wanted. */
+    long purpose() {
+        return purpose;
     }
 
     List<String> fields() {

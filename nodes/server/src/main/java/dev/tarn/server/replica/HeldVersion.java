@@ -1,5 +1,6 @@
 package dev.tarn.server.replica;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.protocol.batch.Coding;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A version whose bases a replica holds whole, and whose deltas keep up with its stream. */
 public final class HeldVersion {
+    private static final AtomicLong LAST_ID = new AtomicLong();
+
+    private final long id = LAST_ID.incrementAndGet();
     private final long number;
     private final Layers layers;
     private final long minPosition;
@@ -34,6 +38,11 @@ public final class HeldVersion {
         filters = layers.patches().stream()
                 .map(patch -> requireNonNull(patch.beneath().base()).filter())
                 .toArray(KeyFilter[]::new);
+    }
+
+    /** No other has had it in this process. */
+    public long id() {
+        return id;
     }
 
     public long number() {
