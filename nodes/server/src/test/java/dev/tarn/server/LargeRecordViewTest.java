@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import dev.tarn.protocol.batch.PackedValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,6 +58,21 @@ class LargeRecordViewTest {
         expect(1, 3);
         write(Rig.record(KEY).setDelete(true));
         assertThat(read(2, SCORE).outcomes()).containsExactly(GetReply.Outcome.ABSENT);
+    }
+
+    @Test
+    void followsPackedPutsAndRepeatedSets() {
+        rig.pushVersion(101, List.of(Map.entry(KEY, value(5000, 1))), "a", "b", "c", "w");
+        for (int element = 2; element < 5; element++) {
+            byte[] packed = PackedValues.tryPack(value(5000, element)).orElseThrow();
+            write(Rig.record(KEY).setPut(ByteString.copyFrom(packed)));
+            expect(1, element);
+        }
+        for (int element = 5; element < 8; element++) {
+            write(Rig.record(KEY).setSet(codec.updates().fromJava(Map.of("v", new float[] {element}))));
+            expect(1, element);
+            assertThat(read(1, null).values()[0]).isEqualTo(value(5000, element));
+        }
     }
 
     @Test
