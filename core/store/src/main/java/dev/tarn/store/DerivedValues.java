@@ -39,8 +39,8 @@ public final class DerivedValues {
     private final long lapBytes;
     /** With room past the lap's end, so that no record wraps round. */
     private final Supplier<MemorySegment> ring;
-    /** Has each record's size, and then its start. */
-    private final ExcerptTable table = new ExcerptTable();
+    /** Has each record's size, and then its start. No size is as high as an {@link ExcerptReader}'s first word. */
+    final ExcerptTable table = new ExcerptTable();
 
     private final Lock writing = new ReentrantLock();
     /** Counts on through all laps, as the records' starts do. */
@@ -70,7 +70,7 @@ public final class DerivedValues {
         table.get(probe.hash() ^ purpose, found, 0);
         int size = (int) found[0];
         int valueStart = KEY_AT + probe.keyLength;
-        if (size < valueStart || isOverwritten(found[1])) {
+        if (size < valueStart || !isRecord(found[0], found[1])) {
             return false;
         }
         byte[] record = batch.bufferOf(size);
@@ -110,6 +110,19 @@ public final class DerivedValues {
         } finally {
             writing.unlock();
         }
+    }
+
+    /** Lists the first bytes of the record that two words of the table name. False if they name none. */
+    boolean list(long size, long start, Prefetcher prefetcher) {
+        if (!isRecord(size, start)) {
+            return false;
+        }
+        prefetcher.addRange(ring.get().address() + start % lapBytes, (int) Math.min(size, LookupBatch.TOUCH_BYTES));
+        return true;
+    }
+
+    private boolean isRecord(long size, long start) {
+        return size > 0 && size <= lapBytes / FEWEST_RECORDS && !isOverwritten(start);
     }
 
     private boolean isOverwritten(long start) {

@@ -26,6 +26,7 @@ public final class ExcerptReader {
     private static final int START_SHIFT = 20;
 
     private final LookupBatch batch;
+    private final DerivedValues derived;
     private final ExcerptTable table;
     private final Prefetcher prefetcher = new Prefetcher();
     /** For each key a place, or 0, then the entry's checksum above the excerpt's. */
@@ -37,9 +38,14 @@ public final class ExcerptReader {
     private int valueEnd;
     private long streamOffset;
 
-    public ExcerptReader(LookupBatch batch, ExcerptTable table) {
+    /** Keeps the compiler from dropping loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int sum;
+
+    public ExcerptReader(LookupBatch batch, DerivedValues derived) {
         this.batch = batch;
-        this.table = table;
+        this.derived = derived;
+ table = derived.table;
     }
 
     /**
@@ -52,6 +58,11 @@ public final class ExcerptReader {
         if (remembered.length < 2 * keys) {
             remembered = new long[2 * keys];
         }
+        int loaded = 0;
+        for (int key = 0; key < keys; key++) {
+            loaded += isLarge(key) ? table.touch(tag(key)) : 0;
+        }
+        sum = loaded;
         for (int key = 0; key < keys; key++) {
             if (isLarge(key)) {
                 table.get(tag(key), remembered, 2 * key);
@@ -94,13 +105,7 @@ public final class ExcerptReader {
         valueStart = keyStart + EntryLayout.keyLength(buffer, 0);
         streamOffset = inStream ? StreamLayout.offset(buffer, 0) : -1;
         return (!inStream || streamOffset >= probe.cut())
-                && Arrays.equals(
-                        buffer,
-                        keyStart,
-                        valueStart,
-                        probe.keyBytes(),
-                        probe.keyStart,
-                        probe.keyStart + probe.keyLength);
+&& probe.hasKey(buffer, keyStart, valueStart);
     }
 
     /** The value's first bytes, then its range. Valid until the next read. */
@@ -135,7 +140,7 @@ public final class ExcerptReader {
     /** A shorter entry may have replaced the one that is remembered. */
     private boolean isKnown(int key) {
         long place = remembered[2 * key];
-        return place != 0 && rangeStart(place) + rangeBytes(place) <= batch.locatedBytes(key);
+        return headBytes(place) != 0 && rangeStart(place) + rangeBytes(place) <= batch.locatedBytes(key);
     }
 
     private boolean copy(Probe probe, long place) {
@@ -164,7 +169,7 @@ public final class ExcerptReader {
             prefetcher.addRange(probe.address(), Math.min(headBytes(place), probe.size));
             prefetcher.addRange(
                     probe.address() + rangeStart(place), Math.min(rangeBytes(place), LookupBatch.TOUCH_BYTES));
-        } else if (probe.atEntry()) {
+        } else if (probe.atEntry() && !derived.list(place, remembered[2 * key + 1], prefetcher)) {
             prefetcher.addRange(probe.address(), Math.min(probe.size, LookupBatch.TOUCH_BYTES));
         }
     }

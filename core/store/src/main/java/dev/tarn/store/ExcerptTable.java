@@ -9,7 +9,7 @@ import java.util.function.Supplier;
  * What a server's reads have learned: two words for each tag, until two other tags have come to its pair of slots.
  * Threads share it without locks. A slot's first word mixes its tag with the other two, so a torn slot matches no tag.
  */
-public final class ExcerptTable {
+final class ExcerptTable {
     private static final int SLOT_WORDS = 3;
     private static final int MAX_SLOTS = 1 << 21;
     private static final int HEAP_SHARE = 16;
@@ -20,6 +20,13 @@ public final class ExcerptTable {
             (int) Math.min(MAX_SLOTS, Runtime.getRuntime().maxMemory() / HEAP_SHARE / (SLOT_WORDS * Long.BYTES));
     /** A server that is never asked for a part of a large value spends nothing on it. */
     private final Supplier<long[]> words = Suppliers.memoize(() -> new long[slots * SLOT_WORDS]);
+
+    /** Pulls a tag's slots into the processor's cache. It has no branch, so that many such loads overlap. */
+    int touch(long tag) {
+        long[] table = words.get();
+        int pair = pairOf(tag);
+        return (int) (table[pair] + table[pair + 2 * SLOT_WORDS - 1]);
+    }
 
     /** Copies a tag's words to {@code target[at]} and the next, or zeros if it has none. */
     void get(long tag, long[] target, int at) {

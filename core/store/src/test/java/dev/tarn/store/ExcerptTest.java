@@ -19,7 +19,7 @@ class ExcerptTest {
     private static final String WHOLE = "whole ";
     private static final String FILLER = ".".repeat(5000);
 
-    private final ExcerptTable table = new ExcerptTable();
+    private final DerivedValues derived = new DerivedValues();
     private StreamStore stream;
 
     @TempDir
@@ -74,7 +74,7 @@ class ExcerptTest {
 
     private String read(long purpose, long cut) {
         LookupBatch batch = Fixtures.batch(stream, null, cut, 1);
-        ExcerptReader excerpts = new ExcerptReader(batch, table);
+        ExcerptReader excerpts = new ExcerptReader(batch, derived);
         batch.run();
         excerpts.prepare(1, purpose);
         if (excerpts.read(0)) {

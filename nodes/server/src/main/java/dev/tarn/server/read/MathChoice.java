@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 
 /**
  * The arithmetic for scores. Vector code is over a hundred times slower than scalar code until it is fully compiled, and
- * for good on some processors. So from the first score on it is exercised aside, and takes over once it is the faster.
+ * for good on some processors. So from the first score on it is exercised aside, and takes over once it is fast.
  */
 final class MathChoice {
     private static final int MAX_ROUNDS = 300;
@@ -18,13 +18,15 @@ final class MathChoice {
     private static final int CALLS_A_ROUND = 100;
     private static final int MAX_FLOATS = 300;
 
-    private final FloatMath scalar = new FloatMath();
+    /** For both sums. Scalar code takes longer. A race against it could be won by a pause, or before either is compiled. */
+    private static final double MOST_NANOS_A_FLOAT = 1;
+
     private final Loop loop;
     private final Executor mayBlock;
     private final LongSupplier nanoTime;
     private final AtomicBoolean untried = new AtomicBoolean(
             ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent());
-    private volatile FloatMath chosen = scalar;
+    private volatile FloatMath chosen = new FloatMath();
 
     /** Keeps the compiler from dropping the sums that are timed. */
     @SuppressWarnings("UnusedVariable")
@@ -38,18 +40,16 @@ final class MathChoice {
 
     FloatMath get() {
         if (untried.get() && untried.getAndSet(false)) {
-            mayBlock.execute(() -> race(new VectorFloatMath(), MAX_ROUNDS));
+            mayBlock.execute(() -> exercise(new VectorFloatMath(), MAX_ROUNDS));
         }
         return chosen;
     }
 
-    private void race(FloatMath vector, int roundsLeft) {
-        // The shorter of two timings, lest a pause decide.
-        long firstScalar = time(scalar);
-        if (time(vector) < Math.min(firstScalar, time(scalar))) {
+    private void exercise(FloatMath vector, int roundsLeft) {
+        if (time(vector) < MOST_NANOS_A_FLOAT * CALLS_A_ROUND * MAX_FLOATS) {
             chosen = vector;
         } else if (roundsLeft > 0) {
-            loop.execute(() -> loop.schedule(ROUND_GAP_MS, () -> mayBlock.execute(() -> race(vector, roundsLeft - 1))));
+            loop.execute(() -> loop.schedule(ROUND_GAP_MS, () -> mayBlock.execute(() -> exercise(vector, roundsLeft - 1))));
         }
     }
 

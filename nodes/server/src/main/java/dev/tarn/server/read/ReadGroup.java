@@ -8,7 +8,6 @@ import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.ColdBatch;
 import dev.tarn.store.EntryCopier;
 import dev.tarn.store.ExcerptReader;
-import dev.tarn.store.ExcerptTable;
 import dev.tarn.store.LookupBatch;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -46,12 +45,12 @@ final class ReadGroup {
 
     private int size;
 
-    ReadGroup(Catalog catalog, ExcerptTable excerptTable, DerivedValues derived, MathChoice math, Admission admission) {
+    ReadGroup(Catalog catalog, DerivedValues derived, MathChoice math, Admission admission) {
         this.admission = admission;
         this.catalog = catalog;
         this.math = math;
  this.derived = derived;
-        excerpts = new ExcerptReader(lookups, excerptTable);
+        excerpts = new ExcerptReader(lookups, derived);
     }
 
     /** Large requests and projections are looked up alone. */

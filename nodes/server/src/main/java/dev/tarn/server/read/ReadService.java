@@ -10,7 +10,6 @@ import dev.tarn.protocol.get.ShedException;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.server.replica.Catalog;
-import dev.tarn.store.ExcerptTable;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -36,7 +35,6 @@ public final class ReadService implements GetService {
     private final AsideReads asideReads;
     private final ReadMeters meters;
     private final Quotas quotas = new Quotas();
-    private final ExcerptTable excerptTable = new ExcerptTable();
     private final DerivedValues derived = new DerivedValues();
     private final WaitingReads waiting;
     private final FastThreadLocal<ReadGroup> groups;
@@ -64,7 +62,7 @@ public final class ReadService implements GetService {
         waiting = new WaitingReads(catalog, loop);
         MathChoice math = new MathChoice(loop, mayBlock, meters::nanoTime);
         this.mayBlock = mayBlock;
-        newGroup = () -> new ReadGroup(catalog, excerptTable, derived, math, new Admission(quotas, meters, loop));
+        newGroup = () -> new ReadGroup(catalog, derived, math, new Admission(quotas, meters, loop));
         groups = perThread(newGroup);
     }
 
