@@ -65,7 +65,7 @@ class LargeRecordViewTest {
         rig.pushVersion(101, List.of(Map.entry(KEY, value(5000, 1))), "a", "b", "c", "w");
         for (int element = 2; element < 5; element++) {
             byte[] packed = PackedValues.tryPack(value(5000, element)).orElseThrow();
-            write(Rig.record(KEY).setPut(ByteString.copyFrom(packed)));
+            write(Rig.record(KEY).setFormat(2).setPacked(true).setPut(ByteString.copyFrom(packed)));
             expect(1, element);
         }
         for (int element = 5; element < 8; element++) {
