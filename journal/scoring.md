@@ -36,3 +36,34 @@ the scalar code.
 **What went wrong.** The first benchmark failed 959 reads while it warmed up. A call took 57 µs on average over the first
 5,000, until the optimising compiler had reached it. A server now starts on scalar code, and races the two on another thread.
 That also replaced a guess, from the vector width, at which processors would be slow.
+
+## Compressed and merged rows
+
+Streamed puts came to be compressed, and hot keys are the streamed ones. Each score then unpacked 15 KB, which took 16 µs of a key's 23 on the read
+thread, and `score-100x15KB` fell from 6 times Valkey to 0.2. Five times Valkey leaves about 1.1 µs a key for the whole server.
+
+| Option | Verdict |
+|---|---|
+| Store streamed rows unpacked | Every dataset would pay in disk and network for those that are scored |
+| A heap cache of excerpts, found by a hash of the stored bytes (`trials/reads/excerpts-by-hash.patch`) | Not run. Each read still copies, checks and hashes 9 KB, which is the whole budget, and each collection copies the new excerpts |
+| **A ring off the heap, with each excerpt tied to its entry's file and place** | Chosen. A hit never touches the entry. It also serves compressed pushes, and rows with partial updates |
+
+On five shared cores, one run each, a key cost the read thread 22,700 ns before, and 1,080 with the ring. Fetching the ring's lines ahead, in place of the packed entry's,
+then saved about 200 ns by the profile.
+
+## The Vector API is gone
+
+The race chose vector code before it was compiled, in two runs of two. Presumably the scalar code was interpreted or paused. A key then took 70 to 140 µs for over ten seconds, while
+the compiler got no time. With a fixed limit in place of the race, the busy compiler never reached the vector code within the run, and the dot product stayed at 231 ns.
+
+`trials/reads/Dots.java` tried plain loops again. Nanoseconds for 256 floats, on a loaded machine, with AVX-512 and then AVX2:
+
+| Code | ns |
+|---|--:|
+| Straight from the buffer, as before | 200; 125–155 |
+| Copied to an array first | 150; 95–120 |
+| **And the products in a loop of their own** | **128; 90** |
+| Four quarters folded in that loop | 225; 135 |
+
+That is 40 to 80 ns more than compiled vector code. In return there is no race, no incubator module and no warning, and every server gives the same score to the last bit.
+The old code is `trials/reads/vector-api.patch`.

@@ -137,13 +137,8 @@ public final class DatasetCodec {
 
     /** Checks a view against the newest schema that has its fields, and prepares it for the values of one request. */
     public ViewFunction view(View view) {
-        return view(view, new FloatMath());
-    }
-
-    /** The same, with the caller's own arithmetic for scores. */
-    public ViewFunction view(View view, FloatMath math) {
         return view instanceof View.Score score
-                ? new Scorer(schemas, score, math)
+                ? new Scorer(schemas, score)
                 : new Projection(schemas, ((View.Fields) view).names());
     }
 }

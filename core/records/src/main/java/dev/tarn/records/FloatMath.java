@@ -1,32 +1,47 @@
 package dev.tarn.records;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
-/** Sums, in double precision, over {@code count} floats that lie in a little-endian buffer from {@code start} on. */
-public class FloatMath {
-    /** The dot product with the query's elements from {@code from} on. */
-    public double dot(ByteBuffer floats, int start, int count, double[] query, int from) {
+/**
+ * Sums over a run of floats, in double precision. The products have a loop of their own, which the compiler vectorizes. It
+ * may not reorder a sum. For one thread.
+ */
+final class FloatMath {
+    private final float[] floats;
+    private final double[] products;
+    private int count;
+
+    FloatMath(int maxCount) {
+        floats = new float[maxCount];
+        products = new double[maxCount];
+    }
+
+    /** Takes so many little-endian floats from {@code start} on. */
+    void load(ByteBuffer bytes, int start, int count) {
+        this.count = count;
+        bytes.slice(start, count * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().get(floats, 0, count);
+    }
+
+    /** The dot product with the other's elements from {@code from} on. */
+    double dot(float[] other, int from) {
+        double[] p = products;
+        for (int i = 0; i < count; i++) {
+            p[i] = (double) floats[i] * other[from + i];
+        }
         double sum = 0;
         int i = 0;
-        // Four products are added up before they join the total, so that the additions overlap.
-        for (; i + 4 <= count; i += 4) {
-            int at = start + i * Float.BYTES;
-            int q = from + i;
-            sum += (floats.getFloat(at) * query[q] + floats.getFloat(at + 4) * query[q + 1])
-                    + (floats.getFloat(at + 8) * query[q + 2] + floats.getFloat(at + 12) * query[q + 3]);
+        // Eight products are added up before they join the total, so that the additions overlap.
+        for (; i < count - 7; i += 8) {
+            sum += ((p[i] + p[i + 1]) + (p[i + 2] + p[i + 3])) + ((p[i + 4] + p[i + 5]) + (p[i + 6] + p[i + 7]));
         }
         for (; i < count; i++) {
-            sum += floats.getFloat(start + i * Float.BYTES) * query[from + i];
+            sum += p[i];
         }
         return sum;
     }
 
-    public double squares(ByteBuffer floats, int start, int count) {
-        double sum = 0;
-        for (int i = 0; i < count; i++) {
-            double value = floats.getFloat(start + i * Float.BYTES);
-            sum += value * value;
-        }
-        return sum;
+    double squares() {
+        return dot(floats, 0);
     }
 }

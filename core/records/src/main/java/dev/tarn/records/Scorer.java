@@ -17,7 +17,7 @@ final class Scorer implements ViewFunction {
     private final int shownId;
     private final Schema.Field field;
     private final FloatMath math;
-    private final double[] query;
+    private final float[] query;
     private final boolean cosine;
     private final double queryNorm;
 
@@ -26,18 +26,17 @@ final class Scorer implements ViewFunction {
         double squares;
     }
 
-    Scorer(Schemas schemas, View.Score score, FloatMath math) {
+    Scorer(Schemas schemas, View.Score score) {
         this.schemas = schemas;
-        this.math = math;
         shownId = schemas.newestShowing(score.field());
         field = schemas.shownField(shownId, score.field());
-        query = new double[score.query().length];
+        query = score.query();
+ math = new FloatMath(query.length);
         cosine = score.metric() == View.Metric.COSINE;
         FloatVectors.check(field);
         double squares = 0;
-        for (int i = 0; i < query.length; i++) {
-            query[i] = score.query()[i];
-            squares += query[i] * query[i];
+        for (double element : query) {
+            squares += element * element;
         }
         queryNorm = Math.sqrt(squares);
         if (query.length == 0 || !Double.isFinite(queryNorm)) {
@@ -138,9 +137,9 @@ final class Scorer implements ViewFunction {
 
     private void addBlock(Schema element, Cursor in, int from, int count, Sums sums) {
         if (element.getType() == Schema.Type.FLOAT) {
-            int start = in.advance((long) count * Float.BYTES);
-            sums.dot += math.dot(in.buffer(), start, count, query, from);
-            sums.squares += cosine ? math.squares(in.buffer(), start, count) : 0;
+            math.load(in.buffer(), in.advance((long) count * Float.BYTES), count);
+            sums.dot += math.dot(query, from);
+            sums.squares += cosine ? math.squares() : 0;
             return;
         }
         for (int i = 0; i < count; i++) {

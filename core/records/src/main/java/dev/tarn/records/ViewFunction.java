@@ -3,7 +3,7 @@ package dev.tarn.records;
 import java.nio.ByteBuffer;
 
 /**
- * Computes a view from stored bytes, without decoding the record. Thread-safe. Each method reads between the buffer's
+ * Computes a view from stored bytes, without decoding the record. For one thread. Each method reads between the buffer's
  * position and limit, and leaves the buffer as it was.
  */
 public interface ViewFunction {

@@ -38,17 +38,15 @@ final class ReadGroup {
     Lane lane = Lane.NETWORK;
 
     private final Catalog catalog;
-    private final MathChoice math;
     private final ExcerptReader excerpts;
     /** The members, and then spare ones. */
     private final List<BatchRead> reads = new ArrayList<>();
 
     private int size;
 
-    ReadGroup(Catalog catalog, DerivedValues derived, MathChoice math, Admission admission) {
+    ReadGroup(Catalog catalog, DerivedValues derived, Admission admission) {
         this.admission = admission;
         this.catalog = catalog;
-        this.math = math;
  this.derived = derived;
         excerpts = new ExcerptReader(lookups, derived);
     }
@@ -92,7 +90,7 @@ final class ReadGroup {
     }
 
     ViewRead prepareView(DatasetView dataset, int schemaId, View view) {
-        return new ViewRead(dataset, schemaId, view, math, excerpts, lookups.count());
+        return new ViewRead(dataset, schemaId, view, excerpts, lookups.count());
     }
 
     void clear() {

@@ -60,9 +60,8 @@ public final class ReadService implements GetService {
         asideReads = new AsideReads(mayBlock, Runtime.getRuntime().maxMemory());
         meters = new ReadMeters(registry);
         waiting = new WaitingReads(catalog, loop);
-        MathChoice math = new MathChoice(loop, mayBlock, meters::nanoTime);
         this.mayBlock = mayBlock;
-        newGroup = () -> new ReadGroup(catalog, derived, math, new Admission(quotas, meters, loop));
+        newGroup = () -> new ReadGroup(catalog, derived, new Admission(quotas, meters, loop));
         groups = perThread(newGroup);
     }
 

@@ -20,9 +20,9 @@ final class ViewRead {
     private int excerptBytes;
 
     /** @param schemaId the newest that the caller shows, which may be a held push's */
-    ViewRead(DatasetView dataset, int schemaId, View view, MathChoice math, ExcerptReader excerpts, int keys) {
+    ViewRead(DatasetView dataset, int schemaId, View view, ExcerptReader excerpts, int keys) {
         DatasetCodec codec = dataset.codec().showing(schemaId);
-        function = view instanceof View.Score ? codec.view(view, math.get()) : codec.view(view);
+        function = codec.view(view);
         this.excerpts = excerpts;
         fields = switch (view) {
             case View.Score score -> List.of(score.field());

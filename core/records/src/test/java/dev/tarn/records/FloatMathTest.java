@@ -1,0 +1,34 @@
+package dev.tarn.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class FloatMathTest {
+    @Test
+    void agreesWithPlainSumsAtAnyLengthAndAlignment() {
+        Random random = new Random(1);
+        FloatMath math = new FloatMath(70);
+        for (int count = 70; count >= 0; count--) {
+            int start = count % 5;
+            ByteBuffer bytes = ByteBuffer.allocate(start + count * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+            float[] query = new float[2 + count];
+            double dot = 0;
+            double squares = 0;
+            for (int i = 0; i < count; i++) {
+                float value = (float) random.nextGaussian();
+                bytes.putFloat(start + i * Float.BYTES, value);
+                query[2 + i] = random.nextFloat();
+                dot += (double) value * query[2 + i];
+                squares += (double) value * value;
+            }
+            math.load(bytes, start, count);
+            assertThat(math.dot(query, 2)).isCloseTo(dot, within(1e-12));
+            assertThat(math.squares()).isCloseTo(squares, within(1e-12));
+        }
+    }
+}
