@@ -20,7 +20,10 @@ final class FloatMath {
     /** Takes so many little-endian floats from {@code start} on. */
     void load(ByteBuffer bytes, int start, int count) {
         this.count = count;
-        bytes.slice(start, count * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().get(floats, 0, count);
+        bytes.slice(start, count * Float.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asFloatBuffer()
+                .get(floats, 0, count);
     }
 
     /** The dot product with the other's elements from {@code from} on. */

@@ -31,7 +31,7 @@ final class Scorer implements ViewFunction {
         shownId = schemas.newestShowing(score.field());
         field = schemas.shownField(shownId, score.field());
         query = score.query();
- math = new FloatMath(query.length);
+        math = new FloatMath(query.length);
         cosine = score.metric() == View.Metric.COSINE;
         FloatVectors.check(field);
         double squares = 0;

@@ -5,7 +5,6 @@ import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.batch.LittleEndian;
 import dev.tarn.store.Probe.Stop;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
@@ -45,7 +44,7 @@ public final class ExcerptReader {
     public ExcerptReader(LookupBatch batch, DerivedValues derived) {
         this.batch = batch;
         this.derived = derived;
- table = derived.table;
+        table = derived.table;
     }
 
     /**
@@ -104,8 +103,7 @@ public final class ExcerptReader {
         int keyStart = (inStream ? StreamLayout.ENTRY : EntryLayout.BASE).headerBytes();
         valueStart = keyStart + EntryLayout.keyLength(buffer, 0);
         streamOffset = inStream ? StreamLayout.offset(buffer, 0) : -1;
-        return (!inStream || streamOffset >= probe.cut())
-&& probe.hasKey(buffer, keyStart, valueStart);
+        return (!inStream || streamOffset >= probe.cut()) && probe.hasKey(buffer, keyStart, valueStart);
     }
 
     /** The value's first bytes, then its range. Valid until the next read. */

@@ -2,9 +2,6 @@ package dev.tarn.store;
 
 import static java.lang.Math.unsignedMultiplyHigh;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-
 /**
  * What a server's reads have learned: two words for each tag, until two other tags have come to its pair of slots.
  * Threads share it without locks. A slot's first word mixes its tag with the other two, so a torn slot matches no tag.
@@ -16,22 +13,27 @@ final class ExcerptTable {
     /** The high bits of a key's hash choose its partition, so the keys of one server don't spread over them. */
     private static final long SCATTER = 0x9E3779B97F4A7C15L;
 
-    private final int slots =
-            (int) Math.min(MAX_SLOTS, Runtime.getRuntime().maxMemory() / HEAP_SHARE / (SLOT_WORDS * Long.BYTES));
-    /** A server that is never asked for a part of a large value spends nothing on it. */
-    private final Supplier<long[]> words = Suppliers.memoize(() -> new long[slots * SLOT_WORDS]);
+    private static final int FIRST_SLOTS = 1 << 10;
+    private static final int GROWTH = 4;
+
+    private final long maxWords =
+            Math.min(MAX_SLOTS * SLOT_WORDS, Runtime.getRuntime().maxMemory() / HEAP_SHARE / Long.BYTES);
+
+    private volatile long[] words = new long[FIRST_SLOTS * SLOT_WORDS];
+    /** Threads may lose each other's counts, and what they put while the table grows. Neither does harm. */
+    private long tags;
 
     /** Pulls a tag's slots into the processor's cache. It has no branch, so that many such loads overlap. */
     int touch(long tag) {
-        long[] table = words.get();
-        int pair = pairOf(tag);
+        long[] table = words;
+        int pair = pairOf(table, tag);
         return (int) (table[pair] + table[pair + 2 * SLOT_WORDS - 1]);
     }
 
     /** Copies a tag's words to {@code target[at]} and the next, or zeros if it has none. */
     void get(long tag, long[] target, int at) {
-        long[] table = words.get();
-        int pair = pairOf(tag);
+        long[] table = words;
+        int pair = pairOf(table, tag);
         int slot = holds(table, pair, tag) ? pair : pair + SLOT_WORDS;
         long first = table[slot + 1];
         long second = table[slot + 2];
@@ -41,14 +43,43 @@ final class ExcerptTable {
     }
 
     void put(long tag, long first, long second) {
-        long[] table = words.get();
-        int slot = pairOf(tag);
-        if (!holds(table, slot, tag)) {
+        if (put(words, tag, first, second)) {
+            tags++;
+        }
+        if (isCrowded()) {
+            grow();
+        }
+    }
+
+    private boolean isCrowded() {
+        return words.length < maxWords && tags * GROWTH * SLOT_WORDS > words.length;
+    }
+
+    private synchronized void grow() {
+        if (isCrowded()) {
+            long[] old = words;
+            long[] grown = new long[(int) Math.min(maxWords, (long) old.length * GROWTH)];
+            for (int slot = 0; slot < old.length; slot += SLOT_WORDS) {
+                long first = old[slot + 1];
+                long second = old[slot + 2];
+                // Sealing twice gives the tag back.
+                put(grown, seal(old[slot], first, second), first, second);
+            }
+            words = grown;
+        }
+    }
+
+    /** Returns whether the tag is new. */
+    private static boolean put(long[] table, long tag, long first, long second) {
+        int slot = pairOf(table, tag);
+        boolean isNew = !holds(table, slot, tag);
+        if (isNew) {
             System.arraycopy(table, slot, table, slot + SLOT_WORDS, SLOT_WORDS);
         }
         table[slot] = seal(tag, first, second);
         table[slot + 1] = first;
         table[slot + 2] = second;
+        return isNew;
     }
 
     private static boolean holds(long[] table, int slot, long tag) {
@@ -60,7 +91,7 @@ final class ExcerptTable {
         return tag ^ (first * SCATTER) ^ second;
     }
 
-    private int pairOf(long tag) {
-        return (int) unsignedMultiplyHigh(tag * SCATTER, slots / 2) * 2 * SLOT_WORDS;
+    private static int pairOf(long[] table, long tag) {
+        return (int) unsignedMultiplyHigh(tag * SCATTER, table.length / (2 * SLOT_WORDS)) * 2 * SLOT_WORDS;
     }
 }

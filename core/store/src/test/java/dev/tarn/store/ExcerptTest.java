@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,19 @@ class ExcerptTest {
             assertThat(read(1, 0)).isEqualTo(WHOLE + "a2222");
             assertThat(read(1, 0)).isEqualTo("a2222");
         }
+    }
+
+    @Test
+    void theTableKeepsNearlyAllTagsAsItGrows() {
+        long[] tags = new Random(1).longs(50_000).toArray();
+        Arrays.stream(tags).forEach(tag -> derived.table.put(tag, tag + 1, tag + 2));
+        long[] found = new long[2];
+        int kept = 0;
+        for (long tag : tags) {
+            derived.table.get(tag, found, 0);
+            kept += found[0] == tag + 1 && found[1] == tag + 2 ? 1 : 0;
+        }
+        assertThat(kept).isGreaterThan(48_000);
     }
 
     @Test

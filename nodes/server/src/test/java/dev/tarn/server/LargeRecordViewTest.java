@@ -1,6 +1,5 @@
 package dev.tarn.server;
 
-import dev.tarn.protocol.batch.PackedValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;

@@ -1,8 +1,6 @@
 package dev.tarn.server.read;
 
-import dev.tarn.server.replica.DatasetView;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.tarn.store.DerivedValues;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.Coding;
@@ -12,7 +10,9 @@ import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.read.PartitionReads.Held;
+import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.Base;
+import dev.tarn.store.DerivedValues;
 import dev.tarn.store.Lookup;
 import dev.tarn.store.LookupBatch;
 import dev.tarn.store.LookupBatch.Result;
@@ -82,7 +82,8 @@ final class CheckedAnswers {
             }
             case DELTA ->
                 writeResolved(
-                        lookup, held,
+                        lookup,
+                        held,
                         reader -> reader.resolve(
                                 lookups.entry(lookup),
                                 held.state(),
@@ -102,7 +103,11 @@ final class CheckedAnswers {
             writeAbsent(position);
         } else if (view != null && position == 0 && Coding.mayBeCompressed(bytes, start, length)) {
             // A view needs the record itself. A whole value is sent as it is stored, and the client decodes it.
-            keepAndWrite(lookup, view.purpose(), position, held.version().layers().beneath().decode(lookups.value()));
+            keepAndWrite(
+                    lookup,
+                    view.purpose(),
+                    position,
+                    held.version().layers().beneath().decode(lookups.value()));
         } else if (view != null && PackedValues.isPacked(bytes, start, length)) {
             keepAndWrite(lookup, view.purpose(), position, PackedValues.unpack(lookups.value()));
         } else {

@@ -1,11 +1,11 @@
 package dev.tarn.server.read;
 
-import dev.tarn.store.DerivedValues;
 import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.ColdBatch;
+import dev.tarn.store.DerivedValues;
 import dev.tarn.store.EntryCopier;
 import dev.tarn.store.ExcerptReader;
 import dev.tarn.store.LookupBatch;
@@ -47,7 +47,7 @@ final class ReadGroup {
     ReadGroup(Catalog catalog, DerivedValues derived, Admission admission) {
         this.admission = admission;
         this.catalog = catalog;
- this.derived = derived;
+        this.derived = derived;
         excerpts = new ExcerptReader(lookups, derived);
     }
 

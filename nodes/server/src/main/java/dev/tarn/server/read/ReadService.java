@@ -1,6 +1,5 @@
 package dev.tarn.server.read;
 
-import dev.tarn.store.DerivedValues;
 import static java.util.Objects.requireNonNullElseGet;
 
 import dev.tarn.protocol.ErrorCode;
@@ -10,6 +9,7 @@ import dev.tarn.protocol.get.ShedException;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.server.replica.Catalog;
+import dev.tarn.store.DerivedValues;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;

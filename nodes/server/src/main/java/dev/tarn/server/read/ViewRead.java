@@ -35,7 +35,7 @@ final class ViewRead {
         subject.putBoolean(view instanceof View.Score);
         fields.forEach(subject::putString);
         purpose = subject.getAsLong();
- excerpts.prepare(keys, purpose);
+        excerpts.prepare(keys, purpose);
     }
 
     /** Null if the key has to be read whole. */

@@ -1,12 +1,12 @@
 package dev.tarn.server.replica;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.store.KeyFilter;
 import dev.tarn.store.Source;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
