@@ -269,7 +269,7 @@ final class Follower {
         ServerReport.Builder report = ServerReport.newBuilder();
         if (replicas != null) {
             replicas.shareRoom();
-            replicas.describe(report);
+            replicas.describe(report, true);
         }
         List<ReplicaReport> held = report.getReplicasList();
         List<String> troubles = new ArrayList<>(report.getTroublesList());

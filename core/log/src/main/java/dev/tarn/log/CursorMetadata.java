@@ -16,21 +16,14 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * Kafka's metadata for the partitions that one {@link Fetcher} reads. A broker describes only whole topics, and each of
- * thousands of servers reads a few partitions of thousands. So of a large topic only those are kept, and the larger the
- * answers are, the less often they are asked for. The fetcher's thread owns it.
+ * thousands of servers reads a few partitions of thousands. So of a large topic only those are kept. A small one is kept
+ * whole, so that a new cursor on it need not wait for an answer. The fetcher's thread owns it.
  */
 final class CursorMetadata extends Metadata {
-    /** A smaller topic is kept whole, so that a new cursor on it need not wait for an answer. */
-    private static final int LARGE_TOPIC_PARTITIONS = 512;
-
-    private static final int ROUTINE_MS_PER_PARTITION = 10;
-    private static final int URGENT_PARTITIONS_PER_MS = 10;
-    private static final int LONGEST_URGENT_GAP_MS = 1_000;
-
-    private final long routineMs;
+    private final MetadataPace pace = new MetadataPace();
     private Set<TopicPartition> read = Set.of();
     private Set<String> topics = Set.of();
-    private long describedPartitions;
+    
 
     CursorMetadata(ConsumerConfig settings, LogContext context) {
         super(
@@ -39,7 +32,7 @@ final class CursorMetadata extends Metadata {
                 settings.getLong(ConsumerConfig.METADATA_MAX_AGE_CONFIG),
                 context,
                 new ClusterResourceListeners());
-        routineMs = settings.getLong(ConsumerConfig.METADATA_MAX_AGE_CONFIG);
+        
     }
 
     /** Returns whether one of them is new and unknown, so that it needs an answer at once. */
@@ -57,26 +50,33 @@ final class CursorMetadata extends Metadata {
         return lacking;
     }
 
-    @Override
+    /** How long it takes at most until it may ask again. */
+long gapMs() {
+return pace.urgentGapMs();
+}
+
+@Override
     protected MetadataRequest.Builder newMetadataRequestBuilder() {
         return MetadataRequest.Builder.forTopicNames(List.copyOf(topics), false);
     }
 
     @Override
-    public synchronized long timeToNextUpdate(long nowMs) {
-        long gapMs = updateRequested()
-                ? Math.min(describedPartitions / URGENT_PARTITIONS_PER_MS, LONGEST_URGENT_GAP_MS)
-                : Math.max(routineMs, describedPartitions * ROUTINE_MS_PER_PARTITION);
-        return Math.max(super.timeToNextUpdate(nowMs), lastSuccessfulUpdate() + gapMs - nowMs);
+    public synchronized MetadataRequestAndVersion newMetadataRequestAndVersion(long nowMs) {
+pace.asked(nowMs);
+return super.newMetadataRequestAndVersion(nowMs);
+}
+
+@Override
+public synchronized long timeToNextUpdate(long nowMs) {
+return Math.max(super.timeToNextUpdate(nowMs), pace.untilNextMs(updateRequested(), nowMs));
     }
 
     @Override
     public synchronized void update(
             int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMs) {
-        describedPartitions = 0;
+        pace.answered(response, nowMs);
         for (MetadataResponseTopic topic : response.data().topics()) {
-            if (topic.partitions().size() > LARGE_TOPIC_PARTITIONS) {
-                describedPartitions += topic.partitions().size();
+            if (MetadataPace.isLarge(topic)) {
                 topic.partitions()
                         .removeIf(partition ->
                                 !read.contains(new TopicPartition(topic.name(), partition.partitionIndex())));

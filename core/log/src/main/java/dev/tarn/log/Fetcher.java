@@ -59,7 +59,10 @@ final class Fetcher implements AutoCloseable {
     /** A cursor that isn't in a fetch waits for its end, so while one is about to join, only a bulk fetch is longer than this. */
     private static final int UNSETTLED_WAIT_MS = 100;
 
-    private final ConsumerConfig settings;
+    private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
+private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+private final ConsumerConfig settings;
     private final boolean bulk;
     private final Metrics metrics = new Metrics();
     private final CursorMetadata metadata;
@@ -70,6 +73,7 @@ final class Fetcher implements AutoCloseable {
     private final Map<KafkaCursor, Node> askedFor = new HashMap<>();
     private final Set<Integer> quietBrokers = new HashSet<>();
     private volatile boolean askedForAll;
+private int openCursors;
     /** Kafka's client would swallow what its callbacks throw. */
     private final List<Runnable> answers = new ArrayList<>();
 
@@ -93,7 +97,8 @@ final class Fetcher implements AutoCloseable {
 
     /** Asks for the wanted cursors' next records, and hands out what arrives within the time, or later if all are asked for. */
     void poll(List<KafkaCursor> open, List<KafkaCursor> wanted, Duration time) {
-        Set<TopicPartition> read = new HashSet<>();
+        openCursors = open.size();
+Set<TopicPartition> read = new HashSet<>();
         open.forEach(cursor -> read.add(cursor.partition));
         if (metadata.follow(read)) {
             // The question would queue behind them.
@@ -214,7 +219,7 @@ final class Fetcher implements AutoCloseable {
         int gatherMs = settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
         FetchRequest.Builder request = FetchRequest.Builder.forConsumer(
                         ApiKeys.FETCH.latestVersion(),
-                        idle ? IDLE_WAIT_MS : settled || bulk ? gatherMs : Math.min(gatherMs, UNSETTLED_WAIT_MS),
+                        idle ? IDLE_WAIT_MS : Math.max(shortestWaitMs(), settled || bulk ? gatherMs : Math.min(gatherMs, UNSETTLED_WAIT_MS)),
                         idle ? 1 : settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
                         changes.toSend())
                 .setMaxBytes(settings.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))
@@ -244,7 +249,17 @@ final class Fetcher implements AutoCloseable {
                 Optional.of(cursor.position.lastEpoch()).filter(epoch -> epoch != LogRecord.NO_EPOCH));
     }
 
-    private int timeoutMs() {
+    /** Most errors last until there is new metadata. */
+private Duration afterError() {
+return Duration.ofMillis(Longs.constrainToRange(metadata.gapMs() / 2, AFTER_ERROR.toMillis(), RETRY.toMillis()));
+}
+
+/** Each fetch costs its broker and this thread some work for every partition, so the more there are, the fewer are sent. */
+private int shortestWaitMs() {
+return Math.min(openCursors * WAIT_MS_PER_CURSOR_OF_A_CORE / CORES, IDLE_WAIT_MS / 2);
+}
+
+private int timeoutMs() {
         return settings.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
     }
 
@@ -264,7 +279,7 @@ final class Fetcher implements AutoCloseable {
         short version = answer.requestHeader().apiVersion();
         if (!session.handleResponse(response, version)) {
             metadata.requestUpdate(false);
-            cursors.forEach(cursor -> cursor.route.rest(AFTER_ERROR));
+            cursors.forEach(cursor -> cursor.route.rest(afterError()));
             return;
         }
         Map<TopicPartition, FetchResponseData.PartitionData> parts =
@@ -306,12 +321,12 @@ final class Fetcher implements AutoCloseable {
         } else if (error != Errors.NONE || FetchResponse.isDivergingEpoch(part)) {
             metadata.requestUpdate(false);
             cursor.route.askLeader(broker.id());
-            cursor.route.rest(AFTER_ERROR);
+            cursor.route.rest(afterError());
         } else if (FetchResponse.isPreferredReplica(part)) {
             cursor.route.follow(part.preferredReadReplica());
             if (metadata.fetch().nodeById(part.preferredReadReplica()) == null) {
                 metadata.requestUpdate(false);
-                cursor.route.rest(AFTER_ERROR);
+                cursor.route.rest(afterError());
             }
         } else {
             return true;
@@ -329,7 +344,7 @@ final class Fetcher implements AutoCloseable {
     private void retryElsewhere(KafkaCursor cursor, Node unreachable) {
         metadata.requestUpdate(false);
         if (leads(unreachable, cursor)) {
-            cursor.route.rest(AFTER_ERROR);
+            cursor.route.rest(afterError());
         } else {
             cursor.route.avoid(unreachable.id());
         }

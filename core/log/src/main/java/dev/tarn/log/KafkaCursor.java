@@ -108,6 +108,11 @@ final class KafkaCursor implements Log.Cursor {
     }
 
     @Override
+public void keepsUp() {
+route.confirm(System.nanoTime());
+}
+
+@Override
     public void close() {
         reader.remove(this);
     }

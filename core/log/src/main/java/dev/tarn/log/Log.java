@@ -89,7 +89,10 @@ public interface Log extends AutoCloseable {
          */
         CompletableFuture<List<LogRecord>> next();
 
-        /** A pending {@link #next} may then never complete. */
+        /** Says that it lacked no record a moment ago. While it hears that each second, it needn't look for a better copy. */
+default void keepsUp() {}
+
+/** A pending {@link #next} may then never complete. */
         @Override
         void close();
     }

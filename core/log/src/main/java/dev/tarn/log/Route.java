@@ -11,20 +11,24 @@ import org.apache.kafka.common.PartitionInfo;
 
 /**
  * Which copy a cursor reads. It asks the leader, which names the copy in the cursor's region while that is in sync. A copy
- * that fails it is avoided. Both choices lapse, and it asks the leader again. One thread owns it.
+ * that fails it is avoided. Both choices lapse, and it asks the leader again, unless the named copy is known to keep up.
+ * One thread owns it.
  */
 final class Route {
     private static final long LAPSE_NANOS = Duration.ofSeconds(10).toNanos();
-    private static final int NONE = -1;
+    private static final long CONFIRMED_NANOS = Duration.ofSeconds(3).toNanos();
+private static final int NONE = -1;
 
     private final Set<Integer> avoided = new HashSet<>();
     private int named = NONE;
     private long lapseNanos = System.nanoTime();
     private long restUntilNanos = System.nanoTime();
 
-    /** Empty while there is none to ask. */
+    private volatile long confirmedUntilNanos = System.nanoTime();
+
+/** Empty while there is none to ask. */
     Optional<Node> choose(PartitionInfo partition, long nowNanos) {
-        if (nowNanos - lapseNanos >= 0) {
+        if (nowNanos - lapseNanos >= 0 && (isDetour() || nowNanos - confirmedUntilNanos >= 0)) {
             reset();
         }
         if (named == NONE && avoided.isEmpty()) {
@@ -50,7 +54,12 @@ final class Route {
         return !avoided.isEmpty();
     }
 
-    void follow(int brokerId) {
+    /** Any thread may call. */
+void confirm(long nowNanos) {
+confirmedUntilNanos = nowNanos + CONFIRMED_NANOS;
+}
+
+void follow(int brokerId) {
         named = brokerId;
         lapseNanos = System.nanoTime() + LAPSE_NANOS;
     }

@@ -49,7 +49,8 @@ final class SteadyProducers {
         Map<String, Object> all = new HashMap<>(settings);
         all.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, keys.getClass());
         all.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
-        try {
+        ProducerConfig config = new ProducerConfig(all);
+try {
             Constructor<?> withTime = KafkaProducer.class.getDeclaredConstructor(
                     ProducerConfig.class,
                     Serializer.class,
@@ -61,10 +62,7 @@ final class SteadyProducers {
                     Time.class);
             withTime.setAccessible(true);
             return (KafkaProducer<byte[], byte[]>) withTime.newInstance(
-                    new ProducerConfig(all),
-                    keys,
-                    new ByteArraySerializer(),
-                    null,
+                    config, keys, new ByteArraySerializer(), PacedProducerMetadata.of(config, keys),
                     null,
                     null,
                     new ApiVersions(),

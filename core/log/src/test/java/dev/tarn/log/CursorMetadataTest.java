@@ -49,7 +49,16 @@ class CursorMetadataTest {
         assertThat(metadata.timeToNextUpdate(NOW_MS + 750)).isZero();
     }
 
-    private void describe(int partitions) {
+    @Test
+void aBrokerThatWasSlowToDescribeALargeTopicIsLeftAloneForLonger() {
+metadata.newMetadataRequestAndVersion(NOW_MS - 1_000);
+describe(7_500);
+
+metadata.requestUpdate(true);
+assertThat(metadata.timeToNextUpdate(NOW_MS)).isEqualTo(4_000);
+}
+
+private void describe(int partitions) {
         assertThat(metadata.follow(Set.of(FIRST))).isTrue();
         MetadataResponseTopic topic = new MetadataResponseTopic().setName("t");
         for (int i = 0; i < partitions; i++) {

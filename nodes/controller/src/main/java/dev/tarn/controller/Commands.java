@@ -1,5 +1,7 @@
 package dev.tarn.controller;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.google.common.collect.Lists;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
@@ -39,7 +41,8 @@ final class Commands {
     private final ControlLog log;
     private final LogAdmin admin;
     private final Executor schemaChecks;
-    private int running;
+    private final Set<Long> opened = new HashSet<>();
+private int running;
     private int checking;
 
     Commands(
@@ -103,7 +106,8 @@ final class Commands {
                 command.getDatasetId() == 0 ? log.catchUp().thenCompose(_ -> delete(command)) : delete(command);
             case SET_MEMBERS -> prepared(() -> setMembers(command).thenComposeAsync(this::checkLastCopies, loop));
             case REMOVE_SERVER, SET_REPLICAS -> checkLastCopies(command).thenComposeAsync(this::append, loop);
-            default -> append(command);
+            case OPEN_STREAM, TAKE_IDS, TAKE_EVENT_TIMES -> openStream(command);
+default -> append(command);
         };
     }
 
@@ -156,7 +160,16 @@ final class Commands {
         });
     }
 
-    private CompletableFuture<Void> after(long delayMs) {
+    private CompletableFuture<Long> openStream(Command command) {
+boolean opens = States.dataset(log.state(), command.getDataset()).filter(Dataset::getStreamed).isEmpty();
+return append(command).thenApply(offset -> {
+// Many writers may have asked at once.
+States.dataset(log.state(), command.getDataset()).filter(dataset -> opens && opened.add(dataset.getId())).ifPresent(padding::markOpening);
+return offset;
+});
+}
+
+private CompletableFuture<Void> after(long delayMs) {
         CompletableFuture<Void> due = new CompletableFuture<>();
         loop.schedule(delayMs, () -> due.complete(null));
         return due;

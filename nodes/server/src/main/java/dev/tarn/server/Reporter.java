@@ -22,7 +22,10 @@ final class Reporter {
     /** Lets a burst of changes share one report. */
     private static final long GATHER_MS = 10;
 
-    private static final long TIMEOUT_MS = 2_000;
+    /** A report lists every replica, so many that change together must share more. */
+private static final long LONGEST_GATHER_MS = 250;
+
+private static final long TIMEOUT_MS = 2_000;
 
     private final Activity activity;
     private final Transport transport;
@@ -30,6 +33,7 @@ final class Reporter {
     private final Supplier<ServerReport> report;
     private final LogTurn logTurn;
     private boolean due;
+private int replicas;
     private @Nullable String refusal;
 
     /** {@code controller} gives an address, or an empty string while none is known. */
@@ -53,7 +57,7 @@ final class Reporter {
     void sendSoon() {
         if (!due) {
             due = true;
-            activity.after(GATHER_MS, () -> {
+            activity.after(Math.clamp(2L * replicas, GATHER_MS, LONGEST_GATHER_MS), () -> {
                 due = false;
                 send();
             });
@@ -63,7 +67,8 @@ final class Reporter {
     /** A report that is lost needs no retry, since the next one says it all again. */
     private void send() {
         Call call = Call.newBuilder().setReport(report.get()).build();
-        String address = controller.get();
+        replicas = call.getReport().getReplicasCount();
+String address = controller.get();
         if (!address.isEmpty()) {
             activity.when(transport.call(address, call, TIMEOUT_MS), this::answered, this::failed);
         }

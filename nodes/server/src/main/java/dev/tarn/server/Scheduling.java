@@ -48,7 +48,7 @@ public final class Scheduling {
 
     /** Call it before the server starts its threads. */
     static void start() {
-        ThreadRank.applyBy(rank -> give(rank, THIS_THREAD));
+        ThreadRank.applyBy(rank -> give(rank, THIS_THREAD), LOWERS_THREADS);
         if (LOWERS_THREADS) {
             LiveSteps.start(new DefaultThreadFactory("tarn-stand-in", true));
         }

@@ -66,6 +66,12 @@ public final class ServerCore implements CallHandler {
     /** A large cluster's state is megabytes, and changes all through a rebuild. */
     private static final int SAVED_STATE_BYTES_PER_MS = 256;
 
+/** For changes that nobody waits for, such as servers that come and go. An overload brings many. */
+private static final int ROUTINE_STATE_BYTES_PER_MS = 8;
+
+private static final long LONGEST_UNSAVED_MS = 20_000;
+private static final long IDLE_MEASURE_MS = 1_900;
+
     private final NodeConfig node;
     private final Resources resources;
     private final ServerDisk disk;
@@ -97,7 +103,10 @@ public final class ServerCore implements CallHandler {
     private long lastReadP99Micros;
     private boolean strained;
     private long nextSaveMs = Long.MIN_VALUE;
-    private boolean stateUnsaved;
+    private long nextRoutineSaveMs = Long.MIN_VALUE;
+private long nextMeasureMs = Long.MIN_VALUE;
+private long measuredChanges;
+private boolean stateUnsaved;
     private long savedOffset;
     private boolean usingDisk;
 
@@ -120,7 +129,7 @@ public final class ServerCore implements CallHandler {
         control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, disk.savedState());
         readRate = new ReadRate(resources.meters(), resources.loop());
         logTurn = new LogTurn(resources.loop(), readRate::keysPerSecond, this::reportSoon);
-        reporter = new Reporter(activity, resources.live().transport(), this::controllerAddress, this::report, logTurn);
+        reporter = new Reporter(activity, resources.live().transport(), this::controllerAddress, () -> report(false), logTurn);
         inbound = new Budget(
                 resources.loop(),
                 resources.unlimitedBudgets(),
@@ -276,14 +285,21 @@ public final class ServerCore implements CallHandler {
         if (usingDisk) {
             return;
         }
-        usingDisk = true;
         boolean becomesWitness = disk.logNote().isEmpty() && control.freshness().asOfMs() > startedMs;
         ClusterState state = control.state();
         long nowMs = resources.loop().nowMs();
-        boolean save = (stateUnsaved || becomesWitness) && nowMs >= nextSaveMs;
+        boolean awaited = becomesWitness || Math.max(control.awaitedOffset(), WitnessRules.of(state, node.region()).getOffset() + 1) > savedOffset;
+boolean save = (stateUnsaved || becomesWitness) && nowMs >= nextSaveMs && (awaited || nowMs >= nextRoutineSaveMs);
+if (!save && replicas.changes() == measuredChanges && nowMs < nextMeasureMs) {
+return;
+}
+usingDisk = true;
+measuredChanges = replicas.changes();
+nextMeasureMs = nowMs + IDLE_MEASURE_MS;
         if (save) {
             stateUnsaved = false;
             nextSaveMs = nowMs + state.getSerializedSize() / SAVED_STATE_BYTES_PER_MS;
+nextRoutineSaveMs = nowMs + Math.min(state.getSerializedSize() / ROUTINE_STATE_BYTES_PER_MS, LONGEST_UNSAVED_MS);
         }
         Runnable job = () -> {
             room.measure();
@@ -320,8 +336,7 @@ public final class ServerCore implements CallHandler {
         return Reply.newBuilder().setWitnesses(WitnessRules.of(control.state(), node.region()));
     }
 
-    private ServerReport report() {
-        followControl();
+    private ServerReport report(boolean exact) { followControl();
         Optional<LogNote> note = disk.logNote();
         ServerReport.Builder report = ServerReport.newBuilder()
                 .setServer(Server.newBuilder()
@@ -345,7 +360,7 @@ public final class ServerCore implements CallHandler {
                 .setStrained(strained);
         resources.clockWitness().refresh();
         resources.clockWitness().keptMs().ifPresent(report::setKeptLogMs);
-        replicas.describe(report);
+        replicas.describe(report, exact);
         control.logLost().ifPresent(report::addTroubles);
         reporter.refusal().ifPresent(report::addTroubles);
         lastReport = report.build();
@@ -422,7 +437,7 @@ public final class ServerCore implements CallHandler {
                                 .build());
             case DESCRIBE_SERVER ->
                 CompletableFuture.completedFuture(
-                        asWitness().setServerReport(report()).build());
+                        asWitness().setServerReport(report(true)).build());
             default -> throw new TarnException(ErrorCode.INVALID, "A server doesn't take " + call.getKindCase());
         };
     }

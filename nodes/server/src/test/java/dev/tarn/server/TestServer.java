@@ -59,6 +59,7 @@ final class TestServer implements Transport {
     boolean knowsNoSharedPolls;
 
     int pollsReceived;
+int probesReceived;
     boolean paused;
     boolean cutOff;
     boolean slowWorkHeld;
@@ -273,6 +274,7 @@ final class TestServer implements Transport {
     }
 
     CompletableFuture<Reply> receive(Call call) {
+probesReceived += call.getFetchStream().getProbe() ? 1 : 0;
         if (process == null) {
             return CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "Connection refused"));
         }

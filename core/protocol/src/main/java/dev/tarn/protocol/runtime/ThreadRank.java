@@ -30,8 +30,15 @@ public enum ThreadRank {
     /** Null in any process but a server. */
     private static volatile @Nullable Consumer<ThreadRank> scheduler;
 
-    /** Has each thread that starts from now on pass its rank to the scheduler. */
-    public static void applyBy(Consumer<ThreadRank> ranksThisThread) {
+private static volatile boolean lowered;
+
+    /**
+ * Has each thread that starts from now on pass its rank to the scheduler.
+ *
+ * @param lowers whether that puts any thread below its maker
+ */
+public static void applyBy(Consumer<ThreadRank> ranksThisThread, boolean lowers) {
+lowered = lowers;
         scheduler = ranksThisThread;
     }
 
@@ -43,11 +50,11 @@ public enum ThreadRank {
         return task -> threads.newThread(runs(task));
     }
 
-    /** In a server, its threads start at once. */
+    /** Where threads are lowered, these start at once. Elsewhere they start as they are needed. */
     public ExecutorService pool(int size, ThreadFactory threads) {
         ThreadPoolExecutor pool =
                 new ThreadPoolExecutor(size, size, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), of(threads));
-        if (scheduler != null) {
+        if (lowered) {
             pool.prestartAllCoreThreads();
         }
         return pool;

@@ -203,7 +203,7 @@ public final class HostedBase {
         if (States.running(push)) {
             stage = Stage.FAILED;
             failure = cause;
-            host.onNews().run();
+            replica.owner().tellNews();
         } else {
             // Other replicas sealed the same push, so the fault lies in this copy.
             damaged(cause.getMessage());

@@ -39,6 +39,8 @@ public final class LogEnds {
     private static final long PATIENCE_MS = 5_000;
 
     private final Resources resources;
+final HeartbeatWindow heartbeats;
+final LogStall stall = new LogStall();
     private final Multimap<NodeConfig, Watch> waiting = LinkedHashMultimap.create();
     private Map<Integer, NodeConfig> logNodes = Map.of();
     private List<List<NodeConfig>> byRegion = List.of();
@@ -55,6 +57,7 @@ public final class LogEnds {
     /** @param logNodes none for an existing Kafka, which proves nothing */
     public LogEnds(Resources resources, List<NodeConfig> logNodes) {
         this.resources = resources;
+heartbeats = new HeartbeatWindow(resources.loop()::nowMs);
         use(logNodes);
     }
 
@@ -90,7 +93,11 @@ public final class LogEnds {
             this.listener = listener;
         }
 
-        /** Returns whether a proof can be expected. */
+        long unprovenMs() {
+return asked ? resources.loop().nowMs() - provenMs : Long.MAX_VALUE;
+}
+
+/** Returns whether a proof can be expected. */
         boolean ask() {
             long nowMs = resources.loop().nowMs();
             if (!asked && !logNodes.isEmpty()) {

@@ -1,5 +1,7 @@
 package dev.tarn.server.feed;
 
+import java.util.function.BooleanSupplier;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
@@ -28,6 +30,9 @@ import java.util.function.Supplier;
 public final class LogReader {
     public static final long HEARTBEAT_MS = 1_000;
     private static final long RETRY_MS = 50;
+
+/** How long the leader of a large dataset does without a proof or a first record, before it appends. */
+private static final long COSTLY_PATIENCE_MS = 60_000;
     /** One beat before the replica would count as stale. */
     private static final long CONTROL_AWAY_MS = Timing.STALE_MS - HEARTBEAT_MS;
 
@@ -56,6 +61,11 @@ public final class LogReader {
     private long heldAtAsk;
     private long provenMs = Freshness.NEVER;
     private long heardMs;
+
+private final BooleanSupplier standIn = this::standInForProof;
+private boolean lacksProof;
+private boolean appending;
+private long unstreamedAtMs = Freshness.NEVER;
     /** The offset of the first heartbeat, whose acknowledgement dates all older records at once. */
     private long backlogEnd;
 
@@ -84,8 +94,9 @@ public final class LogReader {
                 .setPartition(replica.streamPartition())
                 .build();
         ends = host.logEnds().new Watch(partition, activity, this::proven);
-        heartbeat();
-        read();
+        // On the same tick for all of this server's partitions, so that they travel in one request.
+activity.repeat(HEARTBEAT_MS, this::beat);
+read();
     }
 
     /** For how long the log has given no record, nor shown that it has none. */
@@ -96,28 +107,53 @@ public final class LogReader {
     public void close() {
         activity.stop();
         cursor.close();
+host.logEnds().stall.forget(this);
     }
 
-    private void heartbeat() {
-        long sentMs = host.nowMs();
-        long held = replica.position();
+    private void beat() {
         followers = States.placement(
                                 replica.dataset(),
                                 host.holder().region(),
                                 replica.id().partition())
                         .getReplicasCount()
                 - 1;
-        Topic topic = Topic.stream(replica.dataset());
-        // On the same tick for all of this server's partitions, so that they travel in one request.
-        long nextMs = (Math.floorDiv(sentMs, HEARTBEAT_MS) + 1) * HEARTBEAT_MS;
-        Runnable next = () -> activity.after(Math.max(0, nextMs - host.nowMs()), this::heartbeat);
+        if (!replica.dataset().getStreamed()) {
+unstreamedAtMs = host.nowMs();
+}
         if (!needsDating()) {
             ends.rest();
         }
-        if (!needsRecord() && (!needsDating() || askForEnd())) {
-            next.run();
-            return;
-        }
+long lagMs = replica.lagMs();
+if (replica.view().caughtUp()) {
+host.logEnds().stall.note(this, lagMs);
+}
+if (lagMs <= Timing.STALE_MS) {
+cursor.keepsUp();
+}
+        lacksProof = !needsRecord() && needsDating() && !askForEnd();
+if (appending) {
+return;
+}
+if (lacksProof) {
+host.logEnds().heartbeats.offer(standIn);
+} else if (needsRecord()) {
+heartbeat();
+}
+}
+
+private boolean standInForProof() {
+boolean due = lacksProof && !appending && !activity.stopped();
+if (due) {
+activity.guard(this::heartbeat);
+}
+return due;
+}
+
+private void heartbeat() {
+appending = true;
+long sentMs = host.nowMs();
+long held = replica.position();
+Topic topic = Topic.stream(replica.dataset());
         StreamRecord.Builder beat = StreamRecords.HEARTBEAT.toBuilder();
         if (States.limitsExpiry(replica.dataset())) {
             // This heartbeat will make the replica fresh, so it should expire all that is due.
@@ -148,17 +184,26 @@ public final class LogReader {
                         backlogEnd = offset;
                         backlogSavedByMs = host.nowMs();
                     }
-                    next.run();
                     replica.freshOnceAt(offset + 1, sentMs);
+host.logEnds().heartbeats.saved(sentMs);
+heartbeatEnded(sentMs);
                 },
                 failure -> {
                     host.count(Count.HEARTBEATS_FAILED, 1);
-                    next.run();
-                    logFailed("can't append to the log, so its lag grows", failure);
+                    heartbeatEnded(sentMs);
+logFailed("can't append to the log, so its lag grows", failure);
                 });
     }
 
-    /** The control state vouches for a dataset that is only pushed, except while the controllers are away. */
+    /** One that has outlasted its beat is followed at once. */
+private void heartbeatEnded(long sentMs) {
+appending = false;
+if (Math.floorDiv(host.nowMs(), HEARTBEAT_MS) > Math.floorDiv(sentMs, HEARTBEAT_MS)) {
+activity.after(0, this::beat);
+}
+}
+
+/** The control state vouches for a dataset that is only pushed, except while the controllers are away. */
     private boolean needsDating() {
         return States.usesStream(replica.dataset())
                 || replica.dataset().getPushesList().stream()
@@ -174,13 +219,17 @@ public final class LogReader {
         return replica.writer().holding()
                 || (replica.dataset().getSpec().getTtlMs() > 0 && needsDating())
                 || (awaitingSchemas && backlogEnd == 0)
-                || replica.blank()
+                || (replica.blank() && !awaitsOpeningMark())
                 || logSeemsShort;
     }
 
-    private boolean askForEnd() {
+    private boolean awaitsOpeningMark() {
+return StreamMarks.areCostlyForServers(replica.dataset()) && replica.view().caughtUp() && unstreamedAtMs > host.nowMs() - COSTLY_PATIENCE_MS;
+}
+
+private boolean askForEnd() {
         heldAtAsk = replica.position();
-        return ends.ask();
+        return ends.ask() || (StreamMarks.areCostlyForServers(replica.dataset()) && ends.unprovenMs() < COSTLY_PATIENCE_MS);
     }
 
     private void proven(long end, long asOfMs) {

@@ -116,7 +116,7 @@ public final class StreamWriter {
         }
     }
 
-    boolean holding() {
+    public boolean holding() {
         return !holds.isEmpty();
     }
 

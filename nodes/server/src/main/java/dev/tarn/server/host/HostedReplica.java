@@ -149,9 +149,11 @@ public final class HostedReplica {
     }
 
     /** Holds the bases and the part of the stream that the dataset needs now. */
-    void update(Dataset latest) {
+    @SuppressWarnings("ReferenceEquality")
+void update(Dataset latest) {
         life.guard(() -> {
-            if (screen == null || !latest.equals(dataset)) {
+            // A comparison of their contents would go through every partition, for each replica.
+if (screen == null || latest != dataset) {
                 dataset = latest;
                 screen = new RecordScreen(latest, streamPartition());
             }
@@ -369,7 +371,7 @@ public final class HostedReplica {
         List<Object> news = List.of(servesCurrentVersion(), halted(), bases.readyPushes());
         if (!news.equals(lastNews)) {
             lastNews = news;
-            host.onNews().run();
+            owner.tellNews();
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.server.host;
 
+import org.jspecify.annotations.Nullable;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
@@ -42,7 +43,10 @@ public final class Replicas {
     /** Past this a lag shows an outage, which slower copies would not cure. */
     private static final long OUTAGE_LAG_MS = 10_000;
 
-    private static final int HEAP_SHARES = 8;
+    private static final long DESCRIPTION_MS_PER_REPLICA = 40;
+private static final long OLDEST_DESCRIPTION_MS = 2_900;
+
+private static final int HEAP_SHARES = 8;
     private static final int SMALLEST_CHUNK_BYTES = 32 << 10;
 
     private final Host host;
@@ -63,6 +67,10 @@ public final class Replicas {
 
     private long confirmedMs = Freshness.NEVER;
     private long changes;
+private @Nullable ServerReport description;
+private long describedUntilMs;
+private Map<Long, Room.Use> uses = Map.of();
+private long usesAtChanges = -1;
     private boolean publishDue;
     private boolean controlKnown;
     private OptionalInt firstFormat = OptionalInt.empty();
@@ -84,7 +92,7 @@ public final class Replicas {
                 this::openBases,
                 this::openAssigned);
         startedMs = host.nowMs();
-        new Upkeep(host.resources(), hosted, activity).start();
+        new Upkeep(host.resources(), hosted, this::changes, activity).start();
     }
 
     /** Follows the host's state, which lacks nothing saved before the given time. Cheap when little has changed. */
@@ -128,6 +136,8 @@ public final class Replicas {
     private void reconcile(Map<String, Dataset> latest) {
         Map<String, Dataset> before = datasets;
         datasets = latest;
+changes++;
+description = null;
         before.forEach((name, dataset) -> {
             if (!dataset.equals(latest.get(name))) {
                 replicasOf(assigned, dataset).clear();
@@ -177,8 +187,7 @@ public final class Replicas {
     private void openAssigned() {
         assigned.forEach((id, dataset) -> {
             if (!hosted.containsKey(id) && !closing.contains(id) && !sweeper.deleting(id)) {
-                hosted.put(id, new HostedReplica(this, host, activity, id, dataset));
-                host.onNews().run();
+                hosted.put(id, new HostedReplica(this, host, activity, id, dataset)); tellNews();
             }
         });
     }
@@ -193,8 +202,7 @@ public final class Replicas {
 
     private void drop(HostedReplica replica) {
         hosted.remove(replica.id());
-        closing.add(replica.id());
-        host.onNews().run();
+        closing.add(replica.id()); tellNews();
         Runnable closed = () -> {
             closing.remove(replica.id());
             sweeper.sweepSoon();
@@ -227,7 +235,14 @@ public final class Replicas {
         changes++;
     }
 
-    JobBatches liveJobs() {
+    /** Something has changed that the controller waits for. */
+public void tellNews() {
+changes++;
+description = null;
+host.onNews().run();
+}
+
+JobBatches liveJobs() {
         return liveJobs;
     }
 
@@ -317,7 +332,9 @@ public final class Replicas {
 
     /** Judges which datasets have outgrown the server. */
     public void shareRoom() {
-        Map<Long, Room.Use> uses = new HashMap<>();
+        if (usesAtChanges != changes) {
+usesAtChanges = changes;
+uses = new HashMap<>();
         hosted.forEach((id, replica) -> replica.hostedStream()
                 .ifPresent(stream -> uses.merge(
                         id.datasetId(),
@@ -326,6 +343,7 @@ public final class Replicas {
                                 replica.halted() ? 0 : stream.sizes().surplusBytes(),
                                 stream.memoryBytes()),
                         Room.Use::plus)));
+}
         host.room().judge(uses);
     }
 
@@ -333,12 +351,20 @@ public final class Replicas {
         return hosted.values();
     }
 
-    public void describe(ServerReport.Builder report) {
-        for (HostedReplica replica : hosted.values()) {
-            report.addReplicas(ReplicaReports.of(replica))
-                    .addAllFailedPushes(replica.bases().failedPushes());
-        }
-        report.addAllTroubles(sweeper.troubles());
+    /** Unless it must be {@code exact}, the figures of many replicas may be a few seconds old. Their standing never is. */
+public void describe(ServerReport.Builder report, boolean exact) {
+ServerReport replicas = description;
+if (replicas == null || exact || host.nowMs() >= describedUntilMs) {
+ServerReport.Builder fresh = ServerReport.newBuilder();
+for (HostedReplica replica : hosted.values()) {
+fresh.addReplicas(ReplicaReports.of(replica)).addAllFailedPushes(replica.bases().failedPushes());
+}
+replicas = fresh.build();
+description = replicas;
+describedUntilMs = host.nowMs() + Math.min(hosted.size() * DESCRIPTION_MS_PER_REPLICA, OLDEST_DESCRIPTION_MS);
+}
+report.mergeFrom(replicas);
+report.addAllTroubles(sweeper.troubles());
         if (!unpublished.isEmpty()) {
             report.addTroubles(unpublished);
         }

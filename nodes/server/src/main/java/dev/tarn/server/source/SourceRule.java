@@ -7,6 +7,7 @@ import dev.tarn.server.feed.LogReader;
 import dev.tarn.server.feed.PeerReader;
 import dev.tarn.server.feed.Timing;
 import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.host.ReplicaState.Choosing;
 import dev.tarn.server.host.ReplicaState.Following;
 import dev.tarn.server.host.ReplicaState.Leading;
 import dev.tarn.server.source.Survey.Answer;
@@ -83,8 +84,7 @@ public record SourceRule(HostedReplica replica, Survey survey) {
     }
 
     private CompletableFuture<Optional<Source>> withoutLeader() {
-        if (replica.view().serving() && replica.lagMs() <= Timing.FAR_BEHIND_MS) {
-            return completedFuture(LOG);
+        if (replica.view().serving() && replica.lagMs() <= Timing.FAR_BEHIND_MS) { return completedFuture(canAwaitLeader() ? Optional.empty() : LOG);
         }
         return survey.nearest(replica.peers(), this::worthCopying)
                 .thenCompose(donor -> donor.isPresent()
@@ -92,7 +92,13 @@ public record SourceRule(HostedReplica replica, Survey survey) {
                         : unlessLost(() -> completedFuture(logUnlessInDoubt())));
     }
 
-    /** The control state doesn't say which partition has lost records, and the peers that know may be out of reach. */
+    /** A new dataset has nothing to read, and half of its followers start before their leaders. */
+private boolean canAwaitLeader() {
+return replica.state() instanceof Choosing && !replica.dataset().getStreamed() && replica.dataset().getPushesCount() == 0
+&& !replica.peers().isSelfHead() && !replica.writer().holding();
+}
+
+/** The control state doesn't say which partition has lost records, and the peers that know may be out of reach. */
     private Optional<Source> logUnlessInDoubt() {
         if (replica.blank() && witnesses().reported()) {
             replica.warn("waits for a peer to copy", "the log has lost records of its dataset");

@@ -1,0 +1,24 @@
+package dev.tarn.log;
+
+import org.apache.kafka.common.PartitionInfo;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.kafka.common.Node;
+
+class RouteTest {
+    @Test
+    void aCursorStaysWithItsCopyOnlyWhileThatKeepsUp() {
+        Node[] copies = {new Node(1, "leader", 1), new Node(2, "near", 1)};
+        PartitionInfo partition = new PartitionInfo("t", 0, copies[0], copies, copies);
+        Route route = new Route();
+        route.follow(2);
+        long laterNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+
+        route.confirm(laterNanos);
+
+        assertThat(route.choose(partition, laterNanos + TimeUnit.SECONDS.toNanos(1))).contains(copies[1]);
+        assertThat(route.choose(partition, laterNanos + TimeUnit.SECONDS.toNanos(4))).contains(copies[0]);
+    }
+}
