@@ -23,7 +23,6 @@ final class CursorMetadata extends Metadata {
     private final MetadataPace pace = new MetadataPace();
     private Set<TopicPartition> read = Set.of();
     private Set<String> topics = Set.of();
-    
 
     CursorMetadata(ConsumerConfig settings, LogContext context) {
         super(
@@ -32,7 +31,6 @@ final class CursorMetadata extends Metadata {
                 settings.getLong(ConsumerConfig.METADATA_MAX_AGE_CONFIG),
                 context,
                 new ClusterResourceListeners());
-        
     }
 
     /** Returns whether one of them is new and unknown, so that it needs an answer at once. */
@@ -51,24 +49,24 @@ final class CursorMetadata extends Metadata {
     }
 
     /** How long it takes at most until it may ask again. */
-long gapMs() {
-return pace.urgentGapMs();
-}
+    long gapMs() {
+        return pace.urgentGapMs();
+    }
 
-@Override
+    @Override
     protected MetadataRequest.Builder newMetadataRequestBuilder() {
         return MetadataRequest.Builder.forTopicNames(List.copyOf(topics), false);
     }
 
     @Override
     public synchronized MetadataRequestAndVersion newMetadataRequestAndVersion(long nowMs) {
-pace.asked(nowMs);
-return super.newMetadataRequestAndVersion(nowMs);
-}
+        pace.asked(nowMs);
+        return super.newMetadataRequestAndVersion(nowMs);
+    }
 
-@Override
-public synchronized long timeToNextUpdate(long nowMs) {
-return Math.max(super.timeToNextUpdate(nowMs), pace.untilNextMs(updateRequested(), nowMs));
+    @Override
+    public synchronized long timeToNextUpdate(long nowMs) {
+        return Math.max(super.timeToNextUpdate(nowMs), pace.untilNextMs(updateRequested(), nowMs));
     }
 
     @Override

@@ -60,9 +60,9 @@ final class Fetcher implements AutoCloseable {
     private static final int UNSETTLED_WAIT_MS = 100;
 
     private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
-private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-private final ConsumerConfig settings;
+    private final ConsumerConfig settings;
     private final boolean bulk;
     private final Metrics metrics = new Metrics();
     private final CursorMetadata metadata;
@@ -73,7 +73,7 @@ private final ConsumerConfig settings;
     private final Map<KafkaCursor, Node> askedFor = new HashMap<>();
     private final Set<Integer> quietBrokers = new HashSet<>();
     private volatile boolean askedForAll;
-private int openCursors;
+    private int openCursors;
     /** Kafka's client would swallow what its callbacks throw. */
     private final List<Runnable> answers = new ArrayList<>();
 
@@ -98,7 +98,7 @@ private int openCursors;
     /** Asks for the wanted cursors' next records, and hands out what arrives within the time, or later if all are asked for. */
     void poll(List<KafkaCursor> open, List<KafkaCursor> wanted, Duration time) {
         openCursors = open.size();
-Set<TopicPartition> read = new HashSet<>();
+        Set<TopicPartition> read = new HashSet<>();
         open.forEach(cursor -> read.add(cursor.partition));
         if (metadata.follow(read)) {
             // The question would queue behind them.
@@ -219,7 +219,11 @@ Set<TopicPartition> read = new HashSet<>();
         int gatherMs = settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
         FetchRequest.Builder request = FetchRequest.Builder.forConsumer(
                         ApiKeys.FETCH.latestVersion(),
-                        idle ? IDLE_WAIT_MS : Math.max(shortestWaitMs(), settled || bulk ? gatherMs : Math.min(gatherMs, UNSETTLED_WAIT_MS)),
+                        idle
+                                ? IDLE_WAIT_MS
+                                : Math.max(
+                                        shortestWaitMs(),
+                                        settled || bulk ? gatherMs : Math.min(gatherMs, UNSETTLED_WAIT_MS)),
                         idle ? 1 : settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
                         changes.toSend())
                 .setMaxBytes(settings.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))
@@ -250,16 +254,17 @@ Set<TopicPartition> read = new HashSet<>();
     }
 
     /** Most errors last until there is new metadata. */
-private Duration afterError() {
-return Duration.ofMillis(Longs.constrainToRange(metadata.gapMs() / 2, AFTER_ERROR.toMillis(), RETRY.toMillis()));
-}
+    private Duration afterError() {
+        return Duration.ofMillis(
+                Longs.constrainToRange(metadata.gapMs() / 2, AFTER_ERROR.toMillis(), RETRY.toMillis()));
+    }
 
-/** Each fetch costs its broker and this thread some work for every partition, so the more there are, the fewer are sent. */
-private int shortestWaitMs() {
-return Math.min(openCursors * WAIT_MS_PER_CURSOR_OF_A_CORE / CORES, IDLE_WAIT_MS / 2);
-}
+    /** Each fetch costs its broker and this thread some work for every partition, so the more there are, the fewer are sent. */
+    private int shortestWaitMs() {
+        return Math.min(openCursors * WAIT_MS_PER_CURSOR_OF_A_CORE / CORES, IDLE_WAIT_MS / 2);
+    }
 
-private int timeoutMs() {
+    private int timeoutMs() {
         return settings.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
     }
 

@@ -108,11 +108,11 @@ final class KafkaCursor implements Log.Cursor {
     }
 
     @Override
-public void keepsUp() {
-route.confirm(System.nanoTime());
-}
+    public void keepsUp() {
+        route.confirm(System.nanoTime());
+    }
 
-@Override
+    @Override
     public void close() {
         reader.remove(this);
     }

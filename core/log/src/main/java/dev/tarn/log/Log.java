@@ -90,9 +90,9 @@ public interface Log extends AutoCloseable {
         CompletableFuture<List<LogRecord>> next();
 
         /** Says that it lacked no record a moment ago. While it hears that each second, it needn't look for a better copy. */
-default void keepsUp() {}
+        default void keepsUp() {}
 
-/** A pending {@link #next} may then never complete. */
+        /** A pending {@link #next} may then never complete. */
         @Override
         void close();
     }

@@ -1,7 +1,7 @@
 package dev.tarn.log;
 
-import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * How soon a client may ask for Kafka's metadata again. A broker describes only whole topics, and Kafka's clients ask many times a
@@ -39,11 +39,13 @@ final class MetadataPace {
     }
 
     long untilNextMs(boolean urgent, long nowMs) {
-return partitions == 0 ? 0 : answeredMs + (urgent ? urgentGapMs() : partitions * ROUTINE_MS_PER_PARTITION) - nowMs;
-}
+        return partitions == 0
+                ? 0
+                : answeredMs + (urgent ? urgentGapMs() : partitions * ROUTINE_MS_PER_PARTITION) - nowMs;
+    }
 
-long urgentGapMs() {
-long forSizeMs = Math.min(partitions / URGENT_PARTITIONS_PER_MS, LONGEST_GAP_FOR_SIZE_MS);
-return partitions == 0 ? 0 : Math.max(forSizeMs, Math.min(waitedMs * GAP_PER_WAIT, LONGEST_GAP_FOR_WAIT_MS));
-}
+    long urgentGapMs() {
+        long forSizeMs = Math.min(partitions / URGENT_PARTITIONS_PER_MS, LONGEST_GAP_FOR_SIZE_MS);
+        return partitions == 0 ? 0 : Math.max(forSizeMs, Math.min(waitedMs * GAP_PER_WAIT, LONGEST_GAP_FOR_WAIT_MS));
+    }
 }

@@ -1,12 +1,13 @@
 package dev.tarn.log;
 
-import org.apache.kafka.common.serialization.Serializer;
-import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.clients.ClientUtils;
-import org.apache.kafka.clients.producer.internals.ProducerMetadata;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.internals.ProducerMetadata;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.internals.LogContext;
+
 /** A producer's metadata, asked for at the {@link MetadataPace}. */
 final class PacedProducerMetadata extends ProducerMetadata {
     private final MetadataPace pace = new MetadataPace();
@@ -43,7 +44,8 @@ final class PacedProducerMetadata extends ProducerMetadata {
     }
 
     @Override
-    public synchronized void update(int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMs) {
+    public synchronized void update(
+            int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMs) {
         pace.answered(response, nowMs);
         super.update(requestVersion, response, isPartialUpdate, nowMs);
     }

@@ -17,7 +17,7 @@ import org.apache.kafka.common.PartitionInfo;
 final class Route {
     private static final long LAPSE_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long CONFIRMED_NANOS = Duration.ofSeconds(3).toNanos();
-private static final int NONE = -1;
+    private static final int NONE = -1;
 
     private final Set<Integer> avoided = new HashSet<>();
     private int named = NONE;
@@ -26,7 +26,7 @@ private static final int NONE = -1;
 
     private volatile long confirmedUntilNanos = System.nanoTime();
 
-/** Empty while there is none to ask. */
+    /** Empty while there is none to ask. */
     Optional<Node> choose(PartitionInfo partition, long nowNanos) {
         if (nowNanos - lapseNanos >= 0 && (isDetour() || nowNanos - confirmedUntilNanos >= 0)) {
             reset();
@@ -55,11 +55,11 @@ private static final int NONE = -1;
     }
 
     /** Any thread may call. */
-void confirm(long nowNanos) {
-confirmedUntilNanos = nowNanos + CONFIRMED_NANOS;
-}
+    void confirm(long nowNanos) {
+        confirmedUntilNanos = nowNanos + CONFIRMED_NANOS;
+    }
 
-void follow(int brokerId) {
+    void follow(int brokerId) {
         named = brokerId;
         lapseNanos = System.nanoTime() + LAPSE_NANOS;
     }

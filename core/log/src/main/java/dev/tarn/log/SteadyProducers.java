@@ -50,7 +50,7 @@ final class SteadyProducers {
         all.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, keys.getClass());
         all.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
         ProducerConfig config = new ProducerConfig(all);
-try {
+        try {
             Constructor<?> withTime = KafkaProducer.class.getDeclaredConstructor(
                     ProducerConfig.class,
                     Serializer.class,
@@ -62,7 +62,10 @@ try {
                     Time.class);
             withTime.setAccessible(true);
             return (KafkaProducer<byte[], byte[]>) withTime.newInstance(
-                    config, keys, new ByteArraySerializer(), PacedProducerMetadata.of(config, keys),
+                    config,
+                    keys,
+                    new ByteArraySerializer(),
+                    PacedProducerMetadata.of(config, keys),
                     null,
                     null,
                     new ApiVersions(),

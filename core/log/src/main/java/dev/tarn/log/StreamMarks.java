@@ -27,15 +27,15 @@ public final class StreamMarks {
 
     private static final int FEWEST_COSTLY_PARTITIONS = 512;
 
-private StreamMarks() {}
+    private StreamMarks() {}
 
-/**
- * Whether the dataset is so large that its leaders should avoid appending. Each would start a producer, which asks where all
- * partitions are.
- */
-public static boolean areCostlyForServers(Dataset dataset) {
-return dataset.getSpec().getPartitions() >= FEWEST_COSTLY_PARTITIONS;
-}
+    /**
+     * Whether the dataset is so large that its leaders should avoid appending. Each would start a producer, which asks where all
+     * partitions are.
+     */
+    public static boolean areCostlyForServers(Dataset dataset) {
+        return dataset.getSpec().getPartitions() >= FEWEST_COSTLY_PARTITIONS;
+    }
 
     /** For each of the first so many partitions. Every write that was saved before this call lies below its mark. */
     public static List<CompletableFuture<Log.Saved>> append(Log log, Dataset dataset, int partitions) {

@@ -50,15 +50,15 @@ class CursorMetadataTest {
     }
 
     @Test
-void aBrokerThatWasSlowToDescribeALargeTopicIsLeftAloneForLonger() {
-metadata.newMetadataRequestAndVersion(NOW_MS - 1_000);
-describe(7_500);
+    void aBrokerThatWasSlowToDescribeALargeTopicIsLeftAloneForLonger() {
+        metadata.newMetadataRequestAndVersion(NOW_MS - 1_000);
+        describe(7_500);
 
-metadata.requestUpdate(true);
-assertThat(metadata.timeToNextUpdate(NOW_MS)).isEqualTo(4_000);
-}
+        metadata.requestUpdate(true);
+        assertThat(metadata.timeToNextUpdate(NOW_MS)).isEqualTo(4_000);
+    }
 
-private void describe(int partitions) {
+    private void describe(int partitions) {
         assertThat(metadata.follow(Set.of(FIRST))).isTrue();
         MetadataResponseTopic topic = new MetadataResponseTopic().setName("t");
         for (int i = 0; i < partitions; i++) {

@@ -1,11 +1,11 @@
 package dev.tarn.log;
 
-import org.apache.kafka.common.PartitionInfo;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import org.junit.jupiter.api.Test;
 
 class RouteTest {
     @Test
@@ -18,7 +18,9 @@ class RouteTest {
 
         route.confirm(laterNanos);
 
-        assertThat(route.choose(partition, laterNanos + TimeUnit.SECONDS.toNanos(1))).contains(copies[1]);
-        assertThat(route.choose(partition, laterNanos + TimeUnit.SECONDS.toNanos(4))).contains(copies[0]);
+        assertThat(route.choose(partition, laterNanos + TimeUnit.SECONDS.toNanos(1)))
+                .contains(copies[1]);
+        assertThat(route.choose(partition, laterNanos + TimeUnit.SECONDS.toNanos(4)))
+                .contains(copies[0]);
     }
 }

@@ -56,8 +56,12 @@ public record SharedRun(
     public RunResult onEcho(int replicas) {
         Workload.require(replicas >= 1, "There must be at least one replica");
         try (EchoTarget target = new EchoTarget(workload, cluster, region, clients, replicas)) {
-            return run(loadOn(target), List.of());
+            return on(target);
         }
+    }
+
+    public RunResult on(Target target) {
+        return run(loadOn(target), List.of());
     }
 
     private Load loadOn(Target target) {

@@ -46,7 +46,8 @@ import picocli.CommandLine.Parameters;
             SharedBenchCommand.Push.class,
             SharedBenchCommand.Join.class,
             SharedBenchCommand.Merge.class,
-            SharedBenchCommand.Echo.class
+            SharedBenchCommand.Echo.class,
+            DrillCommand.class
         })
 final class BenchCommand extends Subcommand {
     @Parameters(

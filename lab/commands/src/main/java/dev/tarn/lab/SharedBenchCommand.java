@@ -3,6 +3,7 @@ package dev.tarn.lab;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.io.Closer;
 import dev.tarn.bench.Benchmark;
 import dev.tarn.bench.EchoServer;
 import dev.tarn.bench.RunResult;
@@ -15,7 +16,6 @@ import dev.tarn.cli.node.Exposure;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
-import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -136,18 +136,22 @@ abstract class SharedBenchCommand extends Subcommand {
 
     @Command(name = "echo", description = "Answer reads with zeros on a server's machine, to show the network's floor.")
     static final class Echo extends Subcommand {
-        @Parameters(paramLabel = "NODE", description = "The server's name in the cluster file.")
-        private String name;
+        @Parameters(paramLabel = "NODE", arity = "1..*", description = "The servers' names in the cluster file.")
+        private List<String> names;
 
         @Mixin
         private Exposure exposure = new Exposure();
 
         @Override
-        protected void run() throws InterruptedException, UnknownHostException {
-            NodeConfig node = cluster().node(name);
-            exposure.check(cluster(), node);
-            try (var echo = EchoServer.start(cluster(), node)) {
-                note("Echoing on port " + echo.port());
+        protected void run() throws InterruptedException, IOException {
+            try (Closer echoes = Closer.create()) {
+                for (String name : names) {
+                    NodeConfig node = cluster().node(name);
+                    exposure.check(cluster(), node);
+                    var echo = EchoServer.start(cluster(), node);
+                    echoes.register(echo::close);
+                    note("Echoing on port " + echo.port());
+                }
                 Thread.currentThread().join();
             }
         }

@@ -1,7 +1,5 @@
 package dev.tarn.controller;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.google.common.collect.Lists;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
@@ -21,8 +19,10 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.OrderColumn;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,7 +42,7 @@ final class Commands {
     private final LogAdmin admin;
     private final Executor schemaChecks;
     private final Set<Long> opened = new HashSet<>();
-private int running;
+    private int running;
     private int checking;
 
     Commands(
@@ -107,7 +107,7 @@ private int running;
             case SET_MEMBERS -> prepared(() -> setMembers(command).thenComposeAsync(this::checkLastCopies, loop));
             case REMOVE_SERVER, SET_REPLICAS -> checkLastCopies(command).thenComposeAsync(this::append, loop);
             case OPEN_STREAM, TAKE_IDS, TAKE_EVENT_TIMES -> openStream(command);
-default -> append(command);
+            default -> append(command);
         };
     }
 
@@ -161,15 +161,19 @@ default -> append(command);
     }
 
     private CompletableFuture<Long> openStream(Command command) {
-boolean opens = States.dataset(log.state(), command.getDataset()).filter(Dataset::getStreamed).isEmpty();
-return append(command).thenApply(offset -> {
-// Many writers may have asked at once.
-States.dataset(log.state(), command.getDataset()).filter(dataset -> opens && opened.add(dataset.getId())).ifPresent(padding::markOpening);
-return offset;
-});
-}
+        boolean opens = States.dataset(log.state(), command.getDataset())
+                .filter(Dataset::getStreamed)
+                .isEmpty();
+        return append(command).thenApply(offset -> {
+            // Many writers may have asked at once.
+            States.dataset(log.state(), command.getDataset())
+                    .filter(dataset -> opens && opened.add(dataset.getId()))
+                    .ifPresent(padding::markOpening);
+            return offset;
+        });
+    }
 
-private CompletableFuture<Void> after(long delayMs) {
+    private CompletableFuture<Void> after(long delayMs) {
         CompletableFuture<Void> due = new CompletableFuture<>();
         loop.schedule(delayMs, () -> due.complete(null));
         return due;

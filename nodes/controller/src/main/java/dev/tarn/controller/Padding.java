@@ -57,13 +57,13 @@ record Padding(Loop loop, Log log) {
     }
 
     /** Gives each partition of a large stream the first record that it needs. Leaders append what is still missing after a while. */
-void markOpening(Dataset dataset) {
-if (StreamMarks.areCostlyForServers(dataset)) {
-StreamMarks.append(log, dataset, dataset.getSpec().getPartitions());
-}
-}
+    void markOpening(Dataset dataset) {
+        if (StreamMarks.areCostlyForServers(dataset)) {
+            StreamMarks.append(log, dataset, dataset.getSpec().getPartitions());
+        }
+    }
 
-/** Appends the filler to a partition that has reached {@code end}, until it reaches {@code target}. */
+    /** Appends the filler to a partition that has reached {@code end}, until it reaches {@code target}. */
     CompletableFuture<Void> pad(Topic topic, int partition, byte[] filler, long end, long target) {
         if (end >= target) {
             return CompletableFuture.completedFuture(null);

@@ -23,9 +23,9 @@ final class Reporter {
     private static final long GATHER_MS = 10;
 
     /** A report lists every replica, so many that change together must share more. */
-private static final long LONGEST_GATHER_MS = 250;
+    private static final long LONGEST_GATHER_MS = 250;
 
-private static final long TIMEOUT_MS = 2_000;
+    private static final long TIMEOUT_MS = 2_000;
 
     private final Activity activity;
     private final Transport transport;
@@ -33,7 +33,7 @@ private static final long TIMEOUT_MS = 2_000;
     private final Supplier<ServerReport> report;
     private final LogTurn logTurn;
     private boolean due;
-private int replicas;
+    private int replicas;
     private @Nullable String refusal;
 
     /** {@code controller} gives an address, or an empty string while none is known. */
@@ -68,7 +68,7 @@ private int replicas;
     private void send() {
         Call call = Call.newBuilder().setReport(report.get()).build();
         replicas = call.getReport().getReplicasCount();
-String address = controller.get();
+        String address = controller.get();
         if (!address.isEmpty()) {
             activity.when(transport.call(address, call, TIMEOUT_MS), this::answered, this::failed);
         }

@@ -66,11 +66,11 @@ public final class ServerCore implements CallHandler {
     /** A large cluster's state is megabytes, and changes all through a rebuild. */
     private static final int SAVED_STATE_BYTES_PER_MS = 256;
 
-/** For changes that nobody waits for, such as servers that come and go. An overload brings many. */
-private static final int ROUTINE_STATE_BYTES_PER_MS = 8;
+    /** For changes that nobody waits for, such as servers that come and go. An overload brings many. */
+    private static final int ROUTINE_STATE_BYTES_PER_MS = 8;
 
-private static final long LONGEST_UNSAVED_MS = 20_000;
-private static final long IDLE_MEASURE_MS = 1_900;
+    private static final long LONGEST_UNSAVED_MS = 20_000;
+    private static final long IDLE_MEASURE_MS = 1_900;
 
     private final NodeConfig node;
     private final Resources resources;
@@ -104,9 +104,9 @@ private static final long IDLE_MEASURE_MS = 1_900;
     private boolean strained;
     private long nextSaveMs = Long.MIN_VALUE;
     private long nextRoutineSaveMs = Long.MIN_VALUE;
-private long nextMeasureMs = Long.MIN_VALUE;
-private long measuredChanges;
-private boolean stateUnsaved;
+    private long nextMeasureMs = Long.MIN_VALUE;
+    private long measuredChanges;
+    private boolean stateUnsaved;
     private long savedOffset;
     private boolean usingDisk;
 
@@ -129,7 +129,8 @@ private boolean stateUnsaved;
         control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, disk.savedState());
         readRate = new ReadRate(resources.meters(), resources.loop());
         logTurn = new LogTurn(resources.loop(), readRate::keysPerSecond, this::reportSoon);
-        reporter = new Reporter(activity, resources.live().transport(), this::controllerAddress, () -> report(false), logTurn);
+        reporter = new Reporter(
+                activity, resources.live().transport(), this::controllerAddress, () -> report(false), logTurn);
         inbound = new Budget(
                 resources.loop(),
                 resources.unlimitedBudgets(),
@@ -288,18 +289,24 @@ private boolean stateUnsaved;
         boolean becomesWitness = disk.logNote().isEmpty() && control.freshness().asOfMs() > startedMs;
         ClusterState state = control.state();
         long nowMs = resources.loop().nowMs();
-        boolean awaited = becomesWitness || Math.max(control.awaitedOffset(), WitnessRules.of(state, node.region()).getOffset() + 1) > savedOffset;
-boolean save = (stateUnsaved || becomesWitness) && nowMs >= nextSaveMs && (awaited || nowMs >= nextRoutineSaveMs);
-if (!save && replicas.changes() == measuredChanges && nowMs < nextMeasureMs) {
-return;
-}
-usingDisk = true;
-measuredChanges = replicas.changes();
-nextMeasureMs = nowMs + IDLE_MEASURE_MS;
+        boolean awaited = becomesWitness
+                || Math.max(
+                                control.awaitedOffset(),
+                                WitnessRules.of(state, node.region()).getOffset() + 1)
+                        > savedOffset;
+        boolean save =
+                (stateUnsaved || becomesWitness) && nowMs >= nextSaveMs && (awaited || nowMs >= nextRoutineSaveMs);
+        if (!save && replicas.changes() == measuredChanges && nowMs < nextMeasureMs) {
+            return;
+        }
+        usingDisk = true;
+        measuredChanges = replicas.changes();
+        nextMeasureMs = nowMs + IDLE_MEASURE_MS;
         if (save) {
             stateUnsaved = false;
             nextSaveMs = nowMs + state.getSerializedSize() / SAVED_STATE_BYTES_PER_MS;
-nextRoutineSaveMs = nowMs + Math.min(state.getSerializedSize() / ROUTINE_STATE_BYTES_PER_MS, LONGEST_UNSAVED_MS);
+            nextRoutineSaveMs =
+                    nowMs + Math.min(state.getSerializedSize() / ROUTINE_STATE_BYTES_PER_MS, LONGEST_UNSAVED_MS);
         }
         Runnable job = () -> {
             room.measure();
@@ -336,7 +343,8 @@ nextRoutineSaveMs = nowMs + Math.min(state.getSerializedSize() / ROUTINE_STATE_B
         return Reply.newBuilder().setWitnesses(WitnessRules.of(control.state(), node.region()));
     }
 
-    private ServerReport report(boolean exact) { followControl();
+    private ServerReport report(boolean exact) {
+        followControl();
         Optional<LogNote> note = disk.logNote();
         ServerReport.Builder report = ServerReport.newBuilder()
                 .setServer(Server.newBuilder()

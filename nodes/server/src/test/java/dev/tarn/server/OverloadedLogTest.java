@@ -1,14 +1,15 @@
 package dev.tarn.server;
 
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tarn.proto.DatasetSpec;
 import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Sixty datasets, all led by a and followed by b and c, on a log that gives no proofs. */
 class OverloadedLogTest {
@@ -57,7 +58,8 @@ class OverloadedLogTest {
         rig.replicas().forEach(server -> server.setLogAway(false));
         rig.loop.runFor(10_000);
         assertAllFresh();
-        assertThat(rig.server("c").report().getReplicasList()).allMatch(replica -> replica.getState().equals("following"));
+        assertThat(rig.server("c").report().getReplicasList())
+                .allMatch(replica -> replica.getState().equals("following"));
     }
 
     @Test
@@ -66,7 +68,9 @@ class OverloadedLogTest {
         rig.loop.runFor(6_000);
 
         for (String name : List.of("b", "c")) {
-            assertThat(rig.server(name).report().getReplicasList()).hasSize(PARTITIONS).allMatch(replica -> replica.getLagMs() < 1_500);
+            assertThat(rig.server(name).report().getReplicasList())
+                    .hasSize(PARTITIONS)
+                    .allMatch(replica -> replica.getLagMs() < 1_500);
         }
     }
 
@@ -75,6 +79,9 @@ class OverloadedLogTest {
     }
 
     private void assertAllFresh() {
-        rig.replicas().forEach(server -> assertThat(server.report().getReplicasList()).hasSize(PARTITIONS).allMatch(replica -> replica.getLagMs() < 1_500));
+        rig.replicas()
+                .forEach(server -> assertThat(server.report().getReplicasList())
+                        .hasSize(PARTITIONS)
+                        .allMatch(replica -> replica.getLagMs() < 1_500));
     }
 }

@@ -59,7 +59,7 @@ final class TestServer implements Transport {
     boolean knowsNoSharedPolls;
 
     int pollsReceived;
-int probesReceived;
+    int probesReceived;
     boolean paused;
     boolean cutOff;
     boolean slowWorkHeld;
@@ -274,7 +274,7 @@ int probesReceived;
     }
 
     CompletableFuture<Reply> receive(Call call) {
-probesReceived += call.getFetchStream().getProbe() ? 1 : 0;
+        probesReceived += call.getFetchStream().getProbe() ? 1 : 0;
         if (process == null) {
             return CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "Connection refused"));
         }

@@ -20,10 +20,15 @@ import java.util.Map;
 record Launcher(int processes, boolean large, boolean lean, boolean tied) {
     private static final int CROWDED_NODES_PER_CORE = 3;
     /** A server sizes its threads and buffers by the cores that it sees, and hundreds can't each have the whole machine. */
-    private static final String FEW_CORES = "-XX:ActiveProcessorCount=2";
+    private static final String SHARED_MACHINE = "-XX:ActiveProcessorCount=1";
 
     private static final int PROCESS_HEAP_MIB = 512;
     private static final int SERVER_HEAP_MIB = 40;
+
+    /** Left alone, it would grow to a third of the heap, and fill that with garbage. */
+    private static final int PROCESS_YOUNG_MIB = 24;
+
+    private static final int SERVER_YOUNG_MIB = 6;
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
     Process launch(List<String> arguments, int nodes, NodeOptions options, Path logFile) throws IOException {
@@ -39,7 +44,11 @@ record Launcher(int processes, boolean large, boolean lean, boolean tied) {
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(logFile.toFile()));
         if (large && arguments.get(0).equals(Role.SERVER.toString())) {
-            String share = FEW_CORES + " -Xmx" + (PROCESS_HEAP_MIB + nodes * SERVER_HEAP_MIB) + "m";
+            String share = "%s -Xmx%sm -Xmn%sm"
+                    .formatted(
+                            SHARED_MACHINE,
+                            PROCESS_HEAP_MIB + nodes * SERVER_HEAP_MIB,
+                            PROCESS_YOUNG_MIB + nodes * SERVER_YOUNG_MIB);
 
             builder.environment().merge("TARN_JAVA_OPTS", share, (users, ours) -> ours + " " + users);
         }

@@ -112,6 +112,11 @@ public final class LocalCluster {
         return nodes.stream().filter(node -> filter.test(node.config())).toList();
     }
 
+    /** The nodes that would share each process, if all started together. */
+    public List<List<LocalNode>> processes() {
+        return Processes.of(nodes);
+    }
+
     public LocalNode node(String name) {
         return nodes.get(config.nodes().indexOf(config.node(name)));
     }
@@ -216,7 +221,7 @@ public final class LocalCluster {
             whileLocked(dir(), () -> {
                 wanted.stream().distinct().filter(node -> !node.isUp()).forEach(down::add);
                 down.forEach(node -> checkPorts(node.config()));
-                List<List<LocalNode>> processes = Processes.of(nodes);
+                List<List<LocalNode>> processes = processes();
                 Launcher launcher =
                         new Launcher(processes.size(), processes.size() < nodes.size(), isForDevelopment(), tied);
                 for (List<LocalNode> process : processes) {

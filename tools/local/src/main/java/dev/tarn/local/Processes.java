@@ -17,6 +17,9 @@ import java.util.Map;
 final class Processes {
     private static final int SEPARATE_SERVERS_PER_ZONE = 2;
 
+    /** A process has only so many file descriptors. */
+    private static final int MOST_SERVERS_PER_PROCESS = 33;
+
     private Processes() {}
 
     static List<List<LocalNode>> of(List<LocalNode> nodes) {
@@ -35,7 +38,14 @@ final class Processes {
                     && zones.add(zone, 1) >= SEPARATE_SERVERS_PER_ZONE
                     && !node.hasOptions();
             processes
-                    .computeIfAbsent(shares ? zone : node, key -> new ArrayList<>())
+                    .computeIfAbsent(
+                            shares
+                                    ? List.of(
+                                            zone,
+                                            (zones.count(zone) - SEPARATE_SERVERS_PER_ZONE - 1)
+                                                    / MOST_SERVERS_PER_PROCESS)
+                                    : node,
+                            key -> new ArrayList<>())
                     .add(node);
         }
         return List.copyOf(processes.values());

@@ -30,15 +30,15 @@ public enum ThreadRank {
     /** Null in any process but a server. */
     private static volatile @Nullable Consumer<ThreadRank> scheduler;
 
-private static volatile boolean lowered;
+    private static volatile boolean lowered;
 
     /**
- * Has each thread that starts from now on pass its rank to the scheduler.
- *
- * @param lowers whether that puts any thread below its maker
- */
-public static void applyBy(Consumer<ThreadRank> ranksThisThread, boolean lowers) {
-lowered = lowers;
+     * Has each thread that starts from now on pass its rank to the scheduler.
+     *
+     * @param lowers whether that puts any thread below its maker
+     */
+    public static void applyBy(Consumer<ThreadRank> ranksThisThread, boolean lowers) {
+        lowered = lowers;
         scheduler = ranksThisThread;
     }
 

@@ -11,7 +11,11 @@ public record Finding(String demand, Status status, String measured) {
         NOT_RUN
     }
 
-    static Finding of(String demand, boolean met, String measured) {
+    public String text() {
+        return "  %-9s %s: %s".formatted(status, demand, measured);
+    }
+
+    public static Finding of(String demand, boolean met, String measured) {
         return new Finding(demand, met ? Status.MET : Status.FAILED, measured);
     }
 }

@@ -48,9 +48,7 @@ public record Outcome(
         List<String> lines = new ArrayList<>();
         lines.add(scenario.name() + ": " + status() + " (seed " + seed + "; " + traffic() + ")");
         verdicts.forEach(verdict -> lines.add(verdict.text()));
-        for (Finding finding : findings) {
-            lines.add("  %-9s %s: %s".formatted(finding.status(), finding.demand(), finding.measured()));
-        }
+        findings.forEach(finding -> lines.add(finding.text()));
         return String.join("\n", lines);
     }
 

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -49,8 +50,24 @@ public final class Recorder implements AutoCloseable {
         clients.forEach(traffic::join);
     }
 
+    /** Spreads its own region's reads over these clients, which it doesn't close. */
+    public void readThrough(List<TarnClient> crowd) {
+        traffic.readThrough(
+                home.region(),
+                crowd.stream().map(client -> client.records(plan.dataset())).toList());
+    }
+
     /** Returns once the traffic has ended and been read back. Throws, after that, if a push failed. */
     public void run(Schedule schedule, Consumer<String> progress) {
+        run(schedule, progress, () -> compareReplicas(Set.of()));
+    }
+
+    public void compareReplicas(Set<String> lostServers) {
+        await(at(loop.nowMs()).thenComposeAsync(_ -> traffic.compare(lostServers), loop));
+    }
+
+    /** The same with another last step, since one comparison is enough for many recorders. */
+    public void run(Schedule schedule, Consumer<String> progress, Runnable lastStep) {
         long waitMs = Duration.between(Instant.now(), schedule.start()).toMillis();
         if (waitMs < 0) {
             throw new TarnException(ErrorCode.INVALID, "The start time passed before this machine was ready");
@@ -73,7 +90,8 @@ public final class Recorder implements AutoCloseable {
         long endMs = startMs + 1000L * schedule.seconds();
         await(at(endMs).thenCompose(_ -> traffic.stop()));
         await(pushes.handle((_, failure) -> true));
-        await(at(endMs + SETTLE_MS).thenCompose(_ -> traffic.finish()));
+        await(at(endMs + SETTLE_MS).thenCompose(_ -> traffic.readAllBack()));
+        lastStep.run();
         await(pushes);
     }
 

@@ -68,6 +68,7 @@ public final class Traffic {
     private final NavigableMap<String, TarnClient> clients = new TreeMap<>();
     private final Map<String, Long> clientIds = new HashMap<>();
     private final Map<String, RecordDataset> embedded = new HashMap<>();
+    private final Map<String, List<RecordDataset>> crowds = new HashMap<>();
     private final Queue<Visitor> visitors = new ArrayDeque<>();
     private final Set<Event> versionsSeen = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -104,6 +105,11 @@ public final class Traffic {
     /** Sends half of the region's reads through an embedded reader's handle from now on. */
     public void embed(String region, RecordDataset dataset) {
         loop.execute(() -> embedded.put(region, dataset));
+    }
+
+    /** Spreads the region's reads over these clients' handles from now on. */
+    public void readThrough(String region, List<RecordDataset> crowd) {
+        loop.execute(() -> crowds.put(region, crowd));
     }
 
     /** Sends nothing more from the region. Its sessions move to others. */
@@ -160,7 +166,12 @@ public final class Traffic {
      * up: {@code Checker.FRESH_MS}, or until the lag that they report is shorter than the time since.
      */
     public CompletableFuture<Void> finish() {
-        return stop().thenComposeAsync(_ -> readBack(), loop).thenComposeAsync(_ -> compare(), loop);
+        return readAllBack().thenComposeAsync(_ -> compare(Set.of()), loop);
+    }
+
+    /** The first half of {@link #finish}. */
+    CompletableFuture<Void> readAllBack() {
+        return stop().thenComposeAsync(_ -> readBack(), loop);
     }
 
     /** Arrivals are Poisson, and keep their schedule however slow the answers are. */
@@ -257,10 +268,8 @@ public final class Traffic {
         ReadOptions options = visitor == null ? ReadOptions.DEFAULT : ReadOptions.in(visitor.session());
         long startMs = loop.nowMs();
         inFlight++;
-        RecordDataset source = embedded.containsKey(region) && random.nextBoolean()
-                ? embedded.get(region)
-                : requireNonNull(clients.get(region)).records(plan.dataset());
-        return source.getAllAsync(keys, options)
+        return source(region)
+                .getAllAsync(keys, options)
                 .handleAsync(
                         (result, failure) -> {
                             long endMs = loop.nowMs();
@@ -283,6 +292,16 @@ public final class Traffic {
                             return null;
                         },
                         loop);
+    }
+
+    private RecordDataset source(String region) {
+        List<RecordDataset> crowd = crowds.get(region);
+        if (crowd != null) {
+            return crowd.get(random.nextInt(crowd.size()));
+        }
+        return embedded.containsKey(region) && random.nextBoolean()
+                ? embedded.get(region)
+                : requireNonNull(clients.get(region)).records(plan.dataset());
     }
 
     private static List<Answer> answers(List<Long> keys, ReadResult<GenericRecord> result) {
@@ -329,18 +348,24 @@ public final class Traffic {
         return done;
     }
 
-    private CompletableFuture<Void> compare() {
+    /** The second half, on the loop. The servers of a lost region still count as up, and need not answer. */
+    CompletableFuture<Void> compare(Set<String> lostServers) {
         Map.Entry<String, TarnClient> first = clients.firstEntry();
         return first.getValue().admin().verify(plan.dataset()).handle((report, failure) -> {
-            history.add(failure == null ? compared(report) : new Event.Compared(0, List.of(describe(failure))));
+            history.add(
+                    failure == null
+                            ? compared(report, lostServers)
+                            : new Event.Compared(0, List.of(describe(failure))));
             return null;
         });
     }
 
-    private static Event.Compared compared(VerifyReport report) {
+    private static Event.Compared compared(VerifyReport report, Set<String> lostServers) {
         return new Event.Compared(
                 report.compared(),
-                Stream.concat(report.differing().stream(), report.unchecked().stream())
+                Stream.concat(
+                                report.differing().stream(),
+                                report.unchecked().stream().filter(found -> !lostServers.contains(found.server())))
                         .map(found -> found.server() + ", partition " + found.partition() + ": " + found.detail())
                         .toList());
     }

@@ -248,7 +248,7 @@ final class BasePuller {
     /** Waits outside the budget, so that a slow push holds up no other copy. */
     private void awaitBlocks(String peer) {
         int waitMs = source instanceof Source.Donor ? 0 : Timing.BLOCKS_WAIT_MS;
-Call probe = call(fetch().setProbe(true).setWaitMs(waitMs));
+        Call probe = call(fetch().setProbe(true).setWaitMs(waitMs));
         reading.when(
                 host.resources().live().transport().call(peer, probe, waitMs + Timing.POLL_TIMEOUT_MS),
                 reply -> copy(peer, reply.getBaseFeed().getTo()),

@@ -184,7 +184,10 @@ public final class FeedServer {
                     () -> base.bytesFrom(from) > (hosted.push().hasManifest() ? 0 : chunkBytes * 7L / 8);
             return replica.waiters()
                     .until(worthFetching, Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS))
-.thenCompose(_ -> replica.waiters().until(() -> base.bytesFrom(from) > 0, Math.min(fetch.getWaitMs(), Timing.BLOCKS_WAIT_MS) - Timing.POLL_WAIT_MS))
+                    .thenCompose(_ -> replica.waiters()
+                            .until(
+                                    () -> base.bytesFrom(from) > 0,
+                                    Math.min(fetch.getWaitMs(), Timing.BLOCKS_WAIT_MS) - Timing.POLL_WAIT_MS))
                     .thenApply(news ->
                             reply(BaseFeed.newBuilder().setTo(base.position()).build()));
         }

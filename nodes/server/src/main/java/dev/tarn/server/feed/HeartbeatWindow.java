@@ -1,9 +1,10 @@
 package dev.tarn.server.feed;
 
-import java.util.function.BooleanSupplier;
 import java.util.LinkedHashSet;
-import java.util.function.LongSupplier;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
 /**
  * Paces the heartbeats that stand in for proofs. Proofs may have stopped because the log is overloaded, and an append costs it far
  * more. So a server sends only a few each second, and earns more with each that is saved quickly. It lives on the loop.

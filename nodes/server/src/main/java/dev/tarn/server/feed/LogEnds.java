@@ -39,8 +39,8 @@ public final class LogEnds {
     private static final long PATIENCE_MS = 5_000;
 
     private final Resources resources;
-final HeartbeatWindow heartbeats;
-final LogStall stall = new LogStall();
+    final HeartbeatWindow heartbeats;
+    final LogStall stall = new LogStall();
     private final Multimap<NodeConfig, Watch> waiting = LinkedHashMultimap.create();
     private Map<Integer, NodeConfig> logNodes = Map.of();
     private List<List<NodeConfig>> byRegion = List.of();
@@ -57,7 +57,7 @@ final LogStall stall = new LogStall();
     /** @param logNodes none for an existing Kafka, which proves nothing */
     public LogEnds(Resources resources, List<NodeConfig> logNodes) {
         this.resources = resources;
-heartbeats = new HeartbeatWindow(resources.loop()::nowMs);
+        heartbeats = new HeartbeatWindow(resources.loop()::nowMs);
         use(logNodes);
     }
 
@@ -94,10 +94,10 @@ heartbeats = new HeartbeatWindow(resources.loop()::nowMs);
         }
 
         long unprovenMs() {
-return asked ? resources.loop().nowMs() - provenMs : Long.MAX_VALUE;
-}
+            return asked ? resources.loop().nowMs() - provenMs : Long.MAX_VALUE;
+        }
 
-/** Returns whether a proof can be expected. */
+        /** Returns whether a proof can be expected. */
         boolean ask() {
             long nowMs = resources.loop().nowMs();
             if (!asked && !logNodes.isEmpty()) {

@@ -1,9 +1,8 @@
 package dev.tarn.server.feed;
 
-import java.util.function.BooleanSupplier;
-import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.StreamPartition;
 import dev.tarn.proto.StreamRecord;
@@ -24,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Feeds a replica from its stream log, and finds out how fresh it is: from log nodes, or else by heartbeats. */
@@ -31,8 +31,8 @@ public final class LogReader {
     public static final long HEARTBEAT_MS = 1_000;
     private static final long RETRY_MS = 50;
 
-/** How long the leader of a large dataset does without a proof or a first record, before it appends. */
-private static final long COSTLY_PATIENCE_MS = 60_000;
+    /** How long the leader of a large dataset does without a proof or a first record, before it appends. */
+    private static final long COSTLY_PATIENCE_MS = 60_000;
     /** One beat before the replica would count as stale. */
     private static final long CONTROL_AWAY_MS = Timing.STALE_MS - HEARTBEAT_MS;
 
@@ -62,10 +62,10 @@ private static final long COSTLY_PATIENCE_MS = 60_000;
     private long provenMs = Freshness.NEVER;
     private long heardMs;
 
-private final BooleanSupplier standIn = this::standInForProof;
-private boolean lacksProof;
-private boolean appending;
-private long unstreamedAtMs = Freshness.NEVER;
+    private final BooleanSupplier standIn = this::standInForProof;
+    private boolean lacksProof;
+    private boolean appending;
+    private long unstreamedAtMs = Freshness.NEVER;
     /** The offset of the first heartbeat, whose acknowledgement dates all older records at once. */
     private long backlogEnd;
 
@@ -95,8 +95,8 @@ private long unstreamedAtMs = Freshness.NEVER;
                 .build();
         ends = host.logEnds().new Watch(partition, activity, this::proven);
         // On the same tick for all of this server's partitions, so that they travel in one request.
-activity.repeat(HEARTBEAT_MS, this::beat);
-read();
+        activity.repeat(HEARTBEAT_MS, this::beat);
+        read();
     }
 
     /** For how long the log has given no record, nor shown that it has none. */
@@ -107,7 +107,7 @@ read();
     public void close() {
         activity.stop();
         cursor.close();
-host.logEnds().stall.forget(this);
+        host.logEnds().stall.forget(this);
     }
 
     private void beat() {
@@ -118,42 +118,42 @@ host.logEnds().stall.forget(this);
                         .getReplicasCount()
                 - 1;
         if (!replica.dataset().getStreamed()) {
-unstreamedAtMs = host.nowMs();
-}
+            unstreamedAtMs = host.nowMs();
+        }
         if (!needsDating()) {
             ends.rest();
         }
-long lagMs = replica.lagMs();
-if (replica.view().caughtUp()) {
-host.logEnds().stall.note(this, lagMs);
-}
-if (lagMs <= Timing.STALE_MS) {
-cursor.keepsUp();
-}
+        long lagMs = replica.lagMs();
+        if (replica.view().caughtUp()) {
+            host.logEnds().stall.note(this, lagMs);
+        }
+        if (lagMs <= Timing.STALE_MS) {
+            cursor.keepsUp();
+        }
         lacksProof = !needsRecord() && needsDating() && !askForEnd();
-if (appending) {
-return;
-}
-if (lacksProof) {
-host.logEnds().heartbeats.offer(standIn);
-} else if (needsRecord()) {
-heartbeat();
-}
-}
+        if (appending) {
+            return;
+        }
+        if (lacksProof) {
+            host.logEnds().heartbeats.offer(standIn);
+        } else if (needsRecord()) {
+            heartbeat();
+        }
+    }
 
-private boolean standInForProof() {
-boolean due = lacksProof && !appending && !activity.stopped();
-if (due) {
-activity.guard(this::heartbeat);
-}
-return due;
-}
+    private boolean standInForProof() {
+        boolean due = lacksProof && !appending && !activity.stopped();
+        if (due) {
+            activity.guard(this::heartbeat);
+        }
+        return due;
+    }
 
-private void heartbeat() {
-appending = true;
-long sentMs = host.nowMs();
-long held = replica.position();
-Topic topic = Topic.stream(replica.dataset());
+    private void heartbeat() {
+        appending = true;
+        long sentMs = host.nowMs();
+        long held = replica.position();
+        Topic topic = Topic.stream(replica.dataset());
         StreamRecord.Builder beat = StreamRecords.HEARTBEAT.toBuilder();
         if (States.limitsExpiry(replica.dataset())) {
             // This heartbeat will make the replica fresh, so it should expire all that is due.
@@ -185,25 +185,25 @@ Topic topic = Topic.stream(replica.dataset());
                         backlogSavedByMs = host.nowMs();
                     }
                     replica.freshOnceAt(offset + 1, sentMs);
-host.logEnds().heartbeats.saved(sentMs);
-heartbeatEnded(sentMs);
+                    host.logEnds().heartbeats.saved(sentMs);
+                    heartbeatEnded(sentMs);
                 },
                 failure -> {
                     host.count(Count.HEARTBEATS_FAILED, 1);
                     heartbeatEnded(sentMs);
-logFailed("can't append to the log, so its lag grows", failure);
+                    logFailed("can't append to the log, so its lag grows", failure);
                 });
     }
 
     /** One that has outlasted its beat is followed at once. */
-private void heartbeatEnded(long sentMs) {
-appending = false;
-if (Math.floorDiv(host.nowMs(), HEARTBEAT_MS) > Math.floorDiv(sentMs, HEARTBEAT_MS)) {
-activity.after(0, this::beat);
-}
-}
+    private void heartbeatEnded(long sentMs) {
+        appending = false;
+        if (Math.floorDiv(host.nowMs(), HEARTBEAT_MS) > Math.floorDiv(sentMs, HEARTBEAT_MS)) {
+            activity.after(0, this::beat);
+        }
+    }
 
-/** The control state vouches for a dataset that is only pushed, except while the controllers are away. */
+    /** The control state vouches for a dataset that is only pushed, except while the controllers are away. */
     private boolean needsDating() {
         return States.usesStream(replica.dataset())
                 || replica.dataset().getPushesList().stream()
@@ -224,12 +224,15 @@ activity.after(0, this::beat);
     }
 
     private boolean awaitsOpeningMark() {
-return StreamMarks.areCostlyForServers(replica.dataset()) && replica.view().caughtUp() && unstreamedAtMs > host.nowMs() - COSTLY_PATIENCE_MS;
-}
+        return StreamMarks.areCostlyForServers(replica.dataset())
+                && replica.view().caughtUp()
+                && unstreamedAtMs > host.nowMs() - COSTLY_PATIENCE_MS;
+    }
 
-private boolean askForEnd() {
+    private boolean askForEnd() {
         heldAtAsk = replica.position();
-        return ends.ask() || (StreamMarks.areCostlyForServers(replica.dataset()) && ends.unprovenMs() < COSTLY_PATIENCE_MS);
+        return ends.ask()
+                || (StreamMarks.areCostlyForServers(replica.dataset()) && ends.unprovenMs() < COSTLY_PATIENCE_MS);
     }
 
     private void proven(long end, long asOfMs) {

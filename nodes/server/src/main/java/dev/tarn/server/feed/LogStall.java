@@ -1,7 +1,8 @@
 package dev.tarn.server.feed;
 
-import java.util.Set;
 import java.util.HashSet;
+import java.util.Set;
+
 /**
  * Notices that most of the many partitions which a server reads from the log have gone stale together. The cause is then the log,
  * and thousands of replicas that each looked for another source would keep it overloaded. It lives on the loop.

@@ -192,7 +192,9 @@ public final class PeerReader {
             onEnd.accept(Ending.COPIED);
         } else if (!leader && !replica.peers().inRegion().contains(address()) && isOutrun()) {
             onEnd.accept(Ending.OUTRUN);
-        } else if (!bulk && host.nowMs() - latest.freshAsOfMs() > Timing.STALE_MS && !host.logEnds().stall.lasts(host.nowMs())) {
+        } else if (!bulk
+                && host.nowMs() - latest.freshAsOfMs() > Timing.STALE_MS
+                && !host.logEnds().stall.lasts(host.nowMs())) {
             onEnd.accept(Ending.FAILED);
         } else {
             next();

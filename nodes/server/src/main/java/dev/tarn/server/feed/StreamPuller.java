@@ -26,7 +26,7 @@ public final class StreamPuller {
     private final Activity activity;
     private @Nullable Activity asking;
     private long nextRetryMs = Long.MIN_VALUE;
-private long reviewedMs;
+    private long reviewedMs;
     /** The stream ran faster than a copy from another region, so the region's own log is the better source. */
     private boolean outrunAbroad;
 
@@ -40,17 +40,22 @@ private long reviewedMs;
     public void start() {
         activity.repeat(REVIEW_MS, () -> {
             if (SourceRule.hasBestSource(replica)) {
-reviewedMs = host.nowMs();
+                reviewedMs = host.nowMs();
                 outrunAbroad &= replica.lagMs() > Timing.STALE_MS;
             } else if (!awaitsLog()) {
-reviewedMs = host.nowMs();
-review(new SourceRule(replica)); } }); }
+                reviewedMs = host.nowMs();
+                review(new SourceRule(replica));
+            }
+        });
+    }
 
-private boolean awaitsLog() {
-return replica.state() instanceof Leading && replica.view().serving() && !replica.predatesLoss()
-&& !States.lossReported(host.state().get(), replica.id().datasetId())
-&& host.nowMs() - reviewedMs < host.logEnds().stall.reviewGapMs(host.nowMs());
-}
+    private boolean awaitsLog() {
+        return replica.state() instanceof Leading
+                && replica.view().serving()
+                && !replica.predatesLoss()
+                && !States.lossReported(host.state().get(), replica.id().datasetId())
+                && host.nowMs() - reviewedMs < host.logEnds().stall.reviewGapMs(host.nowMs());
+    }
 
     private void review(SourceRule rule) {
         if (replica.predatesLoss()) {

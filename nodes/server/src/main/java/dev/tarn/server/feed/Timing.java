@@ -23,9 +23,9 @@ public final class Timing {
     static final long BULK_PATIENCE_MS = 2_000;
 
     /** How long a leader holds a question for a push's blocks. Its silence is noticed sooner, on the stream's poll. */
-public static final int BLOCKS_WAIT_MS = 4_000;
+    public static final int BLOCKS_WAIT_MS = 4_000;
 
-public static final long BULK_TIMEOUT_MS = 6_000;
+    public static final long BULK_TIMEOUT_MS = 6_000;
 
     /** An embedded reader's poll waits for the source's budget too. */
     static final long EMBEDDED_POLL_TIMEOUT_MS = POLL_TIMEOUT_MS + BULK_PATIENCE_MS;

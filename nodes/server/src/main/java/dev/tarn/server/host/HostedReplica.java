@@ -150,10 +150,10 @@ public final class HostedReplica {
 
     /** Holds the bases and the part of the stream that the dataset needs now. */
     @SuppressWarnings("ReferenceEquality")
-void update(Dataset latest) {
+    void update(Dataset latest) {
         life.guard(() -> {
             // A comparison of their contents would go through every partition, for each replica.
-if (screen == null || latest != dataset) {
+            if (screen == null || latest != dataset) {
                 dataset = latest;
                 screen = new RecordScreen(latest, streamPartition());
             }

@@ -33,7 +33,7 @@ public record ReplicaJobs(HostedReplica replica) {
     private <T> CompletableFuture<T> changing(Activity by, CompletableFuture<T> job) {
         return job.whenComplete((result, failure) -> {
             replica.hostedStream().ifPresent(HostedStream::forgetSizes);
-replica.owner().changed();
+            replica.owner().changed();
             if (failure == null) {
                 replica.life().guard(replica::advanced);
             } else if (TarnException.from(failure).code() == ErrorCode.INTERNAL) {

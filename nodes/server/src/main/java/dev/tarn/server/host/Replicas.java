@@ -1,6 +1,5 @@
 package dev.tarn.server.host;
 
-import org.jspecify.annotations.Nullable;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
@@ -33,6 +32,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,9 +44,9 @@ public final class Replicas {
     private static final long OUTAGE_LAG_MS = 10_000;
 
     private static final long DESCRIPTION_MS_PER_REPLICA = 40;
-private static final long OLDEST_DESCRIPTION_MS = 2_900;
+    private static final long OLDEST_DESCRIPTION_MS = 2_900;
 
-private static final int HEAP_SHARES = 8;
+    private static final int HEAP_SHARES = 8;
     private static final int SMALLEST_CHUNK_BYTES = 32 << 10;
 
     private final Host host;
@@ -67,10 +67,10 @@ private static final int HEAP_SHARES = 8;
 
     private long confirmedMs = Freshness.NEVER;
     private long changes;
-private @Nullable ServerReport description;
-private long describedUntilMs;
-private Map<Long, Room.Use> uses = Map.of();
-private long usesAtChanges = -1;
+    private @Nullable ServerReport description;
+    private long describedUntilMs;
+    private Map<Long, Room.Use> uses = Map.of();
+    private long usesAtChanges = -1;
     private boolean publishDue;
     private boolean controlKnown;
     private OptionalInt firstFormat = OptionalInt.empty();
@@ -136,8 +136,8 @@ private long usesAtChanges = -1;
     private void reconcile(Map<String, Dataset> latest) {
         Map<String, Dataset> before = datasets;
         datasets = latest;
-changes++;
-description = null;
+        changes++;
+        description = null;
         before.forEach((name, dataset) -> {
             if (!dataset.equals(latest.get(name))) {
                 replicasOf(assigned, dataset).clear();
@@ -187,7 +187,8 @@ description = null;
     private void openAssigned() {
         assigned.forEach((id, dataset) -> {
             if (!hosted.containsKey(id) && !closing.contains(id) && !sweeper.deleting(id)) {
-                hosted.put(id, new HostedReplica(this, host, activity, id, dataset)); tellNews();
+                hosted.put(id, new HostedReplica(this, host, activity, id, dataset));
+                tellNews();
             }
         });
     }
@@ -202,7 +203,8 @@ description = null;
 
     private void drop(HostedReplica replica) {
         hosted.remove(replica.id());
-        closing.add(replica.id()); tellNews();
+        closing.add(replica.id());
+        tellNews();
         Runnable closed = () -> {
             closing.remove(replica.id());
             sweeper.sweepSoon();
@@ -236,13 +238,13 @@ description = null;
     }
 
     /** Something has changed that the controller waits for. */
-public void tellNews() {
-changes++;
-description = null;
-host.onNews().run();
-}
+    public void tellNews() {
+        changes++;
+        description = null;
+        host.onNews().run();
+    }
 
-JobBatches liveJobs() {
+    JobBatches liveJobs() {
         return liveJobs;
     }
 
@@ -333,17 +335,17 @@ JobBatches liveJobs() {
     /** Judges which datasets have outgrown the server. */
     public void shareRoom() {
         if (usesAtChanges != changes) {
-usesAtChanges = changes;
-uses = new HashMap<>();
-        hosted.forEach((id, replica) -> replica.hostedStream()
-                .ifPresent(stream -> uses.merge(
-                        id.datasetId(),
-                        new Room.Use(
-                                stream.sizes().diskBytes(),
-                                replica.halted() ? 0 : stream.sizes().surplusBytes(),
-                                stream.memoryBytes()),
-                        Room.Use::plus)));
-}
+            usesAtChanges = changes;
+            uses = new HashMap<>();
+            hosted.forEach((id, replica) -> replica.hostedStream()
+                    .ifPresent(stream -> uses.merge(
+                            id.datasetId(),
+                            new Room.Use(
+                                    stream.sizes().diskBytes(),
+                                    replica.halted() ? 0 : stream.sizes().surplusBytes(),
+                                    stream.memoryBytes()),
+                            Room.Use::plus)));
+        }
         host.room().judge(uses);
     }
 
@@ -352,19 +354,21 @@ uses = new HashMap<>();
     }
 
     /** Unless it must be {@code exact}, the figures of many replicas may be a few seconds old. Their standing never is. */
-public void describe(ServerReport.Builder report, boolean exact) {
-ServerReport replicas = description;
-if (replicas == null || exact || host.nowMs() >= describedUntilMs) {
-ServerReport.Builder fresh = ServerReport.newBuilder();
-for (HostedReplica replica : hosted.values()) {
-fresh.addReplicas(ReplicaReports.of(replica)).addAllFailedPushes(replica.bases().failedPushes());
-}
-replicas = fresh.build();
-description = replicas;
-describedUntilMs = host.nowMs() + Math.min(hosted.size() * DESCRIPTION_MS_PER_REPLICA, OLDEST_DESCRIPTION_MS);
-}
-report.mergeFrom(replicas);
-report.addAllTroubles(sweeper.troubles());
+    public void describe(ServerReport.Builder report, boolean exact) {
+        ServerReport replicas = description;
+        if (replicas == null || exact || host.nowMs() >= describedUntilMs) {
+            ServerReport.Builder fresh = ServerReport.newBuilder();
+            for (HostedReplica replica : hosted.values()) {
+                fresh.addReplicas(ReplicaReports.of(replica))
+                        .addAllFailedPushes(replica.bases().failedPushes());
+            }
+            replicas = fresh.build();
+            description = replicas;
+            describedUntilMs =
+                    host.nowMs() + Math.min(hosted.size() * DESCRIPTION_MS_PER_REPLICA, OLDEST_DESCRIPTION_MS);
+        }
+        report.mergeFrom(replicas);
+        report.addAllTroubles(sweeper.troubles());
         if (!unpublished.isEmpty()) {
             report.addTroubles(unpublished);
         }

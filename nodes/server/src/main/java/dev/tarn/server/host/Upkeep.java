@@ -1,6 +1,5 @@
 package dev.tarn.server.host;
 
-import java.util.function.LongSupplier;
 import com.google.common.collect.Collections2;
 import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.server.base.HostedBase;
@@ -17,17 +16,18 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Goes round a server's stores, one step at a time: to compact them, and slowly, to find damage before a read does. */
 final class Upkeep {
     private static final long COMPACTION_ROUND_MS = 1_000;
     private static final int IDLE_COMPACTION_ROUNDS = 10;
-private static final long SCRUB_ROUND_MS = 10_000;
+    private static final long SCRUB_ROUND_MS = 10_000;
 
     private final Resources resources;
     private final Map<ReplicaId, HostedReplica> replicas;
     private final LongSupplier changes;
-private final Activity activity;
+    private final Activity activity;
 
     /** {@code step} takes a cursor, which is 0 at first, and gives the next one or {@link Base#SCRUBBED}. */
     private record Scrub(HostedReplica replica, Activity owner, Step step) {}
@@ -38,7 +38,7 @@ private final Activity activity;
     }
 
     Upkeep(Resources resources, Map<ReplicaId, HostedReplica> replicas, LongSupplier changes, Activity activity) {
-this.changes = changes;
+        this.changes = changes;
         this.resources = resources;
         this.replicas = replicas;
         this.activity = activity;
@@ -57,7 +57,7 @@ this.changes = changes;
                 () -> LiveSteps.call(
                         () -> all.stream().filter(Upkeep::mayNeedCompaction).toList()));
         long seen = changes.getAsLong();
-Runnable rest = () -> compactOnceChanged(seen, IDLE_COMPACTION_ROUNDS);
+        Runnable rest = () -> compactOnceChanged(seen, IDLE_COMPACTION_ROUNDS);
         activity.when(
                 due.thenCompose(this::compactInTurn),
                 worked -> {
@@ -71,16 +71,16 @@ Runnable rest = () -> compactOnceChanged(seen, IDLE_COMPACTION_ROUNDS);
     }
 
     private void compactOnceChanged(long seen, int roundsLeft) {
-activity.onBeat(COMPACTION_ROUND_MS, () -> {
-if (changes.getAsLong() != seen || roundsLeft == 0) {
-compactAll();
-} else {
-compactOnceChanged(seen, roundsLeft - 1);
-}
-});
-}
+        activity.onBeat(COMPACTION_ROUND_MS, () -> {
+            if (changes.getAsLong() != seen || roundsLeft == 0) {
+                compactAll();
+            } else {
+                compactOnceChanged(seen, roundsLeft - 1);
+            }
+        });
+    }
 
-private static boolean mayNeedCompaction(HostedReplica replica) {
+    private static boolean mayNeedCompaction(HostedReplica replica) {
         try {
             return streamStores(replica).stream().anyMatch(StreamStore::needsCompaction);
         } catch (RuntimeException fault) {

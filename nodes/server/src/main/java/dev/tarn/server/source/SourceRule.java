@@ -84,7 +84,8 @@ public record SourceRule(HostedReplica replica, Survey survey) {
     }
 
     private CompletableFuture<Optional<Source>> withoutLeader() {
-        if (replica.view().serving() && replica.lagMs() <= Timing.FAR_BEHIND_MS) { return completedFuture(canAwaitLeader() ? Optional.empty() : LOG);
+        if (replica.view().serving() && replica.lagMs() <= Timing.FAR_BEHIND_MS) {
+            return completedFuture(canAwaitLeader() ? Optional.empty() : LOG);
         }
         return survey.nearest(replica.peers(), this::worthCopying)
                 .thenCompose(donor -> donor.isPresent()
@@ -93,12 +94,15 @@ public record SourceRule(HostedReplica replica, Survey survey) {
     }
 
     /** A new dataset has nothing to read, and half of its followers start before their leaders. */
-private boolean canAwaitLeader() {
-return replica.state() instanceof Choosing && !replica.dataset().getStreamed() && replica.dataset().getPushesCount() == 0
-&& !replica.peers().isSelfHead() && !replica.writer().holding();
-}
+    private boolean canAwaitLeader() {
+        return replica.state() instanceof Choosing
+                && !replica.dataset().getStreamed()
+                && replica.dataset().getPushesCount() == 0
+                && !replica.peers().isSelfHead()
+                && !replica.writer().holding();
+    }
 
-/** The control state doesn't say which partition has lost records, and the peers that know may be out of reach. */
+    /** The control state doesn't say which partition has lost records, and the peers that know may be out of reach. */
     private Optional<Source> logUnlessInDoubt() {
         if (replica.blank() && witnesses().reported()) {
             replica.warn("waits for a peer to copy", "the log has lost records of its dataset");
