@@ -8,4 +8,4 @@
 a client that was paused for a whole push, and a version that the state no longer lists. **Chosen:** the reply carries the label, in two bytes more than its text, and only for a version that has one.
 The client remembers it by version, for answers that come from its cache alone.
 
-**Tests.** `GroupsTest` checks every answer's label, and `PatchesAndGroupsIT` an embedded reader's. The control state is no longer asked, so the race has no test of its own.
+**Tests.** `GroupsTest` checks every answer's label, and `PatchesAndGroupsIT` an embedded reader's. `GroupsTest` also reads through a client that gets no control state.

@@ -2,15 +2,18 @@ package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
+import dev.tarn.client.Write;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
+import dev.tarn.push.Sample;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Keys;
@@ -94,6 +97,27 @@ class CheckpointsTest {
             assertThat(List.of(1, 2, 3))
                     .map(key -> quiet.read(key, ReadOptions.in(session)))
                     .containsExactly(4_501L, 1_002L, 7_003L);
+        });
+    }
+
+    @Test
+    void aCompressedRowBeneathACheckpointIsDecoded() {
+        Quiet.play(quiet -> {
+            byte[] key = {1};
+            quiet.await(quiet.admin()
+                    .createDataset(spec().setName("bytes").setPartitions(1).build(), null));
+            PushJob job = quiet.await(PushJob.begin(quiet.client.tarn(), "bytes", AsOf.NOW, 0));
+            quiet.await(job.compress(new Sample()));
+            TaskWriter task = job.newTask(1 << 20);
+            task.put(key, new byte[1_000]);
+            quiet.await(job.commit(List.of(quiet.await(task.finish()))));
+            RawDataset bytes = quiet.client.tarn().raw("bytes");
+            quiet.await(bytes.writeAsync(List.of(Write.put(new byte[] {2}, key))))
+                    .requireSaved();
+            quiet.runFor(20_000);
+            assertThat(quiet.await(bytes.getAllAsync(List.of(key), ReadOptions.DEFAULT))
+                            .values())
+                    .containsExactly(new byte[1_000]);
         });
     }
 

@@ -167,10 +167,10 @@ class ReleasesTest {
         canary(302, "west");
         run(command().setReleasePush(302));
         until(() -> current().getPushId() == 302);
-        assertThat(kept()).containsExactly("1=101", "4=103", "5=302");
+        assertThat(kept()).containsExactly("1=101", "3=103", "4=302");
 
         run(rollBack());
-        assertThat(kept()).containsExactly("5=302", "6=101");
+        assertThat(kept()).containsExactly("4=302", "5=101");
     }
 
     @Test
@@ -198,14 +198,14 @@ class ReleasesTest {
         push(101, 102);
         checkpoint(103);
         checkpoint(104);
-        assertThat(kept()).containsExactly("1=101", "3=103", "4=104");
+        assertThat(kept()).containsExactly("1=101", "2=104");
         assertThat(cluster.dataset().getTrimList()).isEqualTo(pushed(101).getCutList());
 
         checkpoint(105, 1);
-        assertThat(kept()).containsExactly("1=105", "3=103", "4=104");
+        assertThat(kept()).containsExactly("1=105", "2=104");
         assertThat(cluster.dataset().getTrimList()).isEqualTo(pushed(103).getCutList());
         run(rollBack());
-        assertThat(kept()).containsExactly("4=104", "5=105");
+        assertThat(kept()).containsExactly("2=104", "3=105");
         assertThat(pushed(105).getOver()).isEqualTo(101);
     }
 
@@ -216,7 +216,7 @@ class ReleasesTest {
         for (long id = 103; id < 111; id++) {
             checkpoint(id);
         }
-        assertThat(kept()).containsExactly("9=109", "10=110");
+        assertThat(kept()).containsExactly("2=110");
     }
 
     @Test
@@ -305,7 +305,7 @@ class ReleasesTest {
         push(103);
         run(command().setAcceptLoss(Nothing.getDefaultInstance()));
         run(rollBack());
-        assertThat(kept()).containsExactly("4=103", "5=102");
+        assertThat(kept()).containsExactly("3=103", "4=102");
     }
 
     @Test
@@ -345,10 +345,10 @@ class ReleasesTest {
 
         for (int losses = 0; losses < 2; losses++) {
             run(command().setAcceptLoss(Nothing.getDefaultInstance()));
-            assertThat(kept()).containsExactly("1=101", (4 + losses) + "=102");
+            assertThat(kept()).containsExactly("1=101", (3 + losses) + "=102");
         }
         run(rollBack());
-        assertThat(name(current())).isEqualTo("6=101");
+        assertThat(name(current())).isEqualTo("5=101");
     }
 
     @Test

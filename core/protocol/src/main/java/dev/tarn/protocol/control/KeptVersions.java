@@ -97,6 +97,10 @@ public final class KeptVersions {
         if (addsNoRows(dataset, States.currentVersion(dataset)) && startIsNoWayBack(dataset)) {
             dataset.removeVersions(0);
         }
+        long served = States.currentVersion(dataset).getPushId();
+        dataset.getVersionsBuilderList().stream()
+                .filter(version -> version.getPushId() != served)
+                .forEach(Version.Builder::clearFormer);
         Set<Long> fullPushes = new HashSet<>();
         int patchVersions = 0;
         for (int index = dataset.getVersionsCount() - 1; index >= 0; index--) {

@@ -41,6 +41,9 @@ public final class DeltaStore implements AutoCloseable {
             // Here it blocks neither the loop nor a read.
             var _ = requireNonNull(beneath.base()).filter();
         }
+        if (beneath.checkpoint() != null) {
+            var _ = beneath.coding();
+        }
         long limit = stream.state().position();
         StreamStore store = StreamStore.openUpTo(directory, sizes.segment(), limit);
         if (!store.state().complete()) {

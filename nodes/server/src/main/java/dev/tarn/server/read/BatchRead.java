@@ -284,9 +284,9 @@ final class BatchRead {
         try {
             int start = out.writerIndex();
             out.writerIndex(start + ReplyCodec.HEADER_BYTES);
-            // Release 0.3.0 takes no position with an entry.
+            // Release 0.3.0 takes no position with an entry, and no client decompresses a value that has one.
             boolean asStored = request.asStored()
-                    && !(checkpointed && isFromLastRelease())
+                    && !(checkpointed && (isFromLastRelease() || partitions.isCompressed()))
                     && view == null
                     && valueBytes <= MAX_STORED_BYTES;
             int storedBytes = asStored ? copyEntries(out, valueBytes) : 0;

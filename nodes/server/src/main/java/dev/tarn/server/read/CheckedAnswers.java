@@ -110,6 +110,10 @@ final class CheckedAnswers {
                     held.version().layers().beneath().decode(lookups.value()));
         } else if (view != null && PackedValues.isPacked(bytes, start, length)) {
             keepAndWrite(lookup, view.purpose(), position, PackedValues.unpack(lookups.value()));
+        } else if (lowestPosition > 0 && position == 0 && Coding.mayBeCompressed(bytes, start, length)) {
+            // A client decodes only what has position 0.
+            byte[] value = PackedValues.escape(held.version().layers().beneath().decode(lookups.value()));
+            writeValue(position, value, 0, value.length);
         } else {
             if (view != null) {
                 view.remember(lookup, ByteBuffer.wrap(bytes, start, length));

@@ -1,5 +1,6 @@
 package dev.tarn.server.read;
 
+import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.HeldVersion;
@@ -76,6 +77,11 @@ final class PartitionReads {
             }
         }
         return false;
+    }
+
+    /** Of the version that is read, once a replica has been found. */
+    boolean isCompressed() {
+        return !held.getFirst().version.coding().equals(Coding.PLAIN);
     }
 
     boolean anyCheckpointed() {
