@@ -185,7 +185,7 @@ final class KafkaRunner implements AutoCloseable {
                                 log -> inventory
                                         .get(log.topicPartition())
                                         .map(Held::end)
-                                        .orElse(0L)));
+                                        .orElse(0L))).join();
                 stamp.setInventory(inventory.toMessage());
             }
             stamp.clearConfirmedEpochs()

@@ -1,8 +1,11 @@
 package dev.tarn.broker.kafka;
 
+import java.lang.reflect.Method;
+import java.util.stream.Stream;
+import com.google.common.base.Throwables;
 import java.lang.reflect.Field;
 
-/** The private fields of Kafka's objects, for where it offers no hook. */
+/** The private fields and methods of Kafka's objects, for where it offers no hook. */
 public final class Fields {
     private Fields() {}
 
@@ -22,7 +25,17 @@ public final class Fields {
         }
     }
 
-    private static Field open(Object owner, String name) throws NoSuchFieldException {
+    /** Of the private methods of that name, the one whose parameters have just these arguments' classes. */
+static void call(Object owner, String name, Object... arguments) {
+try {
+Method method = owner.getClass().getDeclaredMethod(name, Stream.of(arguments).map(Object::getClass).toArray(Class<?>[]::new));
+method.setAccessible(true);
+method.invoke(owner, arguments);
+} catch (ReflectiveOperationException e) {
+if (e.getCause() != null) { Throwables.throwIfUnchecked(e.getCause()); }
+throw changed(owner, name, e); } }
+
+private static Field open(Object owner, String name) throws NoSuchFieldException {
         Field field = owner.getClass().getDeclaredField(name);
         field.setAccessible(true);
         return field;
@@ -30,7 +43,7 @@ public final class Fields {
 
     private static IllegalStateException changed(Object owner, String name, Exception cause) {
         return new IllegalStateException(
-                "This version of Kafka has no field " + name + " in "
+                "This version of Kafka has no member " + name + " in "
                         + owner.getClass().getName(),
                 cause);
     }

@@ -1,5 +1,6 @@
 package dev.tarn.broker.kafka;
 
+import org.apache.kafka.common.errors.ApiException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Collection;
@@ -108,7 +109,9 @@ final class GuardedPartition extends Partition implements NoteWaiter {
         return spread().isMajority();
     }
 
-    private boolean isKnownTo(MetadataImage image) {
+    Optional<ApiException> lackOfRegions() { return isLeader() && !spread().isMajority() ? Optional.of(new NotEnoughReplicasException("Too few regions have a copy of " + topicPartition() + " in sync")) : Optional.empty(); }
+
+private boolean isKnownTo(MetadataImage image) {
         PartitionRegistration known = image.topics().getPartition(id, partitionId());
         return known != null && known.partitionEpoch >= getPartitionEpoch();
     }
@@ -177,9 +180,7 @@ final class GuardedPartition extends Partition implements NoteWaiter {
             RequestLocal local,
             VerificationGuard verification,
             short transactionVersion) {
-        if (isLeader() && !spread().isMajority()) {
-            throw new NotEnoughReplicasException("Too few regions have a copy of " + topicPartition() + " in sync");
-        }
+        lackOfRegions().ifPresent(lack -> { throw lack; });
         Function<MemoryRecords, LogAppendInfo> append =
                 batch -> super.appendRecordsToLeader(batch, origin, acks, local, verification, transactionVersion);
         Option<UnifiedLog> log = leaderLogIfLocal();

@@ -1,5 +1,16 @@
 package dev.tarn.broker.kafka;
 
+import kafka.server.KafkaRequestHandler;
+import org.apache.kafka.common.protocol.Errors;
+import dev.tarn.broker.kafka.WaitingFetches.Ask;
+import dev.tarn.broker.kafka.WaitingFetches.Fetch;
+import com.google.common.collect.Sets;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.storage.internals.log.LogReadResult;
+import org.apache.kafka.server.storage.log.FetchIsolation;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.cache.Cache;
@@ -78,7 +89,7 @@ public final class SyncedReplication extends ReplicaManager {
     private final Syncer syncer;
     private final BrokerRules rules;
 
-    private final Time time;
+    private final Time time; private final WaitingFetches fetches;
 
     /** Takes over the parts of the stock one, which has not been started. */
     SyncedReplication(GuardedBroker broker, ReplicaManager stock, Syncer syncer, BrokerRules rules) {
@@ -108,14 +119,14 @@ public final class SyncedReplication extends ReplicaManager {
         this.syncer = syncer;
         this.rules = rules;
 
-        time = broker.time();
+        time = broker.time(); fetches = (WaitingFetches) (DelayedOperationPurgatory<?>) delayedFetchPurgatory();
     }
 
     @SuppressWarnings("unchecked") // It takes any operation, and hands none back.
     private static DelayedOperationPurgatory<DelayedFetch> waitingFetches(ReplicaManager stock) {
         Utils.closeQuietly(stock.delayedFetchPurgatory()::shutdown, "Kafka's own waiting fetches");
         return (DelayedOperationPurgatory<DelayedFetch>)
-                (DelayedOperationPurgatory<?>) new WaitingFetches(stock.config().brokerId());
+                (DelayedOperationPurgatory<?>) new WaitingFetches(stock.config().brokerId(), Time.SYSTEM::hiResClockMs);
     }
 
     private static Option<AddPartitionsToTxnManager> transactions(ReplicaManager stock) {
@@ -149,8 +160,10 @@ public final class SyncedReplication extends ReplicaManager {
                         && hasFollowers(delta.image(), name) != hasFollowers(image.topics(), name))
                 .collect(partitioningBy(name -> hasFollowers(image.topics(), name)));
         changed.getOrDefault(false, List.of()).forEach(this::configureAgain);
-        createLogs(delta.localChanges(config().brokerId()));
-        super.applyDelta(delta, image);
+        LocalReplicaChanges changes = delta.localChanges(config().brokerId());
+createLogs(changes); super.applyDelta(delta, image);
+Sets.union(changes.leaders().keySet(), changes.followers().keySet()).forEach(fetches::moved);
+if (!delta.deletedTopicIds().isEmpty()) { fetches.forgetTopics(topic -> image.topics().getTopic(topic) == null); }
         changed.getOrDefault(true, List.of()).forEach(this::configureAgain);
     }
 
@@ -196,7 +209,7 @@ public final class SyncedReplication extends ReplicaManager {
         CollectionConverters.asJava(asked)
                 .forEach((partition, records) -> OptionConverters.toJava(
                                 onlinePartition(partition.topicPartition()).flatMap(Partition::leaderLogIfLocal))
-                        .flatMap(log -> rules.checkAppend(log, records))
+                        .flatMap(log -> rules.checkAppend(log, records).or(() -> lackOfRegions(log.topicPartition())))
                         .ifPresentOrElse(
                                 why -> results.put(partition, refusal(why)), () -> fitting.put(partition, records)));
         fitting.forEach((partition, records) -> rules.willAppend(partition.topicPartition(), records));
@@ -212,7 +225,10 @@ public final class SyncedReplication extends ReplicaManager {
         return CollectionConverters.asScala(results);
     }
 
-    private static LogAppendResult refusal(ApiException why) {
+    private Optional<ApiException> lackOfRegions(TopicPartition name) {
+return OptionConverters.toJava(onlinePartition(name)).flatMap(partition -> partition instanceof GuardedPartition guarded ? guarded.lackOfRegions() : Optional.empty()); }
+
+private static LogAppendResult refusal(ApiException why) {
         return new LogAppendResult(
                 LogAppendResult.LogAppendSummary.fromAppendInfo(LogAppendInfo.UNKNOWN_LOG_APPEND_INFO),
                 Optional.of(why),
@@ -225,15 +241,26 @@ public final class SyncedReplication extends ReplicaManager {
             Seq<Tuple2<TopicIdPartition, FetchRequest.PartitionData>> asked,
             ReplicaQuota quota,
             Function1<Seq<Tuple2<TopicIdPartition, FetchPartitionData>>, BoxedUnit> respond) {
-        if (params.isFromFollower()) {
-            Map<TopicPartition, FetchRequest.PartitionData> fetch = new HashMap<>();
-            CollectionConverters.asJava(asked)
-                    .forEach(part -> fetch.put(part._1().topicPartition(), part._2()));
-            sync(fetch);
-            rules.confirmations().confirmLed(fetch, this::leads);
-        }
-        super.fetchMessages(params, asked, quota, respond);
-    }
+        List<Ask> asks = CollectionConverters.asJava(asked).stream().map(part -> new Ask(part._1(), part._2())).toList();
+Consumer<List<LogReadResult>> answer = reads -> respond.apply(CollectionConverters.asScala(
+IntStream.range(0, asks.size()).mapToObj(i -> new Tuple2<>(asks.get(i).partition(), reads.get(i).toFetchPartitionData(false))).toList()));
+Fetch fetch = new Fetch(new Reader(params.replicaId, params.replicaEpoch, params.isolation, params.clientMetadata.map(ClientMetadata::rackId)), params.isFromFollower(), asks, params.minBytes, params.maxWaitMs,
+(some, again) -> read(params, some, quota, again));
+if (!params.isFromFollower()) { fetches.fetch(fetch, answer); return; }
+Map<TopicPartition, FetchRequest.PartitionData> positions = HashMap.newHashMap(asks.size());
+asks.forEach(ask -> positions.put(ask.partition().topicPartition(), ask.from()));
+// The thread doesn't wait for the disk, since a push's fetches would take all that Kafka has.
+Function1<Runnable, BoxedUnit> handlers = KafkaRequestHandler.wrapAsyncCallback((_, task) -> { task.run(); return BoxedUnit.UNIT; }, RequestLocal.noCaching());
+var _ = sync(positions).thenRunAsync(() -> { rules.confirmations().confirmLed(positions, this::leads); fetches.fetch(fetch, answer); }, handlers::apply)
+.exceptionally(failure -> { answer.accept(Collections.nCopies(asks.size(), new LogReadResult(Errors.forException(failure)))); return null; });
+}
+
+private record Reader(int replica, long replicaEpoch, FetchIsolation isolation, Optional<String> region) {}
+
+private List<LogReadResult> read(FetchParams params, List<Ask> asks, ReplicaQuota quota, boolean again) {
+var asked = asks.stream().map(ask -> new Tuple2<>(ask.partition(), ask.from())).toList();
+return CollectionConverters.asJava(readFromLog(params, CollectionConverters.asScala(asked), quota, again)).stream().map(Tuple2::_2).toList();
+}
 
     /** Kafka would weigh all copies of each partition for each fetch, to find that the reader is in the right place. */
     @Override
@@ -248,11 +275,11 @@ public final class SyncedReplication extends ReplicaManager {
         return onlinePartition(name).exists(partition -> partition.getLeaderEpoch() == epoch && partition.isLeader());
     }
 
-    private void sync(Map<TopicPartition, FetchRequest.PartitionData> fetch) {
+    private CompletableFuture<?> sync(Map<TopicPartition, FetchRequest.PartitionData> fetch) {
         Map<UnifiedLog, Long> offsets = new HashMap<>();
         fetch.forEach((partition, from) ->
                 logManager().getLog(partition).ifPresent(log -> offsets.put(log, from.fetchOffset)));
-        syncer.sync(offsets);
+        return syncer.sync(offsets);
     }
 
     @Override
@@ -340,7 +367,7 @@ public final class SyncedReplication extends ReplicaManager {
         @Override
         public Map<TopicPartition, FetchResponseData.PartitionData> fetch(FetchRequest.Builder request) {
             try {
-                sync(next);
+                sync(next).join();
                 Map<TopicPartition, Short> failed = rules.confirmations().confirmWith(this, next);
                 if (!failed.isEmpty()) {
                     unconfirmed.putAll(failed);
