@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.kafka.WalkPace;
 import com.google.common.collect.Maps;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
@@ -46,7 +47,7 @@ final class KafkaRunner implements AutoCloseable {
     private final PurgeGoals purgeGoals = new PurgeGoals();
     private final CatchUp catchUp;
     private final LossWatch losses;
-    private volatile Stage stage = Stage.CATCHING_UP;
+    private final WalkPace stockPace = new WalkPace(); private volatile boolean closed; private volatile Stage stage = Stage.CATCHING_UP;
 
     KafkaRunner(NodeParts node, Trims trims, EmbeddedKafka kafka) {
         this.trims = trims;
@@ -174,7 +175,7 @@ final class KafkaRunner implements AutoCloseable {
             stamp.setVotes(kafka.votes() || node.peers().roster().wanted().contains(node.self()));
             Disk.holding(stamp, placement());
         }
-        kafka.logs().ifPresent(logs -> {
+        kafka.logs().filter(logs -> closed || stockPace.isDue(logs.size())).ifPresent(logs -> {
             Inventory before = node.disk().inventory();
             Inventory inventory = before.updated(logs, trims::approved);
             if (!inventory.equals(before)) {
@@ -200,7 +201,7 @@ final class KafkaRunner implements AutoCloseable {
 
     @Override
     public void close() {
-        losses.close();
+        closed = true; losses.close();
         scrubber.close();
         catchUp.close();
         boolean served = isServing();

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.kafka.WalkPace;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -49,7 +50,7 @@ final class LossWatch implements AutoCloseable {
     private final Metadata metadata;
     private final LossFence fence;
     private final Set<String> heard = new HashSet<>();
-    private final Multiset<String> asked = HashMultiset.create();
+    private final WalkPace pace = new WalkPace(); private final Multiset<String> asked = HashMultiset.create();
     private final Thread thread =
             Thread.ofPlatform().name("tarn-log-losses").daemon().unstarted(this::watch);
 
@@ -97,8 +98,7 @@ final class LossWatch implements AutoCloseable {
         try {
             while (!closed) {
                 try {
-                    review();
-                    askUnheard();
+                    review(); if (pace.isDue(kafka.logs().map(List::size).orElse(0))) { askUnheard(); }
                 } catch (IOException | RuntimeException failure) {
                     if (!closed) {
                         LOG.warn("Can't look for lost records now: {}", failure.toString());

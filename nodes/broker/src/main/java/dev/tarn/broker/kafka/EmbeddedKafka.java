@@ -47,7 +47,9 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
     /** Handing over leadership needs a quorum, which is gone when the whole cluster stops at once. */
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
-    private final int id;
+    private record Census(int copies, long bytes, int spareSegments, Map<TopicPartition, Lead> leads) {}
+
+private final int id;
     private final Time time;
     private final Uuid directoryId;
     private final SharedServer shared;
@@ -55,7 +57,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
     private final ControllerServer voter;
     private final MetadataWatch metadata = new MetadataWatch();
     private volatile @Nullable GuardedBroker broker;
-    private volatile boolean quorumStarted;
+    private volatile boolean quorumStarted; private final WalkPace censusPace = new WalkPace(); private @Nullable Census census;
 
     /** @param metadataEnd how far the metadata log must reach once Kafka has opened it */
     public EmbeddedKafka(BrokerSettings settings, Time time, long metadataEnd) {
@@ -137,14 +139,20 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     @Override
-    public long bytesHeld() {
-        return logs().orElse(List.of()).stream().mapToLong(UnifiedLog::size).sum();
-    }
+    public long bytesHeld() { return census().bytes; }
 
     @Override
-    public Map<TopicPartition, Lead> leads() {
+    public Map<TopicPartition, Lead> leads() { return census().leads; }
+
+private synchronized Census census() {
+List<UnifiedLog> logs = logs().orElse(List.of());
+if (censusPace.isDue(logs.size()) || census == null) {
+census = new Census(logs.size(), logs.stream().mapToLong(UnifiedLog::size).sum(), ConnectionLimit.spareSegments(logs), leads(logs)); }
+return census; }
+
+private Map<TopicPartition, Lead> leads(List<UnifiedLog> logs) {
         Map<TopicPartition, Lead> leads = new HashMap<>();
-        for (UnifiedLog log : logs().orElse(List.of())) {
+        for (UnifiedLog log : logs) {
             hosted(log.topicPartition())
                     .filter(Partition::isLeader)
                     .ifPresent(led -> leads.put(log.topicPartition(), lead(log, led)));
@@ -177,10 +185,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     @Override
-    public int mostCopies() {
-        List<UnifiedLog> logs = logs().orElse(List.of());
-        return logs.size() + ConnectionLimit.spareSegments(logs) - ConnectionLimit.SEGMENTS_FOR_GROWTH;
-    }
+    public int mostCopies() { Census counted = census(); return counted.copies + counted.spareSegments - ConnectionLimit.SEGMENTS_FOR_GROWTH; }
 
     @Override
     public int copiesForPushes() {
@@ -189,7 +194,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     @Override
     public boolean isShortOfSegments() {
-        return ConnectionLimit.spareSegments(logs().orElse(List.of())) < ConnectionLimit.LAST_SEGMENTS;
+        return census().spareSegments < ConnectionLimit.LAST_SEGMENTS;
     }
 
     /** Whether so many more bytes would start a segment. */

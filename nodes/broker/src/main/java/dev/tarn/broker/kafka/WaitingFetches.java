@@ -30,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
     /** A partition that hasn't moved is still read this often, which keeps its follower in sync. */
-    static final long QUIET_MS = 500;
+    static final long QUIET_MS = 900;
+
+/** For others this only limits the harm, should Kafka ever move a partition without saying so. */
+static final long READERS_QUIET_MS = 5_000;
 
     record Ask(TopicIdPartition partition, FetchRequest.PartitionData from) {}
 
@@ -47,7 +50,7 @@ final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
     record Fetch(Object reader, boolean follows, List<Ask> asks, int minBytes, long waitMs, Source source) {}
 
     /** That a reader has all there is. */
-    private record Quiet(FetchRequest.PartitionData from, LogReadResult answer, long atMs) {}
+    private record Quiet(FetchRequest.PartitionData from, LogReadResult answer, long untilMs) {}
 
     private record Seat(Waiting fetch, int index) {}
 
@@ -58,12 +61,12 @@ final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
 
         synchronized @Nullable LogReadResult recall(Object reader, FetchRequest.PartitionData from, long nowMs) {
             Quiet known = quiet.get(reader);
-            return known != null && nowMs - known.atMs < QUIET_MS && known.from.equals(from) ? known.answer : null;
+            return known != null && nowMs < known.untilMs && known.from.equals(from) ? known.answer : null;
         }
 
-        synchronized void remember(Object reader, Quiet found, int movesBefore) {
+        synchronized void remember(Object reader, Quiet found, int movesBefore, long nowMs) {
             if (moves == movesBefore) {
-                quiet.values().removeIf(old -> found.atMs - old.atMs >= QUIET_MS);
+                quiet.values().removeIf(old -> nowMs >= old.untilMs);
                 quiet.put(reader, found);
             }
         }
@@ -132,7 +135,7 @@ final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
         private final Consumer<List<LogReadResult>> answer;
         private final Watch[] watched;
         private final int[] bytes;
-        private long allBytes;
+        private final long startMs = clockMs.getAsLong(); private long allBytes;
         private boolean heldBack;
         private boolean due;
         private boolean seated;
@@ -170,12 +173,12 @@ final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
         }
 
         private List<LogReadResult> readAll(int[] moves, boolean again) {
-            long nowMs = clockMs.getAsLong();
+            
             LogReadResult[] all = new LogReadResult[watched.length];
             List<Integer> unknown = new ArrayList<>();
             for (int i = 0; i < all.length; i++) {
                 moves[i] = watched[i].moves;
-                LogReadResult known = watched[i].recall(fetch.reader, fetch.asks.get(i).from, nowMs);
+                LogReadResult known = watched[i].recall(fetch.reader, fetch.asks.get(i).from, startMs);
                 if (known == null) {
                     unknown.add(i);
                 } else {
@@ -188,7 +191,7 @@ final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
                 all[i] = read.get(n);
                 // Only a first reading tells the leader how far its follower has got.
                 if (!again && !isUrgent(all[i]) && !hasMore(i, all[i]) && all[i].highWatermark() == offset(i)) {
-                    watched[i].remember(fetch.reader, new Quiet(fetch.asks.get(i).from, all[i], nowMs), moves[i]);
+                    watched[i].remember(fetch.reader, new Quiet(fetch.asks.get(i).from, all[i], startMs + (fetch.follows ? QUIET_MS : READERS_QUIET_MS)), moves[i], startMs);
                 }
             }
             return Arrays.asList(all);

@@ -57,7 +57,7 @@ class WaitingFetchesTest {
         assertThat(fetch(1, 0).join().get(7).highWatermark()).isOne();
         assertThat(reads).isEqualTo(PARTITIONS + 1);
         positions[7] = 1;
-        nowMs += WaitingFetches.QUIET_MS;
+        nowMs += WaitingFetches.READERS_QUIET_MS;
         fetch(1, 0).join();
         assertThat(reads).isEqualTo(2 * PARTITIONS + 1);
         positions[7] = 0;
