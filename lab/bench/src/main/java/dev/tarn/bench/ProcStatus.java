@@ -24,8 +24,25 @@ public final class ProcStatus {
                 .sum();
     }
 
+    /** By system calls, from files and sockets alike. */
+    public static double readMb(LocalNode node) {
+        return movedMb(node, "rchar:");
+    }
+
+    public static double writtenMb(LocalNode node) {
+        return movedMb(node, "wchar:");
+    }
+
+    private static double movedMb(LocalNode node, String field) {
+        return Long.parseLong(read(String.valueOf(node.process().orElseThrow().pid()), "io", field)) / 1e6;
+    }
+
     public static String read(String pid, String field) {
-        try (Stream<String> lines = Files.lines(Path.of("/proc", pid, "status"))) {
+        return read(pid, "status", field);
+    }
+
+    private static String read(String pid, String file, String field) {
+        try (Stream<String> lines = Files.lines(Path.of("/proc", pid, file))) {
             return lines.filter(line -> line.startsWith(field))
                     .findFirst()
                     .orElseThrow()

@@ -30,7 +30,7 @@ final class BulkBenchCommand extends Subcommand {
             names = "--only",
             paramLabel = "PART",
             split = ",",
-            description = "Some of encode, push, stream and rebuild.")
+            description = "Some of encode, push, stream, refill and rebuild.")
     private List<Part> parts = List.of(Part.values());
 
     @Option(names = "--link-mbit", paramLabel = "N", description = "What each link carries each way. Default: 10000.")

@@ -1,12 +1,12 @@
 package dev.tarn.broker;
 
-import dev.tarn.broker.kafka.WalkPace;
 import com.google.common.collect.Maps;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.kafka.DiskScale;
 import dev.tarn.broker.kafka.EmbeddedKafka;
 import dev.tarn.broker.kafka.Placement;
+import dev.tarn.broker.kafka.WalkPace;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.DiskPhase;
@@ -47,7 +47,9 @@ final class KafkaRunner implements AutoCloseable {
     private final PurgeGoals purgeGoals = new PurgeGoals();
     private final CatchUp catchUp;
     private final LossWatch losses;
-    private final WalkPace stockPace = new WalkPace(); private volatile boolean closed; private volatile Stage stage = Stage.CATCHING_UP;
+    private final WalkPace stockPace = new WalkPace();
+    private volatile boolean closed;
+    private volatile Stage stage = Stage.CATCHING_UP;
 
     KafkaRunner(NodeParts node, Trims trims, EmbeddedKafka kafka) {
         this.trims = trims;
@@ -186,7 +188,8 @@ final class KafkaRunner implements AutoCloseable {
                                 log -> inventory
                                         .get(log.topicPartition())
                                         .map(Held::end)
-                                        .orElse(0L))).join();
+                                        .orElse(0L)))
+                        .join();
                 stamp.setInventory(inventory.toMessage());
             }
             stamp.clearConfirmedEpochs()
@@ -201,7 +204,8 @@ final class KafkaRunner implements AutoCloseable {
 
     @Override
     public void close() {
-        closed = true; losses.close();
+        closed = true;
+        losses.close();
         scrubber.close();
         catchUp.close();
         boolean served = isServing();

@@ -1,6 +1,5 @@
 package dev.tarn.broker;
 
-import dev.tarn.broker.kafka.WalkPace;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -9,6 +8,7 @@ import dev.tarn.broker.LossFence.End;
 import dev.tarn.broker.kafka.EmbeddedKafka;
 import dev.tarn.broker.kafka.Placement;
 import dev.tarn.broker.kafka.Placement.Copy;
+import dev.tarn.broker.kafka.WalkPace;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.DiskPhase;
@@ -50,7 +50,8 @@ final class LossWatch implements AutoCloseable {
     private final Metadata metadata;
     private final LossFence fence;
     private final Set<String> heard = new HashSet<>();
-    private final WalkPace pace = new WalkPace(); private final Multiset<String> asked = HashMultiset.create();
+    private final WalkPace pace = new WalkPace();
+    private final Multiset<String> asked = HashMultiset.create();
     private final Thread thread =
             Thread.ofPlatform().name("tarn-log-losses").daemon().unstarted(this::watch);
 
@@ -98,7 +99,10 @@ final class LossWatch implements AutoCloseable {
         try {
             while (!closed) {
                 try {
-                    review(); if (pace.isDue(kafka.logs().map(List::size).orElse(0))) { askUnheard(); }
+                    review();
+                    if (pace.isDue(kafka.logs().map(List::size).orElse(0))) {
+                        askUnheard();
+                    }
                 } catch (IOException | RuntimeException failure) {
                     if (!closed) {
                         LOG.warn("Can't look for lost records now: {}", failure.toString());

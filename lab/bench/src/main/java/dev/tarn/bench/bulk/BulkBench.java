@@ -18,6 +18,7 @@ public final class BulkBench {
         ENCODE,
         PUSH,
         REBUILD,
+        REFILL,
         STREAM
     }
 
@@ -58,6 +59,9 @@ public final class BulkBench {
             }
             if (settings.parts().contains(Part.STREAM)) {
                 stream(cluster, settings, figures, progress);
+            }
+            if (settings.parts().contains(Part.REFILL)) {
+                LogRefill.measure(cluster, settings, figures);
             }
             if (settings.parts().contains(Part.REBUILD)) {
                 Rebuild.measure(cluster, settings.rebuildMb(), figures);

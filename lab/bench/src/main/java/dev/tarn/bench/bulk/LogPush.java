@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Times a push into one log node a region, and the saves of another dataset's stream beside it. */
 final class LogPush {
-    private static final int STREAM_PARTITIONS = 12;
+    static final int STREAM_PARTITIONS = 12;
     private static final int QUIET_SECONDS = 5;
     private static final int WARM_UP_SHARE = 3;
 

@@ -49,7 +49,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     private record Census(int copies, long bytes, int spareSegments, Map<TopicPartition, Lead> leads) {}
 
-private final int id;
+    private final int id;
     private final Time time;
     private final Uuid directoryId;
     private final SharedServer shared;
@@ -57,7 +57,9 @@ private final int id;
     private final ControllerServer voter;
     private final MetadataWatch metadata = new MetadataWatch();
     private volatile @Nullable GuardedBroker broker;
-    private volatile boolean quorumStarted; private final WalkPace censusPace = new WalkPace(); private @Nullable Census census;
+    private volatile boolean quorumStarted;
+    private final WalkPace censusPace = new WalkPace();
+    private @Nullable Census census;
 
     /** @param metadataEnd how far the metadata log must reach once Kafka has opened it */
     public EmbeddedKafka(BrokerSettings settings, Time time, long metadataEnd) {
@@ -139,18 +141,28 @@ private final int id;
     }
 
     @Override
-    public long bytesHeld() { return census().bytes; }
+    public long bytesHeld() {
+        return census().bytes;
+    }
 
     @Override
-    public Map<TopicPartition, Lead> leads() { return census().leads; }
+    public Map<TopicPartition, Lead> leads() {
+        return census().leads;
+    }
 
-private synchronized Census census() {
-List<UnifiedLog> logs = logs().orElse(List.of());
-if (censusPace.isDue(logs.size()) || census == null) {
-census = new Census(logs.size(), logs.stream().mapToLong(UnifiedLog::size).sum(), ConnectionLimit.spareSegments(logs), leads(logs)); }
-return census; }
+    private synchronized Census census() {
+        List<UnifiedLog> logs = logs().orElse(List.of());
+        if (censusPace.isDue(logs.size()) || census == null) {
+            census = new Census(
+                    logs.size(),
+                    logs.stream().mapToLong(UnifiedLog::size).sum(),
+                    ConnectionLimit.spareSegments(logs),
+                    leads(logs));
+        }
+        return census;
+    }
 
-private Map<TopicPartition, Lead> leads(List<UnifiedLog> logs) {
+    private Map<TopicPartition, Lead> leads(List<UnifiedLog> logs) {
         Map<TopicPartition, Lead> leads = new HashMap<>();
         for (UnifiedLog log : logs) {
             hosted(log.topicPartition())
@@ -185,7 +197,10 @@ private Map<TopicPartition, Lead> leads(List<UnifiedLog> logs) {
     }
 
     @Override
-    public int mostCopies() { Census counted = census(); return counted.copies + counted.spareSegments - ConnectionLimit.SEGMENTS_FOR_GROWTH; }
+    public int mostCopies() {
+        Census counted = census();
+        return counted.copies + counted.spareSegments - ConnectionLimit.SEGMENTS_FOR_GROWTH;
+    }
 
     @Override
     public int copiesForPushes() {

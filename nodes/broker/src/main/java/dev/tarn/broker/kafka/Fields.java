@@ -1,9 +1,9 @@
 package dev.tarn.broker.kafka;
 
-import java.lang.reflect.Method;
-import java.util.stream.Stream;
 import com.google.common.base.Throwables;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.stream.Stream;
 
 /** The private fields and methods of Kafka's objects, for where it offers no hook. */
 public final class Fields {
@@ -26,16 +26,22 @@ public final class Fields {
     }
 
     /** Of the private methods of that name, the one whose parameters have just these arguments' classes. */
-static void call(Object owner, String name, Object... arguments) {
-try {
-Method method = owner.getClass().getDeclaredMethod(name, Stream.of(arguments).map(Object::getClass).toArray(Class<?>[]::new));
-method.setAccessible(true);
-method.invoke(owner, arguments);
-} catch (ReflectiveOperationException e) {
-if (e.getCause() != null) { Throwables.throwIfUnchecked(e.getCause()); }
-throw changed(owner, name, e); } }
+    static void call(Object owner, String name, Object... arguments) {
+        try {
+            Method method = owner.getClass()
+                    .getDeclaredMethod(
+                            name, Stream.of(arguments).map(Object::getClass).toArray(Class<?>[]::new));
+            method.setAccessible(true);
+            method.invoke(owner, arguments);
+        } catch (ReflectiveOperationException e) {
+            if (e.getCause() != null) {
+                Throwables.throwIfUnchecked(e.getCause());
+            }
+            throw changed(owner, name, e);
+        }
+    }
 
-private static Field open(Object owner, String name) throws NoSuchFieldException {
+    private static Field open(Object owner, String name) throws NoSuchFieldException {
         Field field = owner.getClass().getDeclaredField(name);
         field.setAccessible(true);
         return field;

@@ -1,7 +1,5 @@
 package dev.tarn.broker.kafka;
 
-import org.apache.kafka.storage.internals.log.EpochEntry;
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import dev.tarn.log.KafkaLayout;
@@ -36,6 +34,7 @@ import org.apache.kafka.image.LocalReplicaChanges.PartitionInfo;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.util.Scheduler;
 import org.apache.kafka.storage.internals.log.CleanerConfig;
+import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogCleaner;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.LogManager;
@@ -148,9 +147,8 @@ public final class GuardedBroker extends BrokerServer {
 
     /** Puts another job in the place of the one that deletes segments. {@code LostLogIT} fails if its name changes. */
     private final class GuardedScheduler implements Scheduler {
-        
 
-private final Scheduler stock;
+        private final Scheduler stock;
 
         GuardedScheduler(Scheduler stock) {
             this.stock = stock;
@@ -158,8 +156,8 @@ private final Scheduler stock;
 
         @Override
         public ScheduledFuture<?> schedule(String name, Runnable task, long delayMs, long periodMs) {
-            
-return stock.schedule(
+
+            return stock.schedule(
                     name, name.equals("kafka-log-retention") ? this::deleteSegments : task, delayMs, periodMs);
         }
 
@@ -322,14 +320,17 @@ return stock.schedule(
                             Optional.of(partition.getValue().topicId()),
                             Optional.empty());
                     PartitionRegistration state = partition.getValue().partition();
-if (state.leaderEpoch == 0 && log.config().flushInterval > 1) {
-// Epoch 0 begins at offset 0 in every copy. The list needn't be on disk before a record counts.
-Fields.call(log.leaderEpochCache(), "assign", new EpochEntry(0, 0));
-syncer.created(log, () -> Fields.call(log.leaderEpochCache(), "writeIfDirExists"));
-} else {
-syncer.created(log, null);
-if (state.leader == config().brokerId()) { syncs.add(syncer.start(() -> log.assignEpochStartOffset(state.leaderEpoch, log.logEndOffset()))); }
-}
+                    if (state.leaderEpoch == 0 && log.config().flushInterval > 1) {
+                        // Epoch 0 begins at offset 0 in every copy. The list needn't be on disk before a record counts.
+                        Fields.call(log.leaderEpochCache(), "assign", new EpochEntry(0, 0));
+                        syncer.created(log, () -> Fields.call(log.leaderEpochCache(), "writeIfDirExists"));
+                    } else {
+                        syncer.created(log, null);
+                        if (state.leader == config().brokerId()) {
+                            syncs.add(syncer.start(
+                                    () -> log.assignEpochStartOffset(state.leaderEpoch, log.logEndOffset())));
+                        }
+                    }
                 }
             } finally {
                 ofNewTopics.clear();

@@ -1,6 +1,5 @@
 package dev.tarn.broker.kafka;
 
-import org.apache.kafka.common.errors.ApiException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Collection;
@@ -16,6 +15,7 @@ import kafka.cluster.Partition;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -109,9 +109,14 @@ final class GuardedPartition extends Partition implements NoteWaiter {
         return spread().isMajority();
     }
 
-    Optional<ApiException> lackOfRegions() { return isLeader() && !spread().isMajority() ? Optional.of(new NotEnoughReplicasException("Too few regions have a copy of " + topicPartition() + " in sync")) : Optional.empty(); }
+    Optional<ApiException> lackOfRegions() {
+        return isLeader() && !spread().isMajority()
+                ? Optional.of(new NotEnoughReplicasException(
+                        "Too few regions have a copy of " + topicPartition() + " in sync"))
+                : Optional.empty();
+    }
 
-private boolean isKnownTo(MetadataImage image) {
+    private boolean isKnownTo(MetadataImage image) {
         PartitionRegistration known = image.topics().getPartition(id, partitionId());
         return known != null && known.partitionEpoch >= getPartitionEpoch();
     }
@@ -180,7 +185,9 @@ private boolean isKnownTo(MetadataImage image) {
             RequestLocal local,
             VerificationGuard verification,
             short transactionVersion) {
-        lackOfRegions().ifPresent(lack -> { throw lack; });
+        lackOfRegions().ifPresent(lack -> {
+            throw lack;
+        });
         Function<MemoryRecords, LogAppendInfo> append =
                 batch -> super.appendRecordsToLeader(batch, origin, acks, local, verification, transactionVersion);
         Option<UnifiedLog> log = leaderLogIfLocal();

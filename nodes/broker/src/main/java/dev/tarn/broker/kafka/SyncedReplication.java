@@ -1,32 +1,29 @@
 package dev.tarn.broker.kafka;
 
-import kafka.server.KafkaRequestHandler;
-import org.apache.kafka.common.protocol.Errors;
-import dev.tarn.broker.kafka.WaitingFetches.Ask;
-import dev.tarn.broker.kafka.WaitingFetches.Fetch;
-import com.google.common.collect.Sets;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.storage.internals.log.LogReadResult;
-import org.apache.kafka.server.storage.log.FetchIsolation;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.tarn.broker.kafka.WaitingFetches.Ask;
+import dev.tarn.broker.kafka.WaitingFetches.Fetch;
 import dev.tarn.log.KafkaLayout;
 import java.lang.reflect.Field;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import kafka.cluster.Partition;
 import kafka.server.DelayedFetch;
+import kafka.server.KafkaRequestHandler;
 import kafka.server.RemoteLeaderEndPoint;
 import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
@@ -40,6 +37,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.replica.ClientMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -64,11 +62,13 @@ import org.apache.kafka.server.network.BrokerEndPoint;
 import org.apache.kafka.server.purgatory.DelayedOperationPurgatory;
 import org.apache.kafka.server.quota.ReplicaQuota;
 import org.apache.kafka.server.quota.ReplicationQuotaManager;
+import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.server.storage.log.FetchParams;
 import org.apache.kafka.server.storage.log.FetchPartitionData;
 import org.apache.kafka.server.transaction.AddPartitionsToTxnManager;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogAppendInfo;
+import org.apache.kafka.storage.internals.log.LogReadResult;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import scala.Function1;
@@ -89,7 +89,8 @@ public final class SyncedReplication extends ReplicaManager {
     private final Syncer syncer;
     private final BrokerRules rules;
 
-    private final Time time; private final WaitingFetches fetches;
+    private final Time time;
+    private final WaitingFetches fetches;
 
     /** Takes over the parts of the stock one, which has not been started. */
     SyncedReplication(GuardedBroker broker, ReplicaManager stock, Syncer syncer, BrokerRules rules) {
@@ -119,7 +120,8 @@ public final class SyncedReplication extends ReplicaManager {
         this.syncer = syncer;
         this.rules = rules;
 
-        time = broker.time(); fetches = (WaitingFetches) (DelayedOperationPurgatory<?>) delayedFetchPurgatory();
+        time = broker.time();
+        fetches = (WaitingFetches) (DelayedOperationPurgatory<?>) delayedFetchPurgatory();
     }
 
     @SuppressWarnings("unchecked") // It takes any operation, and hands none back.
@@ -161,9 +163,12 @@ public final class SyncedReplication extends ReplicaManager {
                 .collect(partitioningBy(name -> hasFollowers(image.topics(), name)));
         changed.getOrDefault(false, List.of()).forEach(this::configureAgain);
         LocalReplicaChanges changes = delta.localChanges(config().brokerId());
-createLogs(changes); super.applyDelta(delta, image);
-Sets.union(changes.leaders().keySet(), changes.followers().keySet()).forEach(fetches::moved);
-if (!delta.deletedTopicIds().isEmpty()) { fetches.forgetTopics(topic -> image.topics().getTopic(topic) == null); }
+        createLogs(changes);
+        super.applyDelta(delta, image);
+        Sets.union(changes.leaders().keySet(), changes.followers().keySet()).forEach(fetches::moved);
+        if (!delta.deletedTopicIds().isEmpty()) {
+            fetches.forgetTopics(topic -> image.topics().getTopic(topic) == null);
+        }
         changed.getOrDefault(true, List.of()).forEach(this::configureAgain);
     }
 
@@ -226,9 +231,12 @@ if (!delta.deletedTopicIds().isEmpty()) { fetches.forgetTopics(topic -> image.to
     }
 
     private Optional<ApiException> lackOfRegions(TopicPartition name) {
-return OptionConverters.toJava(onlinePartition(name)).flatMap(partition -> partition instanceof GuardedPartition guarded ? guarded.lackOfRegions() : Optional.empty()); }
+        return OptionConverters.toJava(onlinePartition(name))
+                .flatMap(partition ->
+                        partition instanceof GuardedPartition guarded ? guarded.lackOfRegions() : Optional.empty());
+    }
 
-private static LogAppendResult refusal(ApiException why) {
+    private static LogAppendResult refusal(ApiException why) {
         return new LogAppendResult(
                 LogAppendResult.LogAppendSummary.fromAppendInfo(LogAppendInfo.UNKNOWN_LOG_APPEND_INFO),
                 Optional.of(why),
@@ -241,26 +249,62 @@ private static LogAppendResult refusal(ApiException why) {
             Seq<Tuple2<TopicIdPartition, FetchRequest.PartitionData>> asked,
             ReplicaQuota quota,
             Function1<Seq<Tuple2<TopicIdPartition, FetchPartitionData>>, BoxedUnit> respond) {
-        List<Ask> asks = CollectionConverters.asJava(asked).stream().map(part -> new Ask(part._1(), part._2())).toList();
-Consumer<List<LogReadResult>> answer = reads -> respond.apply(CollectionConverters.asScala(
-IntStream.range(0, asks.size()).mapToObj(i -> new Tuple2<>(asks.get(i).partition(), reads.get(i).toFetchPartitionData(false))).toList()));
-Fetch fetch = new Fetch(new Reader(params.replicaId, params.replicaEpoch, params.isolation, params.clientMetadata.map(ClientMetadata::rackId)), params.isFromFollower(), asks, params.minBytes, params.maxWaitMs,
-(some, again) -> read(params, some, quota, again));
-if (!params.isFromFollower()) { fetches.fetch(fetch, answer); return; }
-Map<TopicPartition, FetchRequest.PartitionData> positions = HashMap.newHashMap(asks.size());
-asks.forEach(ask -> positions.put(ask.partition().topicPartition(), ask.from()));
-// The thread doesn't wait for the disk, since a push's fetches would take all that Kafka has.
-Function1<Runnable, BoxedUnit> handlers = KafkaRequestHandler.wrapAsyncCallback((_, task) -> { task.run(); return BoxedUnit.UNIT; }, RequestLocal.noCaching());
-var _ = sync(positions).thenRunAsync(() -> { rules.confirmations().confirmLed(positions, this::leads); fetches.fetch(fetch, answer); }, handlers::apply)
-.exceptionally(failure -> { answer.accept(Collections.nCopies(asks.size(), new LogReadResult(Errors.forException(failure)))); return null; });
-}
+        List<Ask> asks = CollectionConverters.asJava(asked).stream()
+                .map(part -> new Ask(part._1(), part._2()))
+                .toList();
+        Consumer<List<LogReadResult>> answer =
+                reads -> respond.apply(CollectionConverters.asScala(IntStream.range(0, asks.size())
+                        .mapToObj(i -> new Tuple2<>(
+                                asks.get(i).partition(), reads.get(i).toFetchPartitionData(false)))
+                        .toList()));
+        Fetch fetch = new Fetch(
+                new Reader(
+                        params.replicaId,
+                        params.replicaEpoch,
+                        params.isolation,
+                        params.clientMetadata.map(ClientMetadata::rackId)),
+                params.isFromFollower(),
+                asks,
+                params.minBytes,
+                params.maxWaitMs,
+                (some, again) -> read(params, some, quota, again));
+        if (!params.isFromFollower()) {
+            fetches.fetch(fetch, answer);
+            return;
+        }
+        Map<TopicPartition, FetchRequest.PartitionData> positions = HashMap.newHashMap(asks.size());
+        asks.forEach(ask -> positions.put(ask.partition().topicPartition(), ask.from()));
+        // The thread doesn't wait for the disk, since a push's fetches would take all that Kafka has.
+        Function1<Runnable, BoxedUnit> handlers = KafkaRequestHandler.wrapAsyncCallback(
+                (_, task) -> {
+                    task.run();
+                    return BoxedUnit.UNIT;
+                },
+                RequestLocal.noCaching());
+        var _ = sync(positions)
+                .thenRunAsync(
+                        () -> {
+                            rules.confirmations().confirmLed(positions, this::leads);
+                            fetches.fetch(fetch, answer);
+                        },
+                        handlers::apply)
+                .exceptionally(failure -> {
+                    answer.accept(Collections.nCopies(asks.size(), new LogReadResult(Errors.forException(failure))));
+                    return null;
+                });
+    }
 
-private record Reader(int replica, long replicaEpoch, FetchIsolation isolation, Optional<String> region) {}
+    private record Reader(int replica, long replicaEpoch, FetchIsolation isolation, Optional<String> region) {}
 
-private List<LogReadResult> read(FetchParams params, List<Ask> asks, ReplicaQuota quota, boolean again) {
-var asked = asks.stream().map(ask -> new Tuple2<>(ask.partition(), ask.from())).toList();
-return CollectionConverters.asJava(readFromLog(params, CollectionConverters.asScala(asked), quota, again)).stream().map(Tuple2::_2).toList();
-}
+    private List<LogReadResult> read(FetchParams params, List<Ask> asks, ReplicaQuota quota, boolean again) {
+        var asked = asks.stream()
+                .map(ask -> new Tuple2<>(ask.partition(), ask.from()))
+                .toList();
+        return CollectionConverters.asJava(readFromLog(params, CollectionConverters.asScala(asked), quota, again))
+                .stream()
+                .map(Tuple2::_2)
+                .toList();
+    }
 
     /** Kafka would weigh all copies of each partition for each fetch, to find that the reader is in the right place. */
     @Override

@@ -1,11 +1,8 @@
 package dev.tarn.broker.kafka;
 
-import java.util.stream.Stream;
-import com.google.common.util.concurrent.MoreExecutors;
-import org.jspecify.annotations.Nullable;
-import dev.tarn.log.KafkaLayout;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.collect.MapMaker;
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.tarn.log.KafkaLayout;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
@@ -13,10 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -26,50 +26,64 @@ import org.slf4j.LoggerFactory;
  */
 public final class Syncer {
     /** The other threads are kept for the streams. */
-private static final int THREADS_FOR_PUSHES = 40;
+    private static final int THREADS_FOR_PUSHES = 40;
 
-private final Executor threads; private final List<Executor> forPushes; private final AtomicInteger turns = new AtomicInteger();
+    private final Executor threads;
+    private final List<Executor> forPushes;
+    private final AtomicInteger turns = new AtomicInteger();
     private final Map<UnifiedLog, Mark> marks = new MapMaker().weakKeys().makeMap();
 
     /** How much of one log is on disk. Its lock keeps a sync and a truncation apart. */
     private static final class Mark {
-        final boolean ofPush; volatile long end;
+        final boolean ofPush;
+        volatile long end;
         /** The base of the last segment whose name is on disk. */
         long namedSegment = -1;
 
-/** Runs before the first sync. */
-@Nullable Runnable unfinished;
+        /** Runs before the first sync. */
+        @Nullable
+        Runnable unfinished;
 
         Mark(UnifiedLog log) {
-            end = log.recoveryPoint(); ofPush = KafkaLayout.isBatch(log.topicPartition().topic());
+            end = log.recoveryPoint();
+            ofPush = KafkaLayout.isBatch(log.topicPartition().topic());
         }
     }
 
     public Syncer(Executor threads) {
-        this.threads = threads; forPushes = Stream.generate(() -> MoreExecutors.newSequentialExecutor(threads)).limit(THREADS_FOR_PUSHES).toList();
+        this.threads = threads;
+        forPushes = Stream.generate(() -> MoreExecutors.newSequentialExecutor(threads))
+                .limit(THREADS_FOR_PUSHES)
+                .toList();
     }
 
     /** Kafka syncs a new log's folder, with the name of its first segment, before it appends to it. */
     void created(UnifiedLog log, @Nullable Runnable unfinished) {
         Mark mark = marks.computeIfAbsent(log, Mark::new);
         synchronized (mark) {
-            mark.namedSegment = log.activeSegment().baseOffset(); mark.unfinished = unfinished;
+            mark.namedSegment = log.activeSegment().baseOffset();
+            mark.unfinished = unfinished;
         }
     }
 
     /** Completes once each log is on disk up to its offset, or else to its end. */
-public CompletableFuture<?> sync(Map<UnifiedLog, Long> offsets) {
-List<CompletableFuture<?>> syncs = new ArrayList<>();
-offsets.forEach((log, offset) -> {
-Mark mark = marks.computeIfAbsent(log, Mark::new);
-if (mark.end < offset) {
-Executor lane = mark.ofPush ? forPushes.get(Math.floorMod(turns.incrementAndGet(), THREADS_FOR_PUSHES)) : threads;
-syncs.add(CompletableFuture.runAsync(() -> sync(log, mark, offset), lane)); }
-});
-return CompletableFuture.allOf(syncs.toArray(CompletableFuture<?>[]::new));
-}
+    public CompletableFuture<?> sync(Map<UnifiedLog, Long> offsets) {
+        List<CompletableFuture<?>> syncs = new ArrayList<>();
+        offsets.forEach((log, offset) -> {
+            Mark mark = marks.computeIfAbsent(log, Mark::new);
+            if (mark.end < offset) {
+                Executor lane = mark.ofPush
+                        ? forPushes.get(Math.floorMod(turns.incrementAndGet(), THREADS_FOR_PUSHES))
+                        : threads;
+                syncs.add(CompletableFuture.runAsync(() -> sync(log, mark, offset), lane));
+            }
+        });
+        return CompletableFuture.allOf(syncs.toArray(CompletableFuture<?>[]::new));
+    }
 
-CompletableFuture<?> start(Runnable sync) { return CompletableFuture.runAsync(sync, threads); }
+    CompletableFuture<?> start(Runnable sync) {
+        return CompletableFuture.runAsync(sync, threads);
+    }
 
     /** What is appended afterwards reuses offsets that were on disk. The next sync puts the cut itself there. */
     void truncating(UnifiedLog log, Runnable truncation) {
@@ -92,8 +106,12 @@ CompletableFuture<?> start(Runnable sync) { return CompletableFuture.runAsync(sy
             if (mark.end >= Math.min(offset, end)) {
                 return;
             }
-            try { if (mark.unfinished != null) { mark.unfinished.run(); mark.unfinished = null; }
-List<LogSegment> segments = log.logSegments(mark.end, end + 1);
+            try {
+                if (mark.unfinished != null) {
+                    mark.unfinished.run();
+                    mark.unfinished = null;
+                }
+                List<LogSegment> segments = log.logSegments(mark.end, end + 1);
                 for (LogSegment segment : segments) {
                     segment.log().flush();
                 }

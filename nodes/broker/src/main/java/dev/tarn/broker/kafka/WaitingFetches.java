@@ -32,8 +32,8 @@ final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
     /** A partition that hasn't moved is still read this often, which keeps its follower in sync. */
     static final long QUIET_MS = 900;
 
-/** For others this only limits the harm, should Kafka ever move a partition without saying so. */
-static final long READERS_QUIET_MS = 5_000;
+    /** For others this only limits the harm, should Kafka ever move a partition without saying so. */
+    static final long READERS_QUIET_MS = 5_000;
 
     record Ask(TopicIdPartition partition, FetchRequest.PartitionData from) {}
 
@@ -127,7 +127,9 @@ static final long READERS_QUIET_MS = 5_000;
     }
 
     private static boolean isUrgent(LogReadResult read) {
-        return read.error() != Errors.NONE || read.divergingEpoch().isPresent() || read.preferredReadReplica().isPresent();
+        return read.error() != Errors.NONE
+                || read.divergingEpoch().isPresent()
+                || read.preferredReadReplica().isPresent();
     }
 
     private final class Waiting extends TimerTask {
@@ -135,7 +137,8 @@ static final long READERS_QUIET_MS = 5_000;
         private final Consumer<List<LogReadResult>> answer;
         private final Watch[] watched;
         private final int[] bytes;
-        private final long startMs = clockMs.getAsLong(); private long allBytes;
+        private final long startMs = clockMs.getAsLong();
+        private long allBytes;
         private boolean heldBack;
         private boolean due;
         private boolean seated;
@@ -146,7 +149,9 @@ static final long READERS_QUIET_MS = 5_000;
             this.fetch = fetch;
             this.answer = answer;
             watched = new Watch[fetch.asks.size()];
-            Arrays.setAll(watched, i -> watches.computeIfAbsent(fetch.asks.get(i).partition.topicPartition(), _ -> new Watch()));
+            Arrays.setAll(
+                    watched,
+                    i -> watches.computeIfAbsent(fetch.asks.get(i).partition.topicPartition(), _ -> new Watch()));
             bytes = new int[watched.length];
         }
 
@@ -173,7 +178,7 @@ static final long READERS_QUIET_MS = 5_000;
         }
 
         private List<LogReadResult> readAll(int[] moves, boolean again) {
-            
+
             LogReadResult[] all = new LogReadResult[watched.length];
             List<Integer> unknown = new ArrayList<>();
             for (int i = 0; i < all.length; i++) {
@@ -185,13 +190,21 @@ static final long READERS_QUIET_MS = 5_000;
                     all[i] = known;
                 }
             }
-            List<LogReadResult> read = fetch.source.read(unknown.stream().map(fetch.asks::get).toList(), again);
+            List<LogReadResult> read =
+                    fetch.source.read(unknown.stream().map(fetch.asks::get).toList(), again);
             for (int n = 0; n < read.size(); n++) {
                 int i = unknown.get(n);
                 all[i] = read.get(n);
                 // Only a first reading tells the leader how far its follower has got.
                 if (!again && !isUrgent(all[i]) && !hasMore(i, all[i]) && all[i].highWatermark() == offset(i)) {
-                    watched[i].remember(fetch.reader, new Quiet(fetch.asks.get(i).from, all[i], startMs + (fetch.follows ? QUIET_MS : READERS_QUIET_MS)), moves[i], startMs);
+                    watched[i].remember(
+                            fetch.reader,
+                            new Quiet(
+                                    fetch.asks.get(i).from,
+                                    all[i],
+                                    startMs + (fetch.follows ? QUIET_MS : READERS_QUIET_MS)),
+                            moves[i],
+                            startMs);
                 }
             }
             return Arrays.asList(all);
@@ -202,11 +215,14 @@ static final long READERS_QUIET_MS = 5_000;
         }
 
         private boolean hasMore(int index, LogReadResult read) {
-            return read.info().records.sizeInBytes() > 0 || offset(index) < (fetch.follows ? read.leaderLogEndOffset() : read.highWatermark());
+            return read.info().records.sizeInBytes() > 0
+                    || offset(index) < (fetch.follows ? read.leaderLogEndOffset() : read.highWatermark());
         }
 
         void lookAt(int index) {
-            if (count(index, fetch.source.read(List.of(fetch.asks.get(index)), true).getFirst())) {
+            if (count(
+                    index,
+                    fetch.source.read(List.of(fetch.asks.get(index)), true).getFirst())) {
                 run();
             }
         }

@@ -37,7 +37,9 @@ class WaitingFetchesTest {
     private Runnable afterFirstRead = () -> {};
 
     @AfterEach
-    void stop() throws Exception { waiting.shutdown(); }
+    void stop() throws Exception {
+        waiting.shutdown();
+    }
 
     @Test
     void aMoveCostsOneReadAndTheLastIsNotMissed() {
@@ -85,22 +87,41 @@ class WaitingFetchesTest {
     }
 
     private CompletableFuture<List<LogReadResult>> fetch(int minBytes, long waitMs) {
-        List<Ask> asks = IntStream.range(0, PARTITIONS).mapToObj(i -> new Ask(new TopicIdPartition(Uuid.ONE_UUID, i, "topic"),
-            new FetchRequest.PartitionData(Uuid.ONE_UUID, positions[i], 0, 100, Optional.empty()))).toList();
+        List<Ask> asks = IntStream.range(0, PARTITIONS)
+                .mapToObj(i -> new Ask(
+                        new TopicIdPartition(Uuid.ONE_UUID, i, "topic"),
+                        new FetchRequest.PartitionData(Uuid.ONE_UUID, positions[i], 0, 100, Optional.empty())))
+                .toList();
         CompletableFuture<List<LogReadResult>> answer = new CompletableFuture<>();
-        waiting.fetch(new Fetch("reader", false, asks, minBytes, waitMs, (some, again) -> {
-            List<LogReadResult> found = some.stream().map(this::read).toList();
-            if (!again) { afterFirstRead.run(); }
-            return found;
-        }), answer::complete);
+        waiting.fetch(
+                new Fetch("reader", false, asks, minBytes, waitMs, (some, again) -> {
+                    List<LogReadResult> found = some.stream().map(this::read).toList();
+                    if (!again) {
+                        afterFirstRead.run();
+                    }
+                    return found;
+                }),
+                answer::complete);
         return answer;
     }
 
     private LogReadResult read(Ask ask) {
         reads++;
-        if (ask.partition().partition() == failing) { return new LogReadResult(Errors.NOT_LEADER_OR_FOLLOWER); }
+        if (ask.partition().partition() == failing) {
+            return new LogReadResult(Errors.NOT_LEADER_OR_FOLLOWER);
+        }
         int end = ends[ask.partition().partition()];
-        MemoryRecords records = MemoryRecords.readableRecords(ByteBuffer.allocate((int) (end - ask.from().fetchOffset)));
-        return new LogReadResult(new FetchDataInfo(new LogOffsetMetadata(ask.from().fetchOffset), records), Optional.empty(), end, 0, end, 0, 0, OptionalLong.empty(), Errors.NONE);
+        MemoryRecords records =
+                MemoryRecords.readableRecords(ByteBuffer.allocate((int) (end - ask.from().fetchOffset)));
+        return new LogReadResult(
+                new FetchDataInfo(new LogOffsetMetadata(ask.from().fetchOffset), records),
+                Optional.empty(),
+                end,
+                0,
+                end,
+                0,
+                0,
+                OptionalLong.empty(),
+                Errors.NONE);
     }
 }
