@@ -5,8 +5,11 @@ import dev.tarn.client.admin.Growing;
 import dev.tarn.client.admin.Verifier;
 import dev.tarn.client.control.Commands;
 import dev.tarn.client.control.ControlView;
+import dev.tarn.client.control.Placements;
 import dev.tarn.client.route.VersionChoice;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.AbortPush;
+import dev.tarn.proto.AskMarks;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
@@ -14,6 +17,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
+import dev.tarn.proto.Marks;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
@@ -21,6 +25,7 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.SealPush;
+import dev.tarn.proto.Server;
 import dev.tarn.proto.SetDrained;
 import dev.tarn.proto.SetSettings;
 import dev.tarn.proto.TryPush;
@@ -29,6 +34,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.protocol.control.Revisions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
@@ -47,6 +53,7 @@ import org.jspecify.annotations.Nullable;
  * once this client's state includes it. One that fails with OUTCOME_UNKNOWN may still take effect.
  */
 public final class Admin {
+    private static final long MARKS_TIMEOUT_MS = 5_000;
     private static final Nothing NOTHING = Nothing.getDefaultInstance();
     private static final Duration SERVED_TIMEOUT = Duration.ofMinutes(1);
 
@@ -348,6 +355,27 @@ public final class Admin {
     /** Compares all live replicas in all regions at one position per partition. Writes may go on meanwhile. */
     public CompletableFuture<VerifyReport> verify(String dataset) {
         return describe(dataset).thenCompose(found -> new Verifier(transport, state(), found).run());
+    }
+
+    /** The marks of each replica of a partition that answers. Some may lag. */
+    @Internal
+    public CompletableFuture<List<Marks>> marks(Dataset dataset, int partition) {
+        Call call = Call.newBuilder()
+                .setAskMarks(AskMarks.newBuilder()
+                        .setDatasetId(dataset.getId())
+                        .setPartition(partition)
+                        .setGeneration(FeedRules.generation(dataset)))
+                .build();
+        return StreamMarks.all(Placements.replicas(state(), dataset, partition).stream()
+                        .filter(Server::getUp)
+                        .map(server -> transport
+                                .call(server.getAddress(), call, MARKS_TIMEOUT_MS)
+                                .exceptionally(failure -> Reply.getDefaultInstance()))
+                        .toList())
+                .thenApply(replies -> replies.stream()
+                        .filter(Reply::hasMarks)
+                        .map(Reply::getMarks)
+                        .toList());
     }
 
     /** Of the version that is current in the given dataset. */

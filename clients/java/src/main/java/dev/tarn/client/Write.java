@@ -3,6 +3,7 @@ package dev.tarn.client;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.AppendWindow;
 import dev.tarn.proto.FieldUpdates;
+import dev.tarn.proto.Mark;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -110,6 +111,18 @@ public final class Write {
     public Write within(long fromMs, long untilMs) {
         return new Write(record.toBuilder()
                 .setWindow(AppendWindow.newBuilder().setFromMs(fromMs).setUntilMs(untilMs)));
+    }
+
+    /** The same write, as one of a feed. */
+    @Internal
+    public Write withMark(Mark mark) {
+        return new Write(record.toBuilder().clearMarks().addMarks(mark));
+    }
+
+    /** The same write, whose id matches only those of this scope. */
+    @Internal
+    public Write withIdScope(long scope) {
+        return new Write(record.toBuilder().setIdScope(scope));
     }
 
     @Internal

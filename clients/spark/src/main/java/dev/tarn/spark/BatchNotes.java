@@ -6,22 +6,27 @@ import com.google.common.hash.Hashing;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.write.Restore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -30,21 +35,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What has become of a micro-batch, in the query's checkpoint. Each note is the name of an empty file, which any file
- * system makes in one step: BATCH-is-PLAN first, then BATCH-to-DATASET, BATCH-FROM-UNTIL before an attempt, and
- * BATCH-saved after the last. BATCH-by-TIME then says by when all was saved, on the log's clock.
+ * system makes in one step: BATCH-is-PLAN first, then BATCH-to-DATASET, BATCH-round-ROUND before its first write, and
+ * BATCH-saved after the last. BATCH-by-TIME says by when all was saved, on the log's clock.
  *
  * <p>A batch's number alone names no rows, since a repair of the checkpoint gives it to others. Its plan does: a hash of
  * the query's id and of the offsets that Spark wrote down for it.
  *
  * <p>BATCH-rows-NAME says that the folder tarn-rows/BATCH-NAME has the whole {@link StoredBatch}. It comes before the
- * first attempt, unless a release before 0.4.0 made that.
+ * round. Releases before 0.4.0 had neither, and noted each {@link Attempt} as BATCH-FROM-UNTIL.
  */
 final class BatchNotes {
     private static final String FOLDER = "tarn-1";
     private static final String ROWS_FOLDER = "tarn-rows";
     private static final Pattern NOTE =
             Pattern.compile("([0-9]{1,18})-(?:saved|is-([0-9a-f]+)|([0-9]{1,18})-([0-9]{1,18})"
-                    + "|to-(?<to>[0-9a-f]{16})|by-(?<by>[0-9]{1,18})|rows-(?<rows>[0-9a-f-]{36}))");
+                    + "|to-(?<to>[0-9a-f]{16})|by-(?<by>[0-9]{1,18})|rows-(?<rows>[0-9a-f-]{36})"
+                    + "|round-(?<round>[0-9]{1,18}(?:-[0-9]{1,18}){3}))");
 
     /** One batch's notes. */
     private static final class Noted {
@@ -64,10 +70,13 @@ final class BatchNotes {
         /** Two drivers can leave two. */
         final NavigableSet<String> rows = new TreeSet<>();
 
+        /** The same. */
+        final Set<Round> rounds = new HashSet<>();
+
         long savedByMs = Long.MAX_VALUE;
 
         boolean wrote() {
-            return saved || !attempts.isEmpty();
+            return saved || !attempts.isEmpty() || !rounds.isEmpty();
         }
 
         boolean wentElsewhere(long datasetId) {
@@ -119,25 +128,30 @@ final class BatchNotes {
         return own.saved;
     }
 
-    /** Whether some of the batch's rows may have been sent. */
-    boolean tried() {
-        return own.wrote();
+    /** When an earlier release may have sent some of the batch's rows. Null if none has. */
+    @Nullable
+    Attempt oldAttempts() {
+        return own.attempts.stream().reduce(Attempt::span).orElse(null);
     }
 
     /** The folder of the batch's rows. Null until they are stored. */
     @Nullable
     Path storedRows() {
-        if (own.rows.size() > 1 && !mayRepeat) {
+        if ((own.rows.size() > 1 || own.rounds.size() > own.rows.size()) && !mayRepeat) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    "Two drivers have computed batch " + batch + " of " + checkpoint + " at once. If their rows differ,"
+                    "Two drivers have computed batch " + batch + " of " + checkpoint
+                            + " at once, or its stored rows are gone. If the rows differ,"
                             + " additions and appends could count twice. To accept that, run once with the option confirm");
         }
         return own.rows.isEmpty() ? null : rowsFolder(own.rows.first());
     }
 
-    /** Has the rows written to a new folder, and makes them the batch's. It looks after it has noted them, as {@link #add} does. */
+    /** Has the rows written to a new folder, and makes them the batch's. It looks after it has noted them, as {@link #round} does. */
     Path storeRows(RowWriter writer) throws IOException {
+        // Other rows must not take the marks of those that are gone.
+        forget("round-.*");
+        own.rounds.clear();
         String name = UUID.randomUUID().toString();
         writer.write(rowsFolder(name));
         create("rows-" + name);
@@ -212,26 +226,60 @@ final class BatchNotes {
         }
         if (moved) {
             // This dataset's log knows nothing of those attempts.
-            for (Path note : own.paths) {
-                if (!note.getName().matches(batch + "-(is|rows)-.*")) {
-                    files.delete(note, false);
-                }
-            }
+            forget("(?!is-|rows-).*");
             own.attempts.clear();
+            own.rounds.clear();
         }
         create("to-" + HexFormat.of().toHexDigits(datasetId));
+        own.datasets.clear();
+        own.datasets.add(datasetId);
     }
 
-    /** Returns the other attempts, of any driver. It looks after it has written, so of two drivers one sees the other. */
-    List<Attempt> add(Attempt attempt) throws IOException {
-        create(attempt.fromMs() + "-" + attempt.untilMs());
+    /**
+     * The round in which the batch's writes are marked, by any driver. It looks after it has noted one, so of two drivers one
+     * sees the other.
+     *
+     * @param fresh this driver's, for a batch that has none
+     */
+    Round round(FeedEpoch feed, Supplier<Round> fresh) throws IOException {
+        Optional<Round> noted = highest(own.rounds.stream(), feed);
+        if (noted.isPresent()) {
+            return noted.get();
+        }
+        Round mine = fresh.get();
+        // Another driver may have saved the batch before in a higher one.
+        long number = highest(
+                        list().headMap(batch).values().stream()
+                                .filter(earlier -> earlier.datasets.equals(own.datasets))
+                                .flatMap(earlier -> earlier.rounds.stream()),
+                        feed)
+                .orElse(mine)
+                .number();
+        Round round = new Round(mine.feed(), mine.epoch(), mine.source(), Math.max(number, mine.number()));
+        create("round-" + round.text());
         NavigableMap<Long, Noted> all = list();
         Noted now = all.get(batch);
-        if (now == null || now.saved || all.higherKey(batch) != null) {
+        if (now == null
+                || now.saved
+                || all.higherKey(batch) != null
+                || now.rounds.stream().anyMatch(other -> other.isOf(feed) && !other.equals(round))) {
+            files.delete(new Path(folder, batch + "-round-" + round.text()), false);
             throw replaced();
         }
-        now.attempts.remove(attempt);
-        return now.attempts;
+        own.rounds.add(round);
+        return round;
+    }
+
+    private static Optional<Round> highest(Stream<Round> rounds, FeedEpoch feed) {
+        return rounds.filter(round -> round.isOf(feed)).max(Comparator.comparingLong(Round::number));
+    }
+
+    private void forget(String pattern) throws IOException {
+        for (Path note : own.paths) {
+            if (note.getName().matches(batch + "-" + pattern)) {
+                files.delete(note, false);
+            }
+        }
     }
 
     /** Spark begins a batch only after it has committed the one before, so that one's notes can go. */
@@ -243,7 +291,7 @@ final class BatchNotes {
         }
     }
 
-    /** Without it, only an export from after the end of the last attempt is known to have the batch. */
+    /** An export from after that time is known to have the batch. */
     void savedBy(long timeMs) throws IOException {
         create("by-" + timeMs);
     }
@@ -306,6 +354,8 @@ final class BatchNotes {
                 noted.datasets.add(HexFormat.fromHexDigitsToLong(note.group("to")));
             } else if (note.group("rows") != null) {
                 noted.rows.add(note.group("rows"));
+            } else if (note.group("round") != null) {
+                noted.rounds.add(Round.parse(note.group("round")));
             } else if (note.group("by") != null) {
                 noted.savedByMs = Math.min(noted.savedByMs, Long.parseLong(note.group("by")));
             } else {

@@ -1,7 +1,7 @@
 package dev.tarn.spark;
 
 import dev.tarn.client.TarnClient;
-import dev.tarn.client.WriteSequence;
+import dev.tarn.push.feed.Resender;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** A client for one task at a time. It outlives the task, since connecting takes longer than a small batch does. */
-record Connection(Target target, TarnClient client, WriteSequence sequence) {
+record Connection(Target target, TarnClient client, Resender resender) {
     private static final long IDLE_SECONDS = 120;
     private static final Deque<Idle> IDLE = new ConcurrentLinkedDeque<>();
 
@@ -23,7 +23,7 @@ record Connection(Target target, TarnClient client, WriteSequence sequence) {
         }
     }
 
-    /** The work must throw if its sequence has failed or has writes under way, so that no other task gets it. */
+    /** The work must throw if its resender has failed or has writes under way, so that no other task gets it. */
     static <T> T use(Target target, Function<Connection, T> work) {
         Connection connection = take(target);
         boolean sound = false;
@@ -46,8 +46,8 @@ record Connection(Target target, TarnClient client, WriteSequence sequence) {
                 return idle.connection;
             }
         }
-        TarnClient client = TarnClient.connect(target.cluster(), target.region(), 1);
-        return new Connection(target, client, client.raw(target.dataset()).sequence());
+        TarnClient client = Resender.patiently(() -> TarnClient.connect(target.cluster(), target.region(), 1));
+        return new Connection(target, client, new Resender(client, target.dataset()));
     }
 
     private void rest() {
@@ -61,7 +61,7 @@ record Connection(Target target, TarnClient client, WriteSequence sequence) {
     }
 
     private void close() {
-        sequence.close();
+        resender.close();
         client.close();
     }
 }

@@ -46,10 +46,10 @@ record PartitionShuffle(int partitions, int tasks) {
         return isNeeded() ? shuffle(spark, entries, partitionOf).toJavaRDD() : entries;
     }
 
-    /** Always shuffles, and gives each task its entries in the order of their keys and then their values. */
+    /** Always shuffles, and gives each task its entries in the order of their values. */
     JavaRDD<Row> sorted(SparkSession spark, JavaRDD<Row> entries, Function<byte[], Integer> partitionOf) {
         return shuffle(spark, entries, partitionOf)
-                .sortWithinPartitions("key", "value")
+                .sortWithinPartitions("value")
                 .toJavaRDD();
     }
 

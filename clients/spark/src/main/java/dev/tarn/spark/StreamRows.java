@@ -2,6 +2,7 @@ package dev.tarn.spark;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -17,7 +18,6 @@ import dev.tarn.records.Row.Avro;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,7 @@ import org.apache.spark.unsafe.Platform;
  * A micro-batch's rows on their way through the shuffle, and their writes.
  *
  * <p>Releases before 0.4.0 stored no batch, so Spark may bring the rows of one that they left unfinished in other tasks and
- * in another order. So a write's id comes from the batch, the row's content, and how many equal rows came before it. Those all have one key, and so
+ * in another order. So their ids came from the batch, the row's content, and how many equal rows came before it. Those all have one key, and so
  * meet in one task.
  *
  * @param batch differs from that of any other batch of any query
@@ -46,6 +46,9 @@ record StreamRows(Dataset dataset, WriteRules rules, StructType type, String bat
         implements Serializable {
     /** The task and the place in it, by which a key's rows keep their order. */
     private static final int ORDER_BYTES = 2 * Long.BYTES;
+
+    /** A write, and where its row stands in the batch. */
+    record Placed(long task, long index, Change change) {}
 
     /**
      * Each is a key, and the row after its order. A bad row fails here, as a stored one could never be corrected.
@@ -76,9 +79,9 @@ record StreamRows(Dataset dataset, WriteRules rules, StructType type, String bat
         });
     }
 
-    /** The entries are sorted, and hold all of each key's. */
-    Iterator<Change> changes(Iterator<Row> entries) {
-        Function<Row, List<Change>> writes = new Writes();
+    /** The entries are in their order, and hold all of each key's. */
+    Iterator<Placed> changes(Iterator<Row> entries, boolean oldIds) {
+        Function<Row, List<Placed>> writes = new Writes(oldIds);
         return Iterators.concat(
                 Iterators.transform(entries, entry -> writes.apply(entry).iterator()));
     }
@@ -87,23 +90,26 @@ record StreamRows(Dataset dataset, WriteRules rules, StructType type, String bat
         return new Avro((GenericRecord) type.toAvro().apply(row));
     }
 
-    private final class Writes implements Function<Row, List<Change>> {
+    private final class Writes implements Function<Row, List<Placed>> {
         private final RowWrites writes = new RowWrites(dataset, rules);
         private final SparkType avro = SparkType.row(type);
         private final Multiset<HashCode> seen = HashMultiset.create();
-        private byte[] key = {};
+        private final boolean oldIds;
+
+        Writes(boolean oldIds) {
+            this.oldIds = oldIds;
+        }
 
         @Override
-        public List<Change> apply(Row entry) {
-            if (!Arrays.equals(key, RowEncoder.key(entry))) {
-                key = RowEncoder.key(entry);
-                seen.clear();
-            }
+        public List<Placed> apply(Row entry) {
             byte[] value = RowEncoder.value(entry);
             UnsafeRow row = new UnsafeRow(type.size());
             row.pointTo(value, (long) Platform.BYTE_ARRAY_OFFSET + ORDER_BYTES, value.length - ORDER_BYTES);
-            List<Change> changes = writes.of(key, toAvro(avro, row));
-            return rules.id() == null || byPlace ? withIds(changes, value) : changes;
+            List<Change> changes = writes.of(RowEncoder.key(entry), toAvro(avro, row));
+            ByteBuffer order = ByteBuffer.wrap(value);
+            return Lists.transform(
+                    oldIds && (rules.id() == null || byPlace) ? withIds(changes, value) : changes,
+                    change -> new Placed(order.getLong(0), order.getLong(Long.BYTES), change));
         }
 
         private List<Change> withIds(List<Change> changes, byte[] value) {

@@ -8,19 +8,15 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.Resender;
 import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.Restore;
 import dev.tarn.push.write.WriteRules;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -30,29 +26,26 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.streaming.Sink;
 import org.apache.spark.sql.types.StructType;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds a dataset's stream from a query, and counts each row once however often Spark tries a task or a batch.
  *
- * <p>A batch is first kept as a {@link StoredBatch}. Each write has an id, by which replicas ignore a repeat for ten minutes. Before an {@link Attempt}, the driver
- * notes in the checkpoint when its writes can count. An attempt that comes too late for the ids reads that stretch of
- * the log, and leaves out what counted there. It is Spark's older kind of sink, which alone runs on the driver before a
+ * <p>A batch is first kept as a {@link StoredBatch}. Each write has a mark from its row's place there, by which replicas
+ * ignore a repeat. It is Spark's older kind of sink, which alone runs on the driver before a
  * batch's tasks.
  */
 final class StreamSink implements Sink {
-    private static final Logger LOG = LoggerFactory.getLogger(StreamSink.class);
+
     private static final String QUERY_ID = "sql.streaming.queryId";
-    private static final long RETRY_MS = 1_000;
-    private static final Set<ErrorCode> PASSING =
-            Set.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED);
+    private static final int SOURCES = 1 << 20;
 
     private final Target target;
     private final WriteRules rules;
     private final String checkpoint;
     private final boolean nullItems;
     private final boolean confirmed;
+    private @Nullable Round round;
 
     StreamSink(SinkOptions options) {
         target = options.target();
@@ -60,13 +53,6 @@ final class StreamSink implements Sink {
         checkpoint = options.checkpoint();
         nullItems = options.nullItems();
         confirmed = options.confirm();
-    }
-
-    /** Throws a failure that waiting won't cure. */
-    static void requirePassing(TarnException failure) {
-        if (!PASSING.contains(failure.code()) || Thread.currentThread().isInterrupted()) {
-            throw failure;
-        }
     }
 
     @Override
@@ -88,14 +74,14 @@ final class StreamSink implements Sink {
             notes.feed(dataset.getId(), Restore.of(dataset), confirmed);
             StreamRows rows = new StreamRows(forTasks(dataset), rules, columns, name, plan == null);
             if (folder == null) {
-                JavaRDD<Row> entries = entries(batch, rows, notes.tried());
+                JavaRDD<Row> entries = entries(batch, rows, notes.oldAttempts() != null);
                 folder = notes.storeRows(path -> new StoredBatch(spark, hadoop, path).write(entries, columns));
             } else {
                 compute(batch);
             }
-            write(spark, new StoredBatch(spark, hadoop, folder).entries(), rows, notes);
-            notes.markSaved();
+            write(spark, new StoredBatch(spark, hadoop, folder).entries(), rows, notes, "spark-" + query, batchId);
             notes.savedBy(logTimeMs(rows));
+            notes.markSaved();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -140,28 +126,39 @@ final class StreamSink implements Sink {
                 .build();
     }
 
-    private void write(SparkSession spark, JavaRDD<Row> entries, StreamRows rows, BatchNotes notes) throws IOException {
+    private void write(
+            SparkSession spark, JavaRDD<Row> entries, StreamRows rows, BatchNotes notes, String feedName, long batch)
+            throws IOException {
         KeyPlacement placement = KeyPlacement.of(rows.dataset().getSpec());
         JavaRDD<Row> sorted = PartitionShuffle.of(placement.partitions(), entries.getNumPartitions())
                 .sorted(spark, entries, placement::partition);
-        Map<Integer, byte[]> unfinished = new HashMap<>();
-        IntStream.range(0, sorted.getNumPartitions()).forEach(task -> unfinished.put(task, new byte[0]));
-        while (!unfinished.isEmpty()) {
-            Attempt attempt = Attempt.startingAt(logTimeMs(rows));
-            Attempt forgotten = attempt.forgotten(notes.add(attempt)).orElse(null);
-            List<StreamTask.Unfinished> left = Arrays.stream(sorted.mapPartitions(
-                                    new StreamTask(target, rows, attempt, forgotten, confirmed, Map.copyOf(unfinished)))
-                            .collectPartitions(unfinished.keySet().stream()
-                                    .mapToInt(task -> task)
-                                    .toArray()))
-                    .flatMap(List::stream)
-                    .toList();
-            unfinished.clear();
-            left.forEach(task -> unfinished.put(task.task(), task.resumeAt()));
-            if (!left.isEmpty()) {
-                pause(target, left.get(0).cause());
-            }
+        FeedEpoch feed;
+        do {
+            FeedEpoch opened = patiently(
+                    target, client -> FeedEpoch.open(client.admin(), rows.dataset(), feedName, unchanged -> {}));
+            Round noted = notes.round(opened, () -> ownRound(rows, opened));
+            sorted.foreachPartition(new StreamTask(target, rows, noted, batch, notes.oldAttempts(), confirmed));
+            feed = opened;
+            // No write counts after one that the log has lost.
+        } while (!feed.holdsIn(patiently(target, client -> FeedEpoch.current(client.admin(), rows.dataset()))));
+    }
+
+    private Round ownRound(StreamRows rows, FeedEpoch feed) {
+        if (round == null || !round.isOf(feed) || round.number() > feed.feed().getRounds()) {
+            FeedEpoch drawn = patiently(
+                    target,
+                    client -> FeedEpoch.open(
+                            client.admin(),
+                            rows.dataset(),
+                            feed.feed().getName(),
+                            next -> next.setRounds(next.getRounds() + 1)));
+            round = new Round(
+                    drawn.index(),
+                    drawn.epoch(),
+                    Math.floorMod(checkpoint.hashCode(), SOURCES),
+                    drawn.feed().getRounds());
         }
+        return round;
     }
 
     private long logTimeMs(StreamRows rows) {
@@ -171,25 +168,7 @@ final class StreamSink implements Sink {
 
     /** Waits while the cluster is away, as nothing can be written then. */
     private static <T> T patiently(Target target, Function<TarnClient, T> call) {
-        while (true) {
-            try {
-                return Connection.use(target, connection -> call.apply(connection.client()));
-            } catch (TarnException e) {
-                requirePassing(e);
-                pause(target, String.valueOf(e.getMessage()));
-            }
-        }
-    }
-
-    private static void pause(Target target, String cause) {
-        LOG.warn("The batch for {} is not saved yet, and will be tried again: {}", target.dataset(), cause);
-        try {
-            Thread.sleep(RETRY_MS);
-        } catch (InterruptedException stopped) {
-            Thread.currentThread().interrupt();
-            // Spark takes a failure with this cause for the end that it asked for.
-            throw new UncheckedIOException(new InterruptedIOException("The query was stopped"));
-        }
+        return Resender.patiently(() -> Connection.use(target, connection -> call.apply(connection.client())));
     }
 
     @Override

@@ -3,19 +3,21 @@ package dev.tarn.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.SavedWrites;
+import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.write.Restore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BatchNotesTest {
-    private static final Attempt EARLY = Attempt.startingAt(1_000_000);
-    private static final Attempt LATE = Attempt.startingAt(2_000_000);
+    private static final Attempt EARLY = new Attempt(980_000, 1_240_000);
+    private static final Attempt LATE = new Attempt(1_980_000, 2_240_000);
+    private static final FeedEpoch FEED = new FeedEpoch(0, Feed.getDefaultInstance(), 0);
     private static final long OLD = -1;
     private static final long NEW = 2;
     private static final Restore NOT_RESTORED = new Restore(SavedWrites.getDefaultInstance(), false);
@@ -32,7 +34,7 @@ class BatchNotesTest {
         plan(0, "tuesday");
         assertThatThrownBy(() -> open("query", 0, false)).hasMessageContaining("would count twice");
         assertThat(open("query", 0, true).saved()).isFalse();
-        assertThat(open("query", 0, false).add(EARLY)).isEmpty();
+        assertThat(round(open("query", 0, false), 2)).isEqualTo(2);
     }
 
     @Test
@@ -42,7 +44,7 @@ class BatchNotesTest {
         Files.delete(checkpoint.resolve("offsets/5"));
         plan(3, "wednesday");
         assertThatThrownBy(() -> open("query", 3, false)).hasMessageContaining("would count twice");
-        assertThat(open("query", 3, true).add(EARLY)).isEmpty();
+        assertThat(round(open("query", 3, true), 2)).isEqualTo(2);
     }
 
     @Test
@@ -76,14 +78,15 @@ class BatchNotesTest {
         plan(0, "monday");
         BatchNotes frozen = open("query", 0, true);
         BatchNotes successor = open("query", 0, true);
-        successor.add(EARLY);
-        assertThat(frozen.add(LATE)).containsExactly(EARLY);
+        round(successor, 1);
+        assertThatThrownBy(() -> round(frozen, 2)).hasMessageContaining("Another driver");
+        assertThat(round(open("query", 0, true), 2)).isEqualTo(1);
         successor.markSaved();
-        assertThatThrownBy(() -> frozen.add(LATE)).hasMessageContaining("Another driver");
+        assertThatThrownBy(() -> round(frozen, 2)).hasMessageContaining("Another driver");
 
         plan(1, "tuesday");
         open("query", 1, true).markSaved();
-        assertThatThrownBy(() -> frozen.add(LATE)).hasMessageContaining("Another driver");
+        assertThatThrownBy(() -> round(frozen, 2)).hasMessageContaining("Another driver");
         assertThatThrownBy(() -> open("query", 0, true)).hasMessageContaining("Another driver");
         frozen.markSaved();
         assertThat(open("query", 1, true).saved()).isTrue();
@@ -97,7 +100,7 @@ class BatchNotesTest {
         BatchNotes notes = open("query", 0, false);
         assertThat(notes.plan()).isNull();
         notes.feed(NEW, NOT_RESTORED, false);
-        assertThat(notes.add(LATE)).containsExactly(EARLY);
+        assertThat(notes.oldAttempts()).isEqualTo(EARLY);
         notes.markSaved();
         assertThat(open("query", 0, false).saved()).isTrue();
     }
@@ -111,9 +114,9 @@ class BatchNotesTest {
                 .hasMessageContaining("within batch 0");
 
         open("query", 0, true).feed(NEW, backup, false);
-        assertThat(open("query", 0, false).add(LATE)).isEmpty();
+        assertThat(round(open("query", 0, false), 2)).isEqualTo(2);
         open("query", 0, false).feed(NEW, backup, false);
-        assertThat(open("query", 0, false).add(EARLY)).containsExactly(LATE);
+        assertThat(round(open("query", 0, false), 3)).isEqualTo(2);
     }
 
     @Test
@@ -132,9 +135,9 @@ class BatchNotesTest {
         open("query", 1, false).feed(NEW, backup(OLD, 1_002_000), false);
         open("query", 1, false).markSaved();
         plan(2, "wednesday");
-        assertThat(attempt(2, NEW)).isEmpty();
+        assertThat(attempt(2, NEW)).isEqualTo(1);
         open("query", 2, true).feed(4, NOT_RESTORED, true);
-        assertThat(attempt(2, 4)).isEmpty();
+        assertThat(attempt(2, 4)).isEqualTo(1);
     }
 
     private void assertMayLackBatches(Restore restored) {
@@ -142,10 +145,23 @@ class BatchNotesTest {
                 .hasMessageContaining("the batches before 1");
     }
 
-    private List<Attempt> attempt(long batch, long datasetId) throws IOException {
+    @Test
+    void aBatchIsInNoLowerRoundThanTheOneBefore() throws IOException {
+        plan(0, "monday");
+        round(open("query", 0, false), 8);
+        open("query", 0, false).markSaved();
+        plan(1, "tuesday");
+        assertThat(round(open("query", 1, false), 7)).isEqualTo(8);
+    }
+
+    private static long round(BatchNotes notes, long own) throws IOException {
+        return notes.round(FEED, () -> new Round(0, 0, 0, own)).number();
+    }
+
+    private long attempt(long batch, long datasetId) throws IOException {
         BatchNotes notes = open("query", batch, false);
         notes.feed(datasetId, NOT_RESTORED, false);
-        return notes.add(EARLY);
+        return round(notes, 1);
     }
 
     private static Restore backup(long datasetId, long beforeMs) {

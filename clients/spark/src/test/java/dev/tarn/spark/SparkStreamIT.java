@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -67,9 +68,10 @@ class SparkStreamIT {
     }
 
     @Test
-    void aBatchThatWasPartlySavedCountsOnceThoughItsRowsComeInOtherTasksAndOrder() throws Exception {
+    void aBatchThatAnEarlierReleasePartlySavedCountsOnceThoughItsRowsComeInOtherTasksAndOrder() throws Exception {
         create("stream-retry");
         arrive(3_000);
+        noteOldAttempt(0);
         run(adding(events().filter("recent % 3 = 0")));
         assertViews(500, 500);
 
@@ -120,10 +122,9 @@ class SparkStreamIT {
     void aBatchOlderThanTheIdsIsLookedUpInTheLog() throws Exception {
         create("stream-late");
         arrive(3_000);
+        noteOldAttempt(3_600_000);
         run(adding(events().filter("recent < 2990")));
         forgetBatch(0);
-        long nowMs = System.currentTimeMillis();
-        Files.createFile(dir.resolve("checkpoint/tarn-1/0-" + (nowMs - 3_600_000) + "-" + nowMs));
         long before = streamLength();
 
         run(adding(events()));
@@ -166,6 +167,23 @@ class SparkStreamIT {
     }
 
     @Test
+    void aCheckpointThatIsPutBackLosesNoNewRow() throws Exception {
+        create("stream-put-back");
+        arrive(2);
+        run(adding(events()));
+        FileUtils.copyDirectory(
+                dir.resolve("checkpoint").toFile(), dir.resolve("copy").toFile());
+        arrive(20);
+        run(adding(events()));
+        FileUtils.deleteDirectory(dir.resolve("checkpoint").toFile());
+        FileUtils.deleteDirectory(dir.resolve("events").toFile());
+        Files.move(dir.resolve("copy"), dir.resolve("checkpoint"));
+        arrive(4);
+        run(adding(events()));
+        assertViews(13, 13);
+    }
+
+    @Test
     void anAggregateIsPutAndKeepsItsStateWhenASavedBatchIsRunAgain() throws Exception {
         create("stream-state");
         arrive(10);
@@ -187,6 +205,8 @@ class SparkStreamIT {
         assertThatThrownBy(() -> run(writer(events().withColumnRenamed("recent", "event"))
                         .options(Map.of("merge", "true", "id", "event"))))
                 .hasMessageContaining("--id is refused");
+        assertThatThrownBy(() -> run(adding(events()).option("deleteIf", "goen")))
+                .hasStackTraceContaining("no column 'goen'");
         // Nothing of a refused batch is kept, so a corrected query goes on.
         run(adding(events()));
         assertViews(1, 1);
@@ -228,10 +248,25 @@ class SparkStreamIT {
         Files.write(Files.createTempFile(Files.createDirectories(dir.resolve("events")), "part", ".csv"), lines);
     }
 
-    /** Leaves the checkpoint as a driver does that dies in the middle of the batch. */
+    /** Leaves the checkpoint as a driver of release 0.3.0 does that dies in the middle of the batch. */
     private void forgetBatch(int batch) throws IOException {
         uncommit(batch);
         Files.delete(dir.resolve("checkpoint/tarn-1/" + batch + "-saved"));
+        try (var rounds = Files.newDirectoryStream(dir.resolve("checkpoint/tarn-1"), batch + "-round-*")) {
+            for (Path round : rounds) {
+                Files.delete(round);
+            }
+        }
+        noteOldAttempt(0);
+    }
+
+    /** The first batch is then sent under the ids of release 0.3.0. */
+    private void noteOldAttempt(long ageMs) throws IOException {
+        // A dataset without any write can't be the one that was fed.
+        cluster.runWithInput("{\"id\":9}", "write", name, "-", "--delete");
+        long nowMs = System.currentTimeMillis();
+        Files.createFile(Files.createDirectories(dir.resolve("checkpoint/tarn-1"))
+                .resolve("0-" + (nowMs - ageMs) + "-" + nowMs));
     }
 
     private void uncommit(int batch) throws IOException {

@@ -113,7 +113,7 @@ public final class StreamMarks {
         return ByteBuffer.wrap(bytes, 0, bytes.length - 1);
     }
 
-    private static StreamRecord.Builder mark(Dataset dataset) {
+    static StreamRecord.Builder mark(Dataset dataset) {
         StreamRecord.Builder mark = StreamRecord.newBuilder().setFormat(1).setHeartbeat(true);
         if (States.limitsExpiry(dataset)) {
             mark.setExpiry(ExpiryLimit.getDefaultInstance());

@@ -1,5 +1,6 @@
 package dev.tarn.records;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
@@ -29,6 +30,9 @@ public final class StreamRecords {
     /** The lowest that can say what the record does, which is the one that it must state. */
     public static int formatOf(StreamRecordOrBuilder record) {
         if (record.hasDeletesUpTo() || !record.getLabelBytes().isEmpty()) {
+            return 4;
+        }
+        if (record.getMarksCount() > 0 || record.hasNotedMarks() || record.getIdScope() != 0) {
             return 4;
         }
         if (record.getSkippedMs() != 0 || record.hasErased()) {
@@ -168,11 +172,15 @@ public final class StreamRecords {
         return record.hasOrder() ? OptionalLong.of(record.getOrder()) : OptionalLong.empty();
     }
 
-    /** What tells a repeat of a write that has an id. Ids match only within one label, and no text has the byte between the two. */
+    /** What tells a repeat of a write that has an id. Ids match only within one label and scope, and no text has the bytes between them. */
     public static ByteString identity(StreamRecord record) {
-        return record.getLabelBytes().isEmpty()
+        ByteString id = record.getLabelBytes().isEmpty()
                 ? record.getIdBytes()
                 : record.getIdBytes().concat(ByteString.fromHex("ff")).concat(record.getLabelBytes());
+        return record.getIdScope() == 0
+                ? id
+                : id.concat(ByteString.fromHex("fe"))
+                        .concat(ByteString.copyFrom(Longs.toByteArray(record.getIdScope())));
     }
 
     /** Those of a set, an add or an append, else none. */

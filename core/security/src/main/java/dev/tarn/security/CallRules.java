@@ -28,6 +28,12 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             case ERASE -> check(caller, Right.ADMIN, call.getErase().getDatasetId());
             case DESCRIBE_ERASURE ->
                 check(caller, Right.ADMIN, call.getDescribeErasure().getDatasetId());
+            case ASK_MARKS -> {
+                check(caller, Right.WRITE, call.getAskMarks().getDatasetId());
+                if (call.getAskMarks().hasNoteBelow()) {
+                    caller.requireNode();
+                }
+            }
             case DIGEST -> checkRead(caller, call.getDigest().getDatasetId());
             default -> caller.requireNode();
         }
@@ -80,6 +86,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     OPEN_STREAM,
                     TAKE_IDS,
                     TAKE_EVENT_TIMES,
+                    PUT_FEED,
                     PIN_CUT,
                     BEGIN_PUSH,
                     TOUCH_PUSH,
@@ -87,7 +94,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     RELEASE_PUSH,
                     TRY_PUSH,
                     ABORT_PUSH -> caller.require(Right.WRITE, command.getDataset());
-            case ADVANCE_LEDGER, CARRIED_ERASURES, BEGIN_REWRITE -> caller.requireNode();
+            case ADVANCE_LEDGER, CARRIED_ERASURES, BEGIN_REWRITE, NOTE_MARKS -> caller.requireNode();
             case CREATE_DATASET -> {
                 caller.require(Right.ADMIN, command.getDataset());
                 caller.require(Right.ADMIN, command.getCreateDataset().getSpec().getName());

@@ -79,6 +79,9 @@ public final class RecentIds implements AutoCloseable {
     }
 
     private void add(StreamEntry entry) {
+        if (StoredMarks.isOne(entry)) {
+            return;
+        }
         long hash = hash(entry.key(), StoredWrites.afterNumber(entry));
         int check = (int) KeyHash.of(entry.key());
         long timeMs = Math.clamp(StoredWrites.number(entry), 0, MAX_MS);

@@ -32,6 +32,7 @@ final class RandomUser {
     private final Multiset<String> done;
     private final Set<Long> counted = new HashSet<>();
     private final boolean erases;
+    private boolean asFeed;
     private boolean calm = true;
     private boolean grows;
 
@@ -59,8 +60,14 @@ final class RandomUser {
         return this;
     }
 
+    RandomUser asFeed() {
+        asFeed = true;
+        return this;
+    }
+
     void run() {
-        create();
+        Dataset dataset = create();
+        writes.feed = asFeed ? new UserFeed(simulation, oracle, dataset, writes.session) : null;
         // The other dataset's traffic has its own schedules, and would double this one's cost.
         scheduler.after(3_000, simulation.traffic::stop);
         reads.start();
@@ -104,9 +111,10 @@ final class RandomUser {
                 .build();
     }
 
-    private void create() {
+    private Dataset create() {
         scheduler.note(() -> "user: creates " + Network.oneLine(spec));
-        scheduler.await(PATIENCE_MS, "Creating a dataset", someClient().admin().createDataset(spec, Oracle.SCHEMA));
+        return scheduler.await(
+                PATIENCE_MS, "Creating a dataset", someClient().admin().createDataset(spec, Oracle.SCHEMA));
     }
 
     private void workFor(long durationMs) {

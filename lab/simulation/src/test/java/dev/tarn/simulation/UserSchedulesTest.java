@@ -23,6 +23,20 @@ class UserSchedulesTest {
     }
 
     @Test
+    void aFeedCountsEachMessageOnceThroughCrashesAndReplays() {
+        Schedules.check(
+                Long.getLong("simulation.seed", 1),
+                Math.max(1, Long.getLong("simulation.schedules", 2_000) / 50),
+                _ -> Shape.of(3, 1),
+                simulation -> {
+                    RandomUser user = new RandomUser(
+                                    simulation, ConcurrentHashMultiset.create(), simulation.world.oneIn(3))
+                            .asFeed();
+                    (simulation.world.oneIn(3) ? user.growing() : user).run();
+                });
+    }
+
+    @Test
     void everyAnswerIsTheOracles() {
         long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 20);
         Multiset<String> done = ConcurrentHashMultiset.create();

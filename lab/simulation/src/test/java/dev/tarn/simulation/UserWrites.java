@@ -22,6 +22,9 @@ final class UserWrites {
     /** With ids the stream is kept for longer than any schedule lasts, so only schedules without them trim it. */
     private final boolean ids;
 
+    /** Null unless the writes have marks in place of ids. */
+    UserFeed feed;
+
     UserWrites(Simulation simulation, Oracle oracle, Judge judge) {
         world = simulation.world;
         ids = world.oneIn(3);
@@ -34,7 +37,7 @@ final class UserWrites {
 
     /** @param calm whether its first outcome is sure to be known */
     void write(boolean calm) {
-        Write write = draw(ids || calm);
+        Write write = draw(ids || calm || feed != null);
         boolean mayBeLabelled = !oracle.ordered() || !write.fields().containsKey("order");
         send(new Write(write.key(), write.change(), write.fields(), mayBeLabelled ? someLabel() : ""));
     }
@@ -63,16 +66,34 @@ final class UserWrites {
         int index = oracle.writes().size() - 1;
         world.scheduler.note(() -> "user: write %d is %s of key %d, %s"
                 .formatted(index, write.change(), write.key(), new TreeMap<>(write.fields())));
-        save(index);
+        if (feed == null || !feed.isMessage(index)) {
+            save(index);
+        } else {
+            feed.send(index);
+        }
         judge.saved(world.scheduler.nowMs());
     }
 
     /** As a feed does after a crash. Its ids must keep the writes from counting again. */
     void replay() {
         int made = oracle.writes().size();
+        if (feed != null) {
+            replayFeed(made);
+            return;
+        }
         for (int index = Math.max(0, made - world.random.nextInt(1, 12)); ids && index < made; index++) {
             save(index);
         }
+    }
+
+    private void replayFeed(int made) {
+        if (made > 0 && world.oneIn(4)) {
+            feed.nextEpoch();
+            List.copyOf(oracle.writes().subList(Math.max(0, made - world.random.nextInt(1, 6)), made))
+                    .forEach(this::send);
+            feed.wakeReplacedSender();
+        }
+        feed.crash();
     }
 
     /** Orders rise slowly, so that many writes are late and some tie. */

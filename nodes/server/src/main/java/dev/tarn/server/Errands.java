@@ -26,7 +26,7 @@ import java.util.function.Supplier;
  */
 record Errands(NodeConfig node, Resources resources, Supplier<ClusterState> states) {
     private static final long COMMAND_TIMEOUT_MS = 30_000;
-    private static final int TRIES_PER_PARTITION = 3;
+    static final int TRIES_PER_PARTITION = 3;
 
     interface Task<T> {
         CompletableFuture<T> run(String address, int partition, int turn);
@@ -43,8 +43,13 @@ record Errands(NodeConfig node, Resources resources, Supplier<ClusterState> stat
 
     /** Completes with the results by partition. */
     <T> CompletableFuture<List<T>> inEachPartition(Dataset dataset, long pushId, int atOnce, Task<T> task) {
+        return inPartitions(dataset, Partitions.count(dataset), pushId, atOnce, task);
+    }
+
+    /** The same in the first so many. */
+    <T> CompletableFuture<List<T>> inPartitions(Dataset dataset, int count, long pushId, int atOnce, Task<T> task) {
         List<CompletableFuture<T>> parts = new ArrayList<>();
-        for (int i = 0; i < Partitions.count(dataset); i++) {
+        for (int i = 0; i < count; i++) {
             int partition = i;
             CompletableFuture<?> turn = i < atOnce ? CompletableFuture.completedFuture(true) : parts.get(i - atOnce);
             parts.add(turn.thenCompose(_ -> attempt(dataset.getId(), pushId, partition, 0, task)));

@@ -96,6 +96,7 @@ public final class ServerCore implements CallHandler {
     private final Resealer resealer;
     private final Rewriter rewriter;
     private final ServerRemains remains;
+    private final MarkNoter markNoter;
     private final long startedMs;
     private volatile ServerReport lastReport = ServerReport.getDefaultInstance();
     private volatile boolean ready;
@@ -163,6 +164,8 @@ public final class ServerCore implements CallHandler {
         remains = new ServerRemains(host, activity, replicas, new PurgeGoals());
         feeds = new FeedServer(resources, replicas, outbound, embedded);
         Errands errands = new Errands(node, resources, control::state);
+        markNoter =
+                new MarkNoter(errands, activity.child(cause -> LOG.error("Noting marks failed unexpectedly", cause)));
         checkpointer = new Checkpointer(
                 errands, activity.child(cause -> LOG.error("A checkpoint failed unexpectedly", cause)), catalog);
         rewriter = new Rewriter(
@@ -223,6 +226,7 @@ public final class ServerCore implements CallHandler {
         }
         activity.repeat(MEASURE_MS, this::measure);
         reporter.start();
+        markNoter.start();
         checkpointer.start();
         resealer.start();
         rewriter.start();
@@ -432,6 +436,7 @@ public final class ServerCore implements CallHandler {
             case FETCH_BASE -> feeds.answer(call.getFetchBase());
             case FETCH_CODING -> feeds.answer(call.getFetchCoding());
             case SCAN_ROWS -> feeds.answer(call.getScanRows());
+            case ASK_MARKS -> feeds.answer(call.getAskMarks());
             case DIGEST -> feeds.answer(call.getDigest());
             case WRITE_CHECKPOINT -> feeds.answer(call.getWriteCheckpoint());
             case WRITE_REWRITE -> feeds.rewrite(call.getWriteRewrite());

@@ -18,6 +18,7 @@ import dev.tarn.cli.demo.DemoCommand;
 import dev.tarn.cli.erase.EraseCommand;
 import dev.tarn.cli.export.ExportCommand;
 import dev.tarn.cli.load.CutCommand;
+import dev.tarn.cli.load.FeedsCommand;
 import dev.tarn.cli.load.IngestCommand;
 import dev.tarn.cli.load.PushCommand;
 import dev.tarn.cli.load.RunningPushCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
             DatasetCommand.class,
             GetCommand.class,
             ExplainCommand.class,
+            FeedsCommand.class,
             CutCommand.class,
             PushCommand.class,
             WriteCommand.class,

@@ -15,10 +15,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -138,29 +147,136 @@ class MergingFeedsIT {
     }
 
     @Test
-    void aBatchOlderThanTheIdsIsLookedUpInTheLog() throws Exception {
+    void eachMessageCountsOnceThoughAFeedFreezesAndNodesDieAndThenOnceMoreInAReplay() throws Exception {
+        create("merge-faults", "--checkpoint", "4s", "--keep", "1");
+        kafka.createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all().get();
+        String[] command = ingest("--add", "views", "--append", "recent", "--keep-last", "3");
+        AtomicInteger rounds = new AtomicInteger();
+        List<Process> feeds = new ArrayList<>(List.of(start(command), start(command)));
+        try (ScheduledExecutorService events = Executors.newSingleThreadScheduledExecutor();
+                TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            var _ = events.scheduleWithFixedDelay(
+                    () -> {
+                        String row = "{\"views\":1,\"recent\":" + rounds.getAndIncrement() + "}";
+                        List.of(0, 1)
+                                .forEach(key -> producer.send(new ProducerRecord<>(name, key, key.toString(), row)));
+                    },
+                    0,
+                    1,
+                    TimeUnit.MILLISECONDS);
+            awaitViews(client, 1);
+            Signals.send("STOP", feeds.get(0));
+            awaitViews(client, rounds.get() + 100);
+            await().atMost(PATIENCE)
+                    .until(() -> client.admin().describe(name).get().getMarkNotesCount() > 0);
+            cluster.local()
+                    .kill(cluster.local()
+                            .nodes(node -> node.region().equals("east")
+                                    && Set.of(Role.LOG, Role.SERVER).contains(node.role())));
+            Signals.send("CONT", feeds.get(0));
+            feeds.get(1).destroyForcibly().waitFor();
+            cluster.local().up();
+            awaitViews(client, rounds.get());
+            events.shutdown();
+            assertThat(events.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+            int sent = rounds.get();
+            String row = "{'id':%d,'views':%d,'recent':[" + (sent - 3) + "," + (sent - 2) + "," + (sent - 1)
+                    + "],'seen':null}";
+            assertRows(row.formatted(0, sent), row.formatted(1, sent));
+
+            // The process that still runs joins the replay, and a second command with the same offsets adds nothing.
+            String[] replay = ObjectArrays.concat(
+                    command, new String[] {"--once", "--replay-from", "0," + (sent - 10)}, String.class);
+            cluster.tarn(replay);
+            cluster.tarn(replay);
+            assertRows(row.formatted(0, 2 * sent), row.formatted(1, sent + 10));
+            cluster.tarn("verify", name);
+        } finally {
+            feeds.forEach(Process::destroyForcibly);
+        }
+    }
+
+    @Test
+    void aKilledWriteOfAFeedIsSimplyRunAgain() throws Exception {
+        create("merge-named");
+        String monday = file("monday.csv", "id,views\n" + "0,1\n1,1\n".repeat(50_000));
+        String tuesday = file("tuesday.csv", "id,views\n0,1\n");
+        Function<String, String[]> write =
+                file -> new String[] {"write", name, file, "--add", "views", "--feed", "daily"};
+        Process first = start(write.apply(monday));
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            await().atMost(PATIENCE)
+                    .pollInterval(Duration.ofMillis(2))
+                    .until(() -> client.records(name).get(0L).value() != null);
+        } finally {
+            first.destroyForcibly().waitFor();
+        }
+        cluster.tarn(write.apply(monday));
+        cluster.tarn(write.apply(tuesday));
+        cluster.tarn(write.apply(tuesday));
+        assertThat(cluster.run(write.apply(monday)).stderr()).contains("has had this input", "Nothing was saved");
+        assertThat(cluster.runWithInput("id,views\n0,1\n", write.apply("-")).stderr())
+                .contains("needs files");
+        assertRows(
+                "{'id':0,'views':50001,'recent':null,'seen':null}", "{'id':1,'views':50000,'recent':null,'seen':null}");
+        assertThat(cluster.tarn("explain", name, "0").at("/counts/applied").asInt())
+                .isEqualTo(50_001);
+        assertThat(cluster.tarn("feeds", name).at("/feeds/0/name").asText()).isEqualTo("daily");
+        assertThat(cluster.tarn("feeds", name, "--forget", "daily").get("feeds"))
+                .isEmpty();
+    }
+
+    private Process start(String[] command) throws IOException {
+        return cluster.command(command)
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.INHERIT)
+                .start();
+    }
+
+    private void awaitViews(TarnClient client, long least) {
+        await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> Stream.of(0L, 1L)
+                        .allMatch(key ->
+                                (Long) client.records(name).get(key).value().get("views") >= least));
+    }
+
+    @Test
+    void anEarlierReleasesBatchIsLookedUpInTheLog() throws Exception {
         create("merge-look-back");
         send(1, "{'views':1}");
         send(2, "{'views':10}");
+        noteOldBatch(2);
         cluster.tarn(ingest("--add", "views", "--once"));
         send(1, "{'views':100}");
 
         // As a run leaves it that took all three messages long ago, and died after saving two.
-        long nowMs = System.currentTimeMillis();
-        String note = kafka.listConsumerGroupOffsets(name)
-                        .partitionsToOffsetAndMetadata()
-                        .get()
-                        .get(new TopicPartition(name, 0))
-                        .metadata()
-                + " writing to 3 from %d until %d".formatted(nowMs - Limits.ID_WINDOW_MS, nowMs);
-        kafka.alterConsumerGroupOffsets(name, Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(0, note)))
-                .all()
-                .get();
+        noteOldBatch(3);
         assertThat(cluster.tarn(ingest("--add", "views", "--once"))
                         .get("writes")
                         .asInt())
                 .isEqualTo(1);
         assertRows("{'id':1,'views':101,'recent':null,'seen':null}", "{'id':2,'views':10,'recent':null,'seen':null}");
+    }
+
+    /** The messages below the end are then sent under the ids of release 0.3.0. */
+    private void noteOldBatch(long end) throws Exception {
+        long nowMs = System.currentTimeMillis();
+        String topic = kafka.describeTopics(List.of(name))
+                .allTopicNames()
+                .get()
+                .get(name)
+                .topicId()
+                .toString();
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            String id =
+                    Long.toUnsignedString(client.admin().describe(name).get().getId(), Character.MAX_RADIX);
+            String note = "tarn-3 dataset %s %s topic %s of 1 pass 7 caught up 0 writing to %d from %d until %d"
+                    .formatted(name, id, topic, end, nowMs - Limits.ID_WINDOW_MS, nowMs);
+            kafka.alterConsumerGroupOffsets(name, Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(0, note)))
+                    .all()
+                    .get();
+        }
     }
 
     private void assertRows(String... rows) {

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.hash.Funnels;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.tarn.input.Folders.Found;
 import dev.tarn.input.s3.S3Files;
 import dev.tarn.proto.Exported;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -93,6 +97,24 @@ public final class InputFiles implements AutoCloseable {
     /** As stored. A pipe that is read as it arrives counts for nothing. */
     public long bytes() {
         return bytes;
+    }
+
+    /** Of the files' bytes in their order, and of the rules by which they are read, but not of their names. Refuses a pipe. */
+    public long fingerprint(String rules) {
+        if (paths.stream().anyMatch(InputFiles::isPipe)) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "--feed needs files, since a pipe may give other rows next time");
+        }
+        Hasher all = Hashing.murmur3_128().newHasher().putUnencodedChars(rules);
+        for (Found file : found) {
+            all.putLong(file.bytes()).putUnencodedChars(new TreeMap<>(file.columns()).toString());
+            try (InputStream in = Files.newInputStream(file.path())) {
+                in.transferTo(Funnels.asOutputStream(all));
+            } catch (IOException e) {
+                throw Source.unreadable(file.path().toString(), e);
+            }
+        }
+        return all.hash().asLong();
     }
 
     public boolean canBeReadAgain() {

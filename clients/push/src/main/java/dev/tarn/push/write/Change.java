@@ -52,6 +52,11 @@ public record Change(
         return label == null ? this : new Change(kind, key, write.withLabel(label), bytes, id);
     }
 
+    /** The same change, made by another write. */
+    public Change with(Write other) {
+        return new Change(kind, key, other, bytes, id);
+    }
+
     public Change withId(String other) {
         return new Change(kind, key, write, bytes, other);
     }

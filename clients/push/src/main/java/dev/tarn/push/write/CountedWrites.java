@@ -1,10 +1,12 @@
 package dev.tarn.push.write;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.util.List;
 import java.util.Set;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads a stretch of a dataset's stream log, to find which of some writes counted. It needs the read right. */
+/** Reads a stretch of a dataset's stream log, to find which writes of a release without marks have counted. It needs the read right. */
 public final class CountedWrites {
     private static final Logger LOG = LoggerFactory.getLogger(CountedWrites.class);
 
@@ -26,7 +28,7 @@ public final class CountedWrites {
 
     private CountedWrites() {}
 
-    /** If the log can't tell, it throws unless {@code confirmed}, and then answers that none counted. */
+    /** If the log can't tell, it throws unless {@code confirmed} or replicas still know the ids, and then answers that none counted. */
     public static Predicate<Change> find(
             TarnClient client, Dataset dataset, List<Change> changes, long fromMs, long untilMs, boolean confirmed) {
         try {
@@ -37,7 +39,9 @@ public final class CountedWrites {
             }
             String doubt = "An earlier run stopped in the middle of a batch, and the log can't tell how much of it was"
                     + " saved: " + e.getMessage();
-            if (!confirmed) {
+            if (!confirmed
+                    && TarnClient.await(Cut.logTime(client, dataset)).toEpochMilli() - fromMs
+                            > Limits.ID_WINDOW_MS / 2) {
                 throw new TarnException(
                         ErrorCode.CONFLICT,
                         doubt + ". To write its " + changes.size() + " changes again, and perhaps count some twice, add"

@@ -23,8 +23,10 @@ public record IdRules(WriteRules rules, boolean ordered) {
     /** Throws if the options alone show it. */
     public void requireSafe() {
         if (rules.id() != null && !ordered && (!rules.merges() || rules.deleteIf() != null)) {
-            throw new OptionNeeded("--id is refused for rows that put, set or delete, unless the dataset was created"
-                    + " with --order-by" + CAUSE + "Leave out --id and its column: the last row of a key then wins");
+            throw new OptionNeeded(
+                    "--id is refused for rows that put, set or delete, unless the dataset was created"
+                            + " with --order-by" + CAUSE
+                            + "Leave out --id and its column: the last row of a key then wins. With `tarn write`, --feed allows it too");
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.io.Serializable;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,12 @@ public record WriteRules(
         if (!holds) {
             throw new TarnException(ErrorCode.INVALID, rule);
         }
+    }
+
+    /** For a feed's fingerprint of its input, so it must stay the same in later releases. */
+    public String text() {
+        return Arrays.asList(mode, add, append, keepLast, at, id, deleteIf, label)
+                .toString();
     }
 
     /** Whether rows add or append, and so must not be written twice. */

@@ -209,6 +209,8 @@ public final class ControlFold {
                 States.requireFormat(state, 4, "Recording that a dataset takes event times");
                 PushSchemas.openStream(dataset.setTakesEventTimes(true));
             }
+            case PUT_FEED -> FeedRules.put(state, dataset, command.getPutFeed());
+            case NOTE_MARKS -> FeedRules.note(dataset, command.getNoteMarks());
             case SET_QUOTA -> DatasetRules.setQuota(dataset, command.getSetQuota());
             case ACCEPT_LOSS -> {
                 DatasetRules.acceptLoss(state, dataset);

@@ -244,13 +244,14 @@ public final class VersionRules {
                     .forEach(patch -> cuts.add(neededFrom(Patches.streamStart(dataset, version, patch))));
         }
         needed.stream().filter(States::running).forEach(push -> cuts.add(neededFrom(push)));
-        for (int partition = 0; partition < dataset.getTrimCount(); partition++) {
-            long lowest = Long.MAX_VALUE;
-            for (List<Long> cut : cuts) {
-                lowest = Math.min(lowest, cut.get(partition));
-            }
-            dataset.setTrim(partition, lowest);
-        }
+        FeedRules.trim(
+                dataset,
+                IntStream.range(0, dataset.getTrimCount())
+                        .mapToObj(partition -> cuts.stream()
+                                .mapToLong(cut -> cut.get(partition))
+                                .min()
+                                .orElseThrow())
+                        .toList());
     }
 
     private static List<Long> neededFrom(Push push) {

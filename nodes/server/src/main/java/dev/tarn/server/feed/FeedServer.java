@@ -1,5 +1,6 @@
 package dev.tarn.server.feed;
 
+import dev.tarn.proto.AskMarks;
 import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.BaseFeed;
 import dev.tarn.proto.CheckpointPart;
@@ -96,6 +97,10 @@ public final class FeedServer {
         return fetch.getEmbedded()
                 ? embedded.feed(fetch.getDatasetId(), news, step)
                 : news.thenCompose(_ -> step.get());
+    }
+
+    public CompletableFuture<Reply> answer(AskMarks ask) {
+        return MarkAnswers.answer(require(ask.getDatasetId(), ask.getPartition()), ask);
     }
 
     private StreamFeed.Builder probe(FetchStream fetch, long arrivedMs) {

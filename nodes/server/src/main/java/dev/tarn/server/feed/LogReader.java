@@ -3,7 +3,9 @@ package dev.tarn.server.feed;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.StreamMarks;
+import dev.tarn.log.MarkRecords;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.Marks;
 import dev.tarn.proto.StreamPartition;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
@@ -25,6 +27,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds a replica from its stream log, and finds out how fresh it is: from log nodes, or else by heartbeats. */
 public final class LogReader {
@@ -55,6 +58,7 @@ public final class LogReader {
     private long queuedBytes;
     private boolean reading;
     private boolean awaitingSchemas;
+    private @Nullable CompletableFuture<Marks> note;
     /** A log node has given an end that this replica had passed before it asked. */
     private boolean logSeemsShort;
 
@@ -108,6 +112,9 @@ public final class LogReader {
         activity.stop();
         cursor.close();
         host.logEnds().stall.forget(this);
+        if (note != null) {
+            note.cancel(false);
+        }
     }
 
     private void beat() {
@@ -332,9 +339,26 @@ public final class LogReader {
             if (!batches.isEmpty()) {
                 write(batches.element());
             }
+        } else if (written.obstacle() == StreamWriter.Obstacle.UNKNOWN_MARKS) {
+            fetchMarks(batch);
         } else {
             activity.after(RETRY_MS, () -> write(batch));
         }
         read();
+    }
+
+    /** A replica that starts at the trim needs the marks from before it, which were noted further on. */
+    private void fetchMarks(Batch batch) {
+        note = MarkRecords.readNote(host.resources().log(), replica.dataset(), replica.streamPartition());
+        activity.when(
+                note,
+                marks -> {
+                    replica.writer().useNote(marks);
+                    activity.after(RETRY_MS, () -> write(batch));
+                },
+                failure -> {
+                    replica.warn("can't read its feeds' marks", failure.getMessage());
+                    onFailure.run();
+                });
     }
 }

@@ -8,6 +8,7 @@ import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Origin;
@@ -38,6 +39,21 @@ public final class RecordScreen {
         return dataset;
     }
 
+    int partition() {
+        return partition;
+    }
+
+    /** What is left of a record that is skipped. Its feed's later writes would never count if its mark didn't move. */
+    static StreamRecord skipped(byte[] bytes) {
+        try {
+            StreamRecord record = parse(bytes);
+            MarkTable.validate(record);
+            return StreamRecord.newBuilder().addAllMarks(record.getMarksList()).build();
+        } catch (TarnException malformed) {
+            return StreamRecord.getDefaultInstance();
+        }
+    }
+
     /**
      * Throws a TarnException for a record to skip, and is empty if the verdict must wait for the control state.
      *
@@ -52,6 +68,7 @@ public final class RecordScreen {
         require(record.getFormat() == StreamRecords.formatOf(record), "is in a format that the cluster doesn't use");
         require(record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET, "has no change");
         require(StreamMarks.isTrueStep(record, bytes) || record.getSkippedMs() == 0, "is no log node's step");
+        MarkTable.validate(record);
         if (record.hasHeartbeat()) {
             // What follows an accepted loss must be read under the version that came with it.
             boolean unheard = record.getLossesAccepted() > dataset.getLossesAccepted() && !schemasCurrent;

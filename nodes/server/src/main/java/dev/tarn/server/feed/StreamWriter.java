@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LaterRecord;
+import dev.tarn.proto.Marks;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
@@ -49,12 +50,12 @@ public final class StreamWriter {
     private static final int ENTRY_GROWTH_BYTES = 24;
 
     private static final int STEPS_TO_ATTACH = 4;
-    private static final StreamRecord SKIPPED = StreamRecord.getDefaultInstance();
 
     private final StreamStore store;
     private final Supplier<Dataset> dataset;
     private final int chunkBytes;
     private final RecentIds ids;
+    private final MarkKeeper marks;
     private final List<DeltaStore> deltas = new ArrayList<>();
     private final List<Long> holds = new ArrayList<>();
     private volatile long limit = Long.MAX_VALUE;
@@ -75,6 +76,7 @@ public final class StreamWriter {
     enum Obstacle {
         NONE,
         HELD,
+        UNKNOWN_MARKS,
         UNKNOWN_SCHEMA
     }
 
@@ -87,6 +89,7 @@ public final class StreamWriter {
         this.dataset = dataset;
         this.chunkBytes = chunkBytes;
         ids = new RecentIds(store);
+        marks = new MarkKeeper(store);
     }
 
     /** Keeps the store from passing a position until that is released. */
@@ -162,7 +165,7 @@ public final class StreamWriter {
         requireKept(share);
         RowCursor rows = snapshot(version);
         try {
-            Draft draft = new Draft(new WriteEncoder(screen.dataset()), 0);
+            Draft draft = new Draft(new WriteEncoder(screen.dataset()), screen, 0);
             long offset = rows.position();
             for (LaterRecord record : later) {
                 LogRecord logged = new LogRecord(
@@ -184,6 +187,18 @@ public final class StreamWriter {
     public synchronized CheckpointRows checkpoint(Layers version, long pushId, long cut, Sizes sizes) {
         show();
         return new CheckpointRows(version, dataset.get(), pushId, cut, sizes);
+    }
+
+    /** The feeds' marks below an offset. Empty if the store can't tell. */
+    public synchronized Optional<Marks> marksBelow(long offset, int partition) {
+        StreamState state = settledState();
+        return offset > state.position() || offset < state.trim()
+                ? Optional.empty()
+                : marks.below(offset, dataset.get(), partition).map(table -> table.toMarks(offset));
+    }
+
+    void useNote(Marks note) {
+        marks.useNote(note);
     }
 
     public synchronized void trim(long mark) {
@@ -208,7 +223,7 @@ public final class StreamWriter {
         long bytesLeft = records.stream()
                 .mapToLong(record -> record.value().length + ENTRY_GROWTH_BYTES)
                 .sum();
-        Draft draft = new Draft(encoder, bytesLeft);
+        Draft draft = new Draft(encoder, screen, bytesLeft);
         List<FeedChunk> chunks = new ArrayList<>();
         Obstacle obstacle = Obstacle.NONE;
         for (LogRecord logged : records) {
@@ -222,10 +237,14 @@ public final class StreamWriter {
                 obstacle = logged.offset() < limit ? Obstacle.UNKNOWN_SCHEMA : Obstacle.HELD;
                 break;
             }
+            if (!draft.judge.canJudge(record.get())) {
+                obstacle = Obstacle.UNKNOWN_MARKS;
+                break;
+            }
             draft.add(record.get(), logged);
             if (draft.chunk.size() >= chunkBytes) {
                 draft.apply(chunks);
-                draft = new Draft(encoder, bytesLeft);
+                draft = new Draft(encoder, screen, bytesLeft);
             }
         }
         draft.apply(chunks);
@@ -243,7 +262,7 @@ public final class StreamWriter {
             return screen.check(logged.value(), schemasCurrent);
         } catch (TarnException unsound) {
             skipped.add("offset " + logged.offset() + ": " + unsound.getMessage());
-            return Optional.of(SKIPPED);
+            return Optional.of(RecordScreen.skipped(logged.value()));
         }
     }
 
@@ -281,8 +300,10 @@ public final class StreamWriter {
         private @Nullable LogRecord last;
         private LogClock clock = store.state().clock();
         private Run run;
+        private final MarkKeeper.Judge judge;
 
-        Draft(WriteEncoder encoder, long expectedBytes) {
+        Draft(WriteEncoder encoder, RecordScreen screen, long expectedBytes) {
+            judge = marks.judge(chunk, screen);
             this.encoder = encoder;
             StreamState start = store.state();
             if (start.epoch() == StreamState.NO_EPOCH && dataset.get().getSpec().getTtlMs() > 0) {
@@ -296,6 +317,9 @@ public final class StreamWriter {
             last = logged;
             clock = clock.then(logged.offset(), logged.appendTimeMs(), record, logged.epoch());
             chunk.addFingerprint(logged.offset(), fingerprint(logged));
+            if (!judge.admit(record, logged.offset())) {
+                return;
+            }
             int schemaId = StreamRecords.fields(record).getSchemaId();
             if (schemaId != 0 && (schemaId != run.schemaId() || encoder.needsEarlierSets(record))) {
                 run = new Run(schemaId, logged.offset());
@@ -334,6 +358,7 @@ public final class StreamWriter {
                 applied.add(whole);
                 lastRun = run;
                 runEnd = whole.to();
+                judge.stored(whole.to());
             });
         }
     }

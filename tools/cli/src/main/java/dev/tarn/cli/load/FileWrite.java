@@ -20,6 +20,7 @@ import dev.tarn.records.Row;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Streams an input's rows. A file is checked whole before any of it is sent; a pipe is sent as it arrives. */
 public final class FileWrite {
@@ -32,26 +33,30 @@ public final class FileWrite {
     private final IdRules ids;
     private final FlagCheck flag;
 
-    private FileWrite(Input input, Dataset dataset, WriteRules rules, FlagCheck flag) {
+    private FileWrite(Input input, Dataset dataset, WriteRules rules, IdRules ids, FlagCheck flag) {
         this.flag = flag;
         this.input = input;
         schemas = SchemaPlan.forWrites(dataset, rules, input::schemas);
         writes = new RowWrites(schemas.dataset(), rules);
-        ids = IdRules.of(dataset, rules);
+        this.ids = ids;
     }
 
     /**
      * Returns the number of rows, all saved. A failure says which were.
      *
+     * @param feed null for writes without marks
      * @param confirmed whether to go on where the log can't tell what an earlier run has sent
      */
-    public static long run(TarnClient client, String name, InputFiles files, WriteRules rules, boolean confirmed) {
+    public static long run(
+            TarnClient client,
+            String name,
+            InputFiles files,
+            WriteRules rules,
+            @Nullable String feed,
+            boolean confirmed) {
         Dataset dataset = await(client.admin().describe(name));
-        UnaryOperator<List<Change>> unsent = rules.id() != null && rules.merges() && dataset.getTakesIds()
-                ? new Rerun(new LoggedIds(client, dataset, confirmed), MOST_IDS)::admit
-                : UnaryOperator.identity();
         try (WriteSequence sequence = client.raw(name).sequence()) {
-            return run(client, dataset, sequence, files, rules, confirmed, unsent);
+            return run(client, dataset, sequence, files, rules, feed, confirmed);
         }
     }
 
@@ -61,37 +66,69 @@ public final class FileWrite {
             WriteSequence sequence,
             InputFiles files,
             WriteRules rules,
-            boolean confirmed,
-            UnaryOperator<List<Change>> unsent) {
-        boolean needsInference =
-                PushSchemas.newestShown(dataset) == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
-        WriteWindow window = null;
+            @Nullable String feedName,
+            boolean confirmed) {
+        FileWrite write;
+        FileFeed feed = null;
         try {
-            IdRules.of(dataset, rules).requireSafe();
-            Input input = new Input(files.open(!needsInference), dataset);
-            FlagCheck flag = new FlagCheck(dataset, rules, confirmed);
-            if (!flag.isKnown() && files.canBeReadAgain()) {
-                FlagCheck.requireDeclared(rules.deleteIf(), input.declaredColumns());
-            }
-            FileWrite write = new FileWrite(input, dataset, rules, flag);
-            if (files.canBeReadAgain()) {
-                write = write.checked(dataset, rules);
-                flag.requireNoDoubt();
-                files.requireUnchanged();
+            long fingerprint = feedName == null ? 0 : files.fingerprint(rules.text());
+            write = prepare(
+                    dataset,
+                    files,
+                    rules,
+                    IdRules.of(dataset, feedName == null ? rules : WriteRules.WHOLE_ROWS),
+                    confirmed);
+            if (feedName != null) {
+                feed = new FileFeed(client.admin(), dataset, rules, feedName, fingerprint, confirmed);
             }
             write.schemas.register(client.admin());
-            window = new WriteWindow(sequence, write.schemas, rules.id() != null);
-            FileWrite rows = write;
-            write.input.read(
+        } catch (TarnException e) {
+            throw WriteWindow.nothingSaved(e);
+        }
+        WriteWindow window = new WriteWindow(sequence, write.schemas, rules.id() != null);
+        if (feed == null) {
+            return write.send(
+                    window,
+                    rules.id() != null && rules.merges() && dataset.getTakesIds()
+                            ? new Rerun(new LoggedIds(client, dataset, confirmed), MOST_IDS)::admit
+                            : UnaryOperator.identity());
+        }
+        long rows = write.send(window, feed::mark);
+        feed.finish();
+        return rows;
+    }
+
+    private static FileWrite prepare(
+            Dataset dataset, InputFiles files, WriteRules rules, IdRules ids, boolean confirmed) {
+        boolean needsInference =
+                PushSchemas.newestShown(dataset) == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
+        ids.requireSafe();
+        Input input = new Input(files.open(!needsInference), dataset);
+        FlagCheck flag = new FlagCheck(dataset, rules, confirmed);
+        if (!flag.isKnown() && files.canBeReadAgain()) {
+            FlagCheck.requireDeclared(rules.deleteIf(), input.declaredColumns());
+        }
+        FileWrite write = new FileWrite(input, dataset, rules, ids, flag);
+        if (files.canBeReadAgain()) {
+            write = write.checked(dataset, rules);
+            flag.requireNoDoubt();
+            files.requireUnchanged();
+        }
+        return write;
+    }
+
+    private long send(WriteWindow window, UnaryOperator<List<Change>> unsent) {
+        try {
+            input.read(
                     List.of(window.receiver(row -> {
-                        List<Change> changes = rows.changes(row);
+                        List<Change> changes = changes(row);
                         flag.requireNoDoubt();
                         return unsent.apply(changes);
                     })),
                     bytes -> {});
             return window.finish();
         } catch (TarnException e) {
-            throw window == null ? WriteWindow.nothingSaved(e) : window.account(e);
+            throw window.account(e);
         }
     }
 
@@ -108,7 +145,7 @@ public final class FileWrite {
             check();
             return this;
         } catch (TarnException e) {
-            FileWrite typed = new FileWrite(input.withNewTypes(false).orElseThrow(() -> e), dataset, rules, flag);
+            FileWrite typed = new FileWrite(input.withNewTypes(false).orElseThrow(() -> e), dataset, rules, ids, flag);
             typed.check();
             return typed;
         }

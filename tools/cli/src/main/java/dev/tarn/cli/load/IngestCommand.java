@@ -80,6 +80,15 @@ public final class IngestCommand extends Subcommand {
                     + " producers switched, such as 120,95,0. Repeat it for each growth.")
     List<Ingest.Switch> grownAt = List.of();
 
+    @Option(
+            names = "--replay-from",
+            paramLabel = "OFFSETS",
+            converter = Offsets.class,
+            description =
+                    "Count the messages again from these offsets on, one for each partition in turn. A restart with the same"
+                            + " offsets goes on where it stopped.")
+    Ingest.@Nullable Switch replayFrom;
+
     @Option(names = "--once", description = "Stop after the messages that the topic has now.")
     boolean once;
 
@@ -136,6 +145,7 @@ public final class IngestCommand extends Subcommand {
                 keys,
                 checkUsage(writes::rules),
                 grownAt,
+                replayFrom == null ? null : replayFrom.offsets(),
                 skipBad,
                 ignoreUnknown,
                 once,
@@ -143,7 +153,7 @@ public final class IngestCommand extends Subcommand {
                 confirm);
         AtomicBoolean stop = new AtomicBoolean();
         CountDownLatch stopped = new CountDownLatch(1);
-        // Stopping between batches spares the next run its wait.
+        // Stopping between batches spares the next run sending the last one again.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             stop.set(true);
             var _ = Uninterruptibles.awaitUninterruptibly(stopped, STOP_WAIT);

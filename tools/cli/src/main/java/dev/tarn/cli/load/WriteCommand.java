@@ -9,6 +9,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.WriteRules;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,8 +28,17 @@ public final class WriteCommand extends Subcommand {
 
     @Option(
             names = "--confirm",
-            description = "Accept a shard that is missing or seems cut short, or --id without a look at the log.")
+            description =
+                    "Accept a shard that is missing or seems cut short, a --delete-if that no row has, an input that --feed"
+                            + " refuses, or --id without a look at the log.")
     boolean confirm;
+
+    @Option(
+            names = "--feed",
+            paramLabel = "FEED",
+            description = "Count each row once, however often this input is written under this name. Not for a pipe.")
+    @Nullable
+    String feed;
 
     @Mixin
     WriteFlags writes;
@@ -41,7 +51,7 @@ public final class WriteCommand extends Subcommand {
         WriteRules rules = checkUsage(writes::rules);
         try (InputFiles files = list();
                 TarnClient client = connect()) {
-            long rows = FileWrite.run(client, name, files, rules, confirm);
+            long rows = FileWrite.run(client, name, files, rules, feed, confirm);
             print(Output.object().put("rows", rows), "Saved " + Output.count(rows, "row") + ".");
         }
     }

@@ -8,13 +8,16 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.TarnClient;
+import dev.tarn.log.MarkRecords;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.KeyOrigin;
+import dev.tarn.proto.Mark;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
@@ -27,6 +30,7 @@ import dev.tarn.records.StreamRecords;
 import dev.tarn.status.DatasetRows;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +83,12 @@ public final class Explanation {
     private KeyHistory replay(
             TarnClient client, int partition, ByteString key, RowPage page, int listed, Consumer<String> progress) {
         long cut = version.getCut(partition);
-        long from = base.getKeepFromCount() > 0 ? base.getKeepFrom(partition) : cut;
+        boolean hasFeeds = dataset.getFeedsCount() > 0;
+        long from =
+                hasFeeds ? dataset.getTrim(partition) : base.getKeepFromCount() > 0 ? base.getKeepFrom(partition) : cut;
+        MarkTable marks = new MarkTable()
+                .add(await(
+                        MarkRecords.readNote(client.log(), dataset, partition).orTimeout(1, TimeUnit.MINUTES)));
         KeyHistory history = new KeyHistory(
                 new KeyHistory.Rules(
                         codec,
@@ -99,9 +108,13 @@ public final class Explanation {
                 history.pass(write, logged);
             }
             history.ageIds(write, logged);
+            boolean passedOver = false;
+            for (Mark mark : write.getMarksList()) {
+                passedOver = !marks.admit(mark);
+            }
             boolean ofOtherPush = write.hasRestored() && write.getRestored().getPushId() != owner.getId();
             if (write.getKey().equals(key) && !write.hasHeartbeat() && !ofOtherPush && isSound(write)) {
-                history.add(write, logged.offset(), logged.appendTimeMs());
+                history.add(write, logged.offset(), logged.appendTimeMs(), passedOver);
             }
             return true;
         });

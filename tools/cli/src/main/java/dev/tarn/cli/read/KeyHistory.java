@@ -35,7 +35,7 @@ final class KeyHistory {
         /** By a later put or delete. */
         REPLACED,
         EXPIRED,
-        /** Its id came shortly before. */
+        /** Its id came shortly before, or its feed's mark kept it out. */
         REPEAT,
         /** By the order column, or the one that settles its ties. */
         LATE,
@@ -148,9 +148,9 @@ final class KeyHistory {
     }
 
     /** Writes from before the cut, and those that a checkpoint has, only tell repeats. */
-    void add(StreamRecord write, long offset, long savedMs) {
+    void add(StreamRecord write, long offset, long savedMs, boolean passedOverByMark) {
         boolean admitted = AppendWindows.admit(write, savedMs);
-        boolean repeat = admitted && isRepeat(write, new Sent(offset, savedMs));
+        boolean repeat = passedOverByMark || (admitted && isRepeat(write, new Sent(offset, savedMs)));
         if (offset < Math.max(rules.cut, summedBelow)) {
             return;
         }

@@ -41,7 +41,7 @@ class KeyHistoryTest {
                 StreamRecord.newBuilder().setDelete(true).setOrder(5).build();
         List<StreamRecord> writes = List.of(put(2), put(9), put(4), delete, put(1));
         for (int offset = 0; offset < writes.size(); offset++) {
-            history.add(writes.get(offset), offset, 0);
+            history.add(writes.get(offset), offset, 0, false);
         }
         assertThat(history.entries())
                 .extracting(entry -> entry.effect)

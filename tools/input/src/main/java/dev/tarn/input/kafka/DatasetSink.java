@@ -2,24 +2,37 @@ package dev.tarn.input.kafka;
 
 import static dev.tarn.client.TarnClient.await;
 
-import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.TarnClient;
-import dev.tarn.client.Write;
-import dev.tarn.client.WriteResult;
-import dev.tarn.client.WriteSequence;
+import dev.tarn.log.MarkRecords;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
+import dev.tarn.proto.Mark;
+import dev.tarn.proto.Marks;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.Marker;
+import dev.tarn.push.feed.Resender;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.CountedWrites;
+import dev.tarn.push.write.FlagCheck;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -28,9 +41,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a {@link TopicFeed} does to a real dataset. */
-final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable {
+final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Control, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
     private static final Duration STATE_PATIENCE = Duration.ofSeconds(10);
+
+    private static final long BROKER_CLOCK_SLACK_MS = 1_000;
+    private static final int PARTITIONS_ASKED_AT_ONCE = 32;
 
     private final TarnClient client;
     private final Ingest.Options options;
@@ -39,11 +55,11 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable
     private final Screen screen;
     private final LogTime time;
     private final Dataset dataset;
-    /** If the log took a later write of a request and not an earlier one, that would land after it when sent again. */
-    private WriteSequence sequence;
-
-    /** Of a request that failed in part. Sent again, they could use up a quota before the rest had its turn. */
-    private final Set<Change> savedEarlier = Sets.newIdentityHashSet();
+    private final Resender resender;
+    private final FlagCheck flag;
+    private final String feedName;
+    private FeedEpoch epoch;
+    private boolean flagRecorded;
 
     private boolean warnedOfHole;
 
@@ -53,7 +69,12 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable
         this.schemas = schemas;
         this.topic = topic;
         dataset = schemas.dataset();
-        sequence = client.raw(name()).sequence();
+        feedName = options.topic() + "@" + topic.feedName();
+        epoch = changeFeed(_ -> {});
+        String deleteIf = options.rules().deleteIf();
+        flagRecorded = deleteIf == null || deleteIf.equals(epoch.feed().getDeleteFlag());
+        flag = new FlagCheck(dataset, options.rules(), options.confirm() || flagRecorded);
+        resender = new Resender(client, name());
         time = new LogTime(client, dataset);
         screen = new Screen(options, dataset, this, topic::forEachNear);
     }
@@ -70,6 +91,11 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable
     @Override
     public Dataset dataset() {
         return States.requireDataset(client.admin().state(), name(), dataset.getId());
+    }
+
+    @Override
+    public FlagCheck flag() {
+        return flag;
     }
 
     @Override
@@ -109,41 +135,117 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable
     }
 
     @Override
-    public void write(List<Change> request, long fromMs, long untilMs) {
-        List<Change> changes = request.stream()
-                .filter(change -> !savedEarlier.contains(change))
-                .toList();
-        if (!changes.isEmpty()) {
-            send(changes, fromMs, untilMs);
+    public void write(List<Change> changes) {
+        resender.save(schemas, changes.iterator());
+        if (!flagRecorded && flag.isKnown()) {
+            // The next run may see no delete for a long time.
+            var _ = changeFeed(feed -> feed.setDeleteFlag(options.rules().deleteIf()));
+            flagRecorded = true;
         }
-        savedEarlier.clear();
-    }
-
-    private void send(List<Change> changes, long fromMs, long untilMs) {
-        List<Write> writes = changes.stream()
-                .map(change -> change.toWrite().within(fromMs, untilMs))
-                .toList();
-        WriteResult result = await(sequence.writeAsync(schemas.guard(writes)));
-        TarnException failure = result.failure();
-        if (failure != null) {
-            IntStream.range(0, result.outcomes().size())
-                    .filter(i -> result.outcomes().get(i) == WriteResult.Outcome.SAVED)
-                    .forEach(i -> savedEarlier.add(changes.get(i)));
-            sequence.close();
-            sequence = client.raw(name()).sequence();
-        }
-        if (failure != null
-                && failure.code() == ErrorCode.OUTCOME_UNKNOWN
-                && !result.outcomes().contains(WriteResult.Outcome.UNKNOWN)) {
-            // Some were saved and the rest refused, so none is still on its way.
-            throw new TarnException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);
-        }
-        result.requireSaved();
     }
 
     @Override
-    public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
-        return CountedWrites.find(client, dataset(), changes, fromMs, untilMs, options.confirm());
+    public void passMarks(Collection<Marker> sources) {
+        requireKnownCurrent();
+        List<CompletableFuture<Long>> appends = new ArrayList<>();
+        IntStream.range(0, dataset.getSpec().getPartitions()).forEach(partition -> {
+            List<Mark> marks = sources.stream()
+                    .flatMap(source -> source.passing(partition).stream())
+                    .toList();
+            if (!marks.isEmpty()) {
+                appends.add(
+                        client.log().append(Topic.stream(dataset()), partition, MarkRecords.passing(dataset, marks)));
+            }
+        });
+        // An old mark only makes the feed read more after a loss.
+        await(StreamMarks.all(appends).exceptionally(_ -> List.of()));
+    }
+
+    @Override
+    public void read(TopicPartition source, long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
+        topic.forEach(source, from, to, reader);
+    }
+
+    @Override
+    public Predicate<Change> counted(List<Change> changes, Note.Intent batch) {
+        time.waitUntil(batch.untilMs() + BROKER_CLOCK_SLACK_MS);
+        return Resender.patiently(() ->
+                CountedWrites.find(client, dataset(), changes, batch.fromMs(), batch.untilMs(), options.confirm()));
+    }
+
+    /** Begins an epoch at these offsets, unless the current one began there. */
+    void replayFrom(List<Long> offsets) {
+        if (epoch.feed().getReplayFromList().equals(offsets)) {
+            LOG.warn(
+                    "The replay from these offsets has begun already, and goes on. To begin it anew, first run `tarn feeds {} --forget {}`",
+                    name(),
+                    feedName);
+        }
+        epoch = changeFeed(feed -> {
+            if (!feed.getReplayFromList().equals(offsets)) {
+                FeedEpoch.nextEpoch(feed).addAllReplayFrom(offsets);
+            }
+        });
+    }
+
+    /** After {@link Rounds.Outdated}. */
+    void renewEpoch() {
+        if (FeedRules.indexOf(dataset(), feedName) < 0) {
+            throw new TarnException(ErrorCode.CONFLICT, "The feed " + feedName + " was forgotten while it ran");
+        }
+        epoch = changeFeed(_ -> {});
+    }
+
+    @Override
+    public FeedEpoch epoch() {
+        return epoch;
+    }
+
+    @Override
+    public void requireCurrent() {
+        var _ = Resender.patiently(() -> FeedEpoch.current(client.admin(), dataset));
+        requireKnownCurrent();
+    }
+
+    /** The same by the state at hand, which needs no controller. */
+    void requireKnownCurrent() {
+        if (!epoch.holdsIn(dataset())) {
+            throw new Rounds.Outdated();
+        }
+    }
+
+    @Override
+    public long newRound() {
+        requireCurrent();
+        long round =
+                changeFeed(feed -> feed.setRounds(feed.getRounds() + 1)).feed().getRounds();
+        requireKnownCurrent();
+        return round;
+    }
+
+    @Override
+    public List<MarkTable> marks() {
+        return Resender.patiently(() -> {
+            requireCurrent();
+            return IntStream.range(0, dataset.getSpec().getPartitions())
+                    .boxed()
+                    .gather(Gatherers.mapConcurrent(PARTITIONS_ASKED_AT_ONCE, this::marksOf))
+                    .toList();
+        });
+    }
+
+    private MarkTable marksOf(int partition) {
+        List<Marks> answers = await(client.admin().marks(dataset(), partition));
+        if (answers.isEmpty()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "No replica of partition " + partition + " gives its marks");
+        }
+        MarkTable marks = new MarkTable();
+        answers.forEach(marks::add);
+        return marks;
+    }
+
+    private FeedEpoch changeFeed(Consumer<Feed.Builder> change) {
+        return Resender.patiently(() -> FeedEpoch.open(client.admin(), dataset, feedName, change));
     }
 
     @Override
@@ -170,16 +272,8 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable
     }
 
     @Override
-    public void waitUntil(long timeMs, String reason) {
-        long waitMs = Math.max(0, timeMs - nowMs());
-        LOG.warn("{}. Writing the batch again in {} s", reason, Math.round(waitMs / 1000.0));
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(waitMs));
-        time.forget();
-    }
-
-    @Override
     public void close() {
-        sequence.close();
+        resender.close();
     }
 
     private String name() {

@@ -11,6 +11,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import dev.tarn.push.feed.Resender;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,9 @@ final class FirstRun {
 
     /** Before the feed joins its group. */
     void check() {
+        if (options.replayFrom() != null) {
+            return;
+        }
         Map<TopicPartition, OffsetAndMetadata> offsets = offsets();
         if (!offsets.isEmpty()) {
             refuseRestoredMessages(dataset, offsets);
@@ -84,7 +88,7 @@ final class FirstRun {
                 openStream();
                 watching = false;
             } catch (TarnException e) {
-                if (!TopicFeed.PASSING.contains(e.code())) {
+                if (!Resender.isPassing(e)) {
                     throw e;
                 }
                 LOG.warn("The first batch waits for the controllers: {}", e.getMessage());

@@ -1,7 +1,6 @@
 package dev.tarn.input.kafka;
 
 import dev.tarn.input.kafka.Note.Ends;
-import dev.tarn.input.kafka.Note.Intent;
 import dev.tarn.input.kafka.Note.Origin;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.ErrorCode;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -20,12 +20,23 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
-import org.jspecify.annotations.Nullable;
 
 /** The consumer group's offsets and {@link Note}s. It throws where they don't prove where this feed stands. */
 final class Group {
     /** Where a partition goes on. */
-    record Start(OffsetAndMetadata position, boolean committed, Note note) {}
+    record Start(OffsetAndMetadata position, boolean committed, Note note) {
+        Start in(Note.Round round, long offset) {
+            return new Start(
+                    new OffsetAndMetadata(offset, position.leaderEpoch().filter(_ -> offset == position.offset()), ""),
+                    committed,
+                    new Note(note.origin(), note.caughtUpMs(), note.intent(), round));
+        }
+
+        /** Whether the group has yet to learn of it. */
+        boolean isNew() {
+            return position.metadata().isEmpty();
+        }
+    }
 
     /**
      * @param partitions how many the topic has now; throws unless it still has its id
@@ -38,10 +49,12 @@ final class Group {
     private final String topic;
     private final Ends ends;
     private final Growth growth;
+    private final Rounds rounds;
     private final Checks checks;
     private boolean claimed;
 
-    Group(Consumer<byte[], byte[]> consumer, String topic, Ends ends, Growth growth, Checks checks) {
+    Group(Consumer<byte[], byte[]> consumer, String topic, Ends ends, Growth growth, Rounds rounds, Checks checks) {
+        this.rounds = rounds;
         this.consumer = consumer;
         this.topic = topic;
         this.ends = ends;
@@ -49,7 +62,7 @@ final class Group {
         this.checks = checks;
     }
 
-    /** Also takes the consumer to the beginning of the partitions that have no offset. */
+    /** Also takes the consumer there. */
     Map<TopicPartition, Start> starts(Set<TopicPartition> assigned) {
         var _ = checks.partitions.getAsInt();
         claimed = false;
@@ -63,19 +76,23 @@ final class Group {
             if (beginning > 0 && !growth.isOld(source)) {
                 throw expired(source, 0);
             }
-            consumer.seek(source, beginning);
+
             starts.put(source, new Start(new OffsetAndMetadata(beginning), false, Note.NONE));
         });
         starts.forEach(this::requireBatch);
+        rounds.settle(starts);
+        starts.forEach((source, start) -> consumer.seek(source, start.position));
         return starts;
     }
 
     /** With the leader's epoch, Kafka can tell whether the topic has lost what lay before the position. */
-    OffsetAndMetadata offset(OffsetAndMetadata position, Progress progress, @Nullable Intent intent) {
+    OffsetAndMetadata offset(Progress progress) {
+        OffsetAndMetadata position = progress.saved();
         Note note = new Note(
                 new Origin(ends, growth.noted(), growth.isDoubted(), progress.pass(), progress.wroteMs()),
                 progress.caughtUpMs(),
-                intent);
+                progress.oldBatch(),
+                progress.round());
         return new OffsetAndMetadata(position.offset(), position.leaderEpoch(), note.text());
     }
 
@@ -137,12 +154,10 @@ final class Group {
                         + " on. To read those, set the group's offset there with Kafka's tools");
     }
 
-    /** Or the feed would wait for ever to reach its end. */
     private void requireBatch(TopicPartition source, Start start) {
-        Intent intent = start.note.intent();
-        if (intent != null) {
+        if (start.note.sentTo() > start.position.offset()) {
             long end = consumer.endOffsets(List.of(source)).getOrDefault(source, 0L);
-            if (end < intent.end()) {
+            if (end < start.note.sentTo()) {
                 throw truncated(source, end);
             }
         }
@@ -156,13 +171,15 @@ final class Group {
 
     private Map<TopicPartition, Start> committed(Set<TopicPartition> partitions) {
         Map<TopicPartition, Start> starts = new HashMap<>();
-        consumer.committed(partitions).forEach((source, commit) -> {
-            if (commit != null) {
-                starts.put(
-                        source,
-                        new Start(commit, true, own(source, commit.offset(), Note.parse(source, commit.metadata()))));
-            }
-        });
+        Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(partitions);
+        for (TopicPartition source : partitions) {
+            OffsetAndMetadata commit = commits.get(source);
+            Note note = commit == null ? Note.NONE : Note.parse(source, commit.metadata());
+            rounds.replayed(source, note, ends)
+                    .or(() ->
+                            Optional.ofNullable(commit).map(at -> new Start(at, true, own(source, at.offset(), note))))
+                    .ifPresent(start -> starts.put(source, start));
+        }
         return starts;
     }
 
@@ -193,10 +210,10 @@ final class Group {
                     + ends.dataset() + " a group.id of its own";
         } else if (!origin.ends().topicId().equals(ends.topicId())) {
             cause = "another topic of that name. Use a new group.id, or set its offsets with Kafka's tools";
-        } else if (note.intent() != null) {
+        } else if (note.sentTo() > offset) {
             cause = "an earlier dataset named " + ends.dataset()
                     + ", and its feed stopped within the batch from offset "
-                    + offset + " to " + note.intent().end()
+                    + offset + " to " + note.sentTo()
                     + ". This one may have any part of that. With Kafka's tools,"
                     + " set the group's offsets to the first messages that the rows lack. Additions that are read again count twice";
         } else if (offset > 0
@@ -214,7 +231,7 @@ final class Group {
             cause = "an earlier dataset named " + ends.dataset() + ". This one was restored with all that the"
                     + " group has saved. To go on from there, run once with --confirm. Otherwise set its offsets with Kafka's tools";
         } else {
-            return new Note(null, note.caughtUpMs(), null);
+            return new Note(null, note.caughtUpMs(), null, null);
         }
         throw new TarnException(ErrorCode.CONFLICT, "The group's offset of " + source + " belongs to " + cause);
     }

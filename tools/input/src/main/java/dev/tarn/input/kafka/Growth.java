@@ -99,10 +99,8 @@ final class Growth {
                         .map(start -> start.note().origin())
                         .anyMatch(origin -> origin != null && origin.moved());
         this.partitions = partitions;
-        committed.forEach((source, start) -> {
-            Note.Intent intent = start.note().intent();
-            written.put(source, intent == null ? start.position().offset() : intent.end());
-        });
+        committed.forEach((source, start) -> written.put(
+                source, Math.max(start.position().offset(), start.note().sentTo())));
     }
 
     /** The count for the group's notes. Before a switch it is too low, so that a run without the offsets stops. */

@@ -9,7 +9,6 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
-import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.Restore;
 import dev.tarn.push.write.WriteRules;
 import java.util.List;
@@ -54,6 +53,7 @@ public final class Ingest {
      * @param registry null unless the values name their schemas in it
      * @param keys null to learn it from the messages
      * @param grownAt in their order
+     * @param replayFrom null, or for each partition the offset from which its messages are to count again
      * @param skipBad whether to pass over a message that doesn't fit, rather than stop at it
      * @param ignoreUnknown whether to leave out the fields that the dataset lacks, rather than stop at them
      * @param once whether to stop after the messages that are there at the start
@@ -69,13 +69,14 @@ public final class Ingest {
             @Nullable KeyFormat keys,
             WriteRules rules,
             List<Switch> grownAt,
+            @Nullable List<Long> replayFrom,
             boolean skipBad,
             boolean ignoreUnknown,
             boolean once,
             boolean fromBeginning,
             boolean confirm) {}
 
-    /** Messages read, of which some were skipped, and writes saved. A batch leaves out what a later put undoes. */
+    /** Messages read, of which some were skipped, and writes saved.  */
     public record Counts(long messages, long skipped, long writes) {}
 
     private final Options options;
@@ -83,6 +84,7 @@ public final class Ingest {
     private final TarnClient client;
     private final SchemaPlan schemas;
     private final String defaultGroup;
+    private long writes;
 
     public Ingest(TarnClient client, String name, Options options) {
         Map<Schema, String> avro = Maps.toMap(options.avroSchemas, _ -> "The Avro schema");
@@ -99,36 +101,24 @@ public final class Ingest {
     /** Returns when told to stop, between two batches. */
     public Counts run(BooleanSupplier stop) {
         try (SourceTopic topic = new SourceTopic(options.topic, defaultGroup, options.consumer);
-                DatasetSink sink = new DatasetSink(client, schemas, topic, options);
                 Consumer<byte[], byte[]> consumer = topic.newConsumer()) {
-            long endsMs = sink.nowMs();
-            Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
-            FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends);
-            first.check();
-            Growth growth = new Growth(options.topic, options.grownAt, options.confirm);
-            growth.requireWithin(ends);
-            TopicFeed feed = newFeed(topic, consumer, sink, first, growth);
-            while (!stop.getAsBoolean()) {
-                try {
-                    long nowMs = sink.nowMs();
-                    if (!options.once && nowMs - endsMs >= ASK_ENDS_EVERY_MS) {
-                        ends = consumer.endOffsets(consumer.assignment());
-                        endsMs = nowMs;
+            List<TopicPartition> partitions = topic.partitions(consumer);
+            try (DatasetSink sink = new DatasetSink(client, schemas, topic, options)) {
+                List<Long> replayFrom = options.replayFrom;
+                if (replayFrom != null) {
+                    if (!replayFrom.equals(sink.epoch().feed().getReplayFromList())) {
+                        requireWithin(
+                                replayFrom, consumer.beginningOffsets(partitions), consumer.endOffsets(partitions));
                     }
-                    feed.step(ends, endsMs);
-                    if (options.once && feed.hasSaved(ends)) {
-                        break;
-                    }
-                } catch (OffsetOutOfRangeException e) {
-                    // A topic that was made again is the better thing to report.
-                    var _ = topic.currentPartitions();
-                    throw outOfRange(e, topic);
-                } catch (TimeoutException e) {
-                    LOG.warn("The topic's cluster doesn't answer; trying again: {}", e.getMessage());
+                    sink.replayFrom(replayFrom);
                 }
+                while (!feed(topic, consumer, sink, stop)) {
+                    LOG.warn("The feed is being replayed, or the dataset has lost writes. Finding out where to go on");
+                    consumer.unsubscribe();
+                    sink.renewEpoch();
+                }
+                return sink.counts(writes);
             }
-            feed.finish();
-            return sink.counts(feed.writes());
         } catch (KafkaException e) {
             Throwable cause = Throwables.getRootCause(e);
             throw cause instanceof TarnException known
@@ -138,6 +128,66 @@ public final class Ingest {
         }
     }
 
+    /** False if it must start over. */
+    private boolean feed(SourceTopic topic, Consumer<byte[], byte[]> consumer, DatasetSink sink, BooleanSupplier stop) {
+        long endsMs = sink.nowMs();
+        Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
+        FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends);
+        first.check();
+        Growth growth = new Growth(options.topic, options.grownAt, options.confirm);
+        growth.requireWithin(ends);
+        TopicFeed feed = newFeed(topic, consumer, sink, first, growth);
+        try {
+            while (!stop.getAsBoolean()) {
+                try {
+                    sink.requireKnownCurrent();
+                    long nowMs = sink.nowMs();
+                    if (!options.once && nowMs - endsMs >= ASK_ENDS_EVERY_MS) {
+                        ends = consumer.endOffsets(consumer.assignment());
+                        endsMs = nowMs;
+                    }
+                    feed.step(ends, endsMs);
+                    if (options.once && feed.hasSaved(ends)) {
+                        sink.requireCurrent();
+                        break;
+                    }
+                } catch (TimeoutException e) {
+                    LOG.warn("The topic's cluster doesn't answer; trying again: {}", e.getMessage());
+                }
+            }
+            feed.finish();
+            feed.passMarks();
+            return true;
+        } catch (OffsetOutOfRangeException e) {
+            // A topic that was made again is the better thing to report.
+            var _ = topic.currentPartitions();
+            throw outOfRange(e, topic);
+        } catch (Rounds.Outdated _) {
+            return false;
+        } finally {
+            writes += feed.writes();
+        }
+    }
+
+    private static void requireWithin(
+            List<Long> offsets, Map<TopicPartition, Long> beginnings, Map<TopicPartition, Long> ends) {
+        if (offsets.size() != ends.size()) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "--replay-from needs an offset for each of the topic's " + ends.size() + " partitions");
+        }
+        ends.forEach((source, end) -> {
+            long offset = offsets.get(source.partition());
+            long beginning = beginnings.getOrDefault(source, 0L);
+            if (offset < beginning || offset > end) {
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        "--replay-from has the offset " + offset + " for " + source + ", which goes from " + beginning
+                                + " to " + end);
+            }
+        });
+    }
+
     private TopicFeed newFeed(
             SourceTopic topic, Consumer<byte[], byte[]> consumer, DatasetSink sink, FirstRun first, Growth growth) {
         Note.Ends ends = new Note.Ends(dataset.getSpec().getName(), dataset.getId(), topic.id());
@@ -145,13 +195,15 @@ public final class Ingest {
                 new Group.Checks(topic::currentPartitions, first::admits, options.confirm, Restore.of(dataset));
         return new TopicFeed(
                 consumer,
-                new Group(consumer, options.topic, ends, growth, checks),
+                new Group(consumer, options.topic, ends, growth, new Rounds(sink, options.replayFrom != null), checks),
                 growth,
                 new TopicFeed.Settings(
                         options.topic,
                         topic.sourceName(),
                         topic.feedName(),
-                        IdRules.of(dataset, options.rules),
+                        dataset.getSpec(),
+                        options.rules,
+                        sink.epoch(),
                         BATCH_BYTES),
                 sink);
     }

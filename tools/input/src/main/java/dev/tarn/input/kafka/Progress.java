@@ -1,6 +1,6 @@
 package dev.tarn.input.kafka;
 
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * feed was caught up less than that time ago.
  */
 final class Progress {
-    /** The pass of a batch that an earlier release left unfinished, whose ids had none. */
-    static final long NO_PASS = 0;
 
     private record End(long offset, long timeMs) {}
 
@@ -25,7 +23,9 @@ final class Progress {
     private long caughtUpMs;
     private @Nullable End goal;
 
-    private long pass;
+    private final long pass;
+    private final Note.@Nullable Intent oldBatch;
+    private Note.Round round;
     private long wroteMs;
     private OffsetAndMetadata read;
     private OffsetAndMetadata saved;
@@ -36,7 +36,9 @@ final class Progress {
         saved = read;
         skipped = start.committed() ? read.offset() : null;
         caughtUpMs = note.caughtUpMs();
-        pass = note.origin() != null ? note.origin().pass() : note.intent() != null ? NO_PASS : newPass();
+        pass = note.origin() == null ? OldBatch.NO_PASS : note.origin().pass();
+        oldBatch = note.intent();
+        round = Objects.requireNonNull(note.round());
         wroteMs = note.origin() == null ? 0 : note.origin().wroteMs();
     }
 
@@ -48,10 +50,19 @@ final class Progress {
         return wroteMs;
     }
 
-    /**
-     * Drawn anew wherever the offset has no note. So messages that an operator has moved the group back to count again,
-     * and are not taken for repeats.
-     */
+    Note.Round round() {
+        return round;
+    }
+
+    /** All that was read is about to be sent. */
+    void sending() {
+        round = round.sendingTo(read.offset());
+    }
+
+    Note.@Nullable Intent oldBatch() {
+        return oldBatch != null && saved.offset() < oldBatch.end() ? oldBatch : null;
+    }
+
     long pass() {
         return pass;
     }
@@ -103,9 +114,7 @@ final class Progress {
     boolean markSaved() {
         long position = read.offset();
         saved = read;
-        if (pass == NO_PASS) {
-            pass = newPass();
-        }
+
         if (goal == null || position < goal.offset) {
             return false;
         }
@@ -120,9 +129,5 @@ final class Progress {
     /** See {@link Note}. */
     long caughtUpMs() {
         return caughtUpMs;
-    }
-
-    private static long newPass() {
-        return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     }
 }

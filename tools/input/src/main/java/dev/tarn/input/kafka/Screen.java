@@ -35,6 +35,9 @@ final class Screen {
 
         /** Adds a producer's new fields to {@link #dataset}. */
         void adopt(Schema producers);
+
+        /** What is known of the name of {@code --delete-if}. */
+        FlagCheck flag();
     }
 
     private final Ingest.Options options;
@@ -57,7 +60,7 @@ final class Screen {
         shownSchema = DatasetCodec.of(dataset).schemas().currentId();
         decoder = new MessageDecoder(
                 new RowWrites(dataset, options.rules()),
-                new FlagCheck(dataset, options.rules(), options.confirm()),
+                schemas.flag(),
                 options.avroSchemas(),
                 options.registry(),
                 options.keys(),

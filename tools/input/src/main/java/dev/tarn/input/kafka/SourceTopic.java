@@ -145,22 +145,34 @@ final class SourceTopic implements AutoCloseable {
     void forEachNear(
             ConsumerRecord<byte[], byte[]> message,
             java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
-        TopicPartition source = new TopicPartition(topic, message.partition());
+        forEach(
+                new TopicPartition(topic, message.partition()),
+                Math.max(0, message.offset() - NEIGHBOURS),
+                message.offset() + NEIGHBOURS,
+                action);
+    }
+
+    /** The same for those in {@code [from, to)}. */
+    void forEach(
+            TopicPartition source,
+            long from,
+            long to,
+            java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
         Map<String, Object> alone = new HashMap<>(settings);
         alone.keySet().removeAll(List.of(ConsumerConfig.GROUP_ID_CONFIG, ConsumerConfig.GROUP_INSTANCE_ID_CONFIG));
         alone.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
         try (Consumer<byte[], byte[]> consumer = newConsumer(alone)) {
             consumer.assign(List.of(source));
-            long end = Math.min(
-                    message.offset() + NEIGHBOURS,
-                    consumer.endOffsets(List.of(source)).getOrDefault(source, 0L));
-            consumer.seek(source, Math.max(0, message.offset() - NEIGHBOURS));
+            long end = Math.min(to, consumer.endOffsets(List.of(source)).getOrDefault(source, 0L));
+            consumer.seek(source, from);
             for (long position = -1; position < end; ) {
-                consumer.poll(PATIENCE).forEach(action);
+                consumer.poll(PATIENCE).records(source).stream()
+                        .filter(message -> message.offset() < to)
+                        .forEach(action);
                 long before = position;
                 position = consumer.position(source);
                 if (position == before) {
-                    throw new KafkaException("The messages around offset " + message.offset() + " did not arrive");
+                    throw new KafkaException("The messages from offset " + position + " did not arrive");
                 }
             }
         }

@@ -3,28 +3,27 @@ package dev.tarn.input.kafka;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Sets;
 import dev.tarn.input.kafka.Note.Intent;
-import dev.tarn.protocol.ErrorCode;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.FeedIds;
+import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
-import dev.tarn.push.write.Change.Kind;
-import dev.tarn.push.write.IdRules;
-import dev.tarn.push.write.WriteIds;
 import dev.tarn.push.write.WriteRules;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -32,7 +31,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -40,47 +39,42 @@ import org.jspecify.annotations.Nullable;
 /**
  * Feeds a dataset from a topic so that a crash loses nothing, takes no key backward, and counts no message twice.
  *
- * <p>A plain replay from the committed offset would write a key's old values again after its newest. So before a feed
- * writes a {@link Batch}, it commits the batch's start offset with its end as a {@link Note}. Whoever finds such a note
- * reads at least that far before writing, and thus writes for each key that same state or a later one.
- *
- * <p>The commit fences a member that has lost its partitions, but not its writes that are still on their way, or that
- * it sends on waking from a freeze. So each write counts only if the log takes it within a window of time, the note
- * says when that window ends, and the next writer's window starts after it.
- *
- * <p>Replicas ignore a write whose id they saw shortly before. If a batch was first sent longer ago than that, the feed
- * looks in the log for the ids that counted, and leaves those out.
+ * <p>Each write has a mark from its message's position, by which replicas ignore what they have had. So a feed simply goes on
+ * from the group's offsets, whatever an earlier run has sent or may yet send. Before it writes a batch it commits a {@link Note}
+ * with the batch's {@linkplain Rounds round}, so that the next run gives those messages the same marks.
  *
  * <p>The consumer must revoke all partitions in every rebalance, as the eager assignors do.
  */
 final class TopicFeed {
-    /** Outlasts the log's own retries. */
-    static final long WINDOW_MS = 20_000;
 
-    private static final long BROKER_CLOCK_SLACK_MS = 1_000;
-    private static final long RETRY_MS = 1_000;
-    private static final long NEVER = Long.MAX_VALUE;
     private static final Duration POLL = Duration.ofMillis(200);
-    static final Set<ErrorCode> PASSING =
-            EnumSet.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED);
+    private static final long PASS_EVERY_MS = 60_000;
 
     /** The world outside the topic. */
     interface Sink {
         /** Empty to skip the message. */
         List<Change> decode(ConsumerRecord<byte[], byte[]> message);
 
-        /** Throws unless all are saved within the window; with OUTCOME_UNKNOWN if some may yet be. */
-        void write(List<Change> changes, long fromMs, long untilMs);
+        /** Returns once all are saved, in their order. */
+        void write(List<Change> changes);
 
-        /** Tells which of these changes counted between two times that have passed. */
-        Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs);
+        /** Tries to move these sources' marks up in the partitions that their last writes didn't go to. */
+        void passMarks(Collection<Marker> sources);
+
+        /** Shows a stretch of the topic, apart from the group. */
+        void read(
+                TopicPartition source,
+                long from,
+                long to,
+                java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> reader);
+
+        /** Waits until no more writes of an {@link OldBatch} can count, and tells which did. */
+        Predicate<Change> counted(List<Change> changes, Intent batch);
 
         /** Offsets are missing among messages that were written at most so long ago. Throws if that can hide a delete. */
         void checkHole(TopicPartition source, long ageMs);
 
         long nowMs();
-
-        void waitUntil(long timeMs, String reason);
     }
 
     /**
@@ -88,26 +82,35 @@ final class TopicFeed {
      * @param name differs from that of any other feed of the dataset
      * @param batchBytes it polls until a batch has about so many
      */
-    record Settings(String topic, String source, String name, IdRules ids, long batchBytes) {
+    record Settings(
+            String topic,
+            String source,
+            String name,
+            DatasetSpec dataset,
+            WriteRules rules,
+            FeedEpoch epoch,
+            long batchBytes) {
         boolean ordered() {
-            return ids.ordered();
-        }
-
-        /** Whether rows bring their own. */
-        boolean hasIds() {
-            return ids.rules().id() != null;
+            return !dataset.getOrderBy().isEmpty();
         }
     }
+
+    /** What turns one partition's messages into writes. */
+    private record Sender(Marker marker, FeedIds ids) {}
 
     private final Consumer<byte[], byte[]> consumer;
     private final Group group;
     private final Growth growth;
     private final Sink sink;
     private final Settings settings;
-    private final Batch batch = new Batch();
+    private final List<Change> batch = new ArrayList<>();
     private final Map<TopicPartition, Progress> assigned = new HashMap<>();
     private final Set<TopicPartition> inBatch = new HashSet<>();
-    private final Map<TopicPartition, Long> mustReach = new HashMap<>();
+    private final Map<TopicPartition, Sender> senders = new HashMap<>();
+    /** By offset, the writes of an {@link OldBatch} that have yet to count. */
+    private final Map<TopicPartition, ListMultimap<Long, Change>> inherited = new HashMap<>();
+    /** Those that have marked a write since their marks were last passed on. */
+    private final Set<Marker> unpassed = new HashSet<>();
     /** Partitions that aren't read on, as their next message waits for a {@link Growth} or was refused. */
     private final Set<TopicPartition> held = new HashSet<>();
     /** Partitions whose progress is saved, but not yet committed. */
@@ -127,12 +130,7 @@ final class TopicFeed {
     private int batchMessages;
     private long batchBytes;
     private long writes;
-    /** No earlier write whose outcome is unknown can count from this time on. */
-    private long clearFromMs;
-    /** No write of the batch can have counted before this. */
-    private long firstSentMs = NEVER;
-    /** The same, from this time on. */
-    private long sentUntilMs;
+    private long passedMs;
 
     TopicFeed(Consumer<byte[], byte[]> consumer, Group group, Growth growth, Settings settings, Sink sink) {
         this.consumer = consumer;
@@ -153,7 +151,6 @@ final class TopicFeed {
                 && arrived == null
                 && !polled.hasNext()
                 && inBatch.isEmpty()
-                && mustReach.isEmpty()
                 && hasRead(ends)
                 && group.hasReached(Maps.filterKeys(ends, source -> !assigned.containsKey(source)));
     }
@@ -175,19 +172,23 @@ final class TopicFeed {
                 progress.aimAt(ends.get(source), endsMs);
             }
         });
-        mustReach.entrySet().removeIf(end -> position(end.getKey()) >= end.getValue());
-        if (mustReach.isEmpty()) {
-            save();
-            if (inBatch.isEmpty()) {
-                stopIfRefused();
-                passSwitches();
+        save();
+        if (inBatch.isEmpty()) {
+            if (nowMs - passedMs >= PASS_EVERY_MS) {
+                passMarks();
             }
-            consumer.resume(Sets.difference(consumer.paused(), held).immutableCopy());
-        } else {
-            // Only the batch that was cut short may grow, which bounds its size.
-            consumer.pause(assigned.keySet().stream()
-                    .filter(source -> !mustReach.containsKey(source))
-                    .toList());
+            stopIfRefused();
+            passSwitches();
+        }
+        consumer.resume(Sets.difference(consumer.paused(), held).immutableCopy());
+    }
+
+    /** Keeps the lowest mark recent, from which the feed starts over if the dataset loses writes. */
+    void passMarks() {
+        if (inBatch.isEmpty() && !unpassed.isEmpty()) {
+            sink.passMarks(unpassed);
+            unpassed.clear();
+            passedMs = sink.nowMs();
         }
     }
 
@@ -225,7 +226,7 @@ final class TopicFeed {
             ConsumerRecords<byte[], byte[]> messages = consumer.poll(timeout);
             polled = Iterators.peekingIterator(messages.iterator());
             polledTo = messages.nextOffsets();
-        } catch (NoOffsetForPartitionException e) {
+        } catch (InvalidOffsetException e) {
             // Where such a partition starts is settled with the notes.
             if (arrived == null) {
                 throw e;
@@ -238,40 +239,43 @@ final class TopicFeed {
         if (waits(source, message.offset())) {
             return;
         }
-        boolean resumed = message.offset() < mustReach.getOrDefault(source, 0L);
+        Progress progress = progress(source);
+        Sender sender = requireNonNull(senders.get(source));
+        Intent old = progress.oldBatch();
         List<Change> changes;
-        boolean ordering;
         try {
-            changes = sink.decode(message);
-            ordering = changes.stream().anyMatch(change -> needsOrder(change, message));
-            // An earlier release's batch must be finished under the ids that it has, or its additions would count
-            // twice.
-            if (!resumed) {
-                Screen.locating(message, () -> {
-                    settings.ids.requireSafe(changes);
-                    if (!changes.isEmpty() && message.key() != null) {
-                        growth.requireOnePartition(changes.getFirst().key(), message.partition(), ordering);
-                    }
-                });
-            }
+            changes = old != null && message.offset() < old.end()
+                    ? requireNonNull(inherited.get(source)).get(message.offset())
+                    : decode(message, sender.ids);
         } catch (TarnException e) {
-            if (resumed) {
-                throw stopped(
-                        e, "It lies in a batch that an earlier run left unfinished, and any part of that may be saved");
-            }
             refusal = refusal == null ? e : refusal;
             hold(source);
             return;
         }
-        Progress progress = progress(source);
         inBatch.add(source);
         progress.countMessage();
         progress.polledTo(new OffsetAndMetadata(message.offset() + 1, message.leaderEpoch(), ""));
         batchMessages++;
-        needsOrder |= ordering;
-        for (int place = 0; place < changes.size(); place++) {
-            add(changes.get(place), place, message, progress.pass());
+        for (Change change : changes) {
+            needsOrder |= needsOrder(change, message);
+            batch.add(sender.marker.mark(change, Rounds.position(progress.round(), message)));
+            batchBytes += change.bytes();
+            unpassed.add(sender.marker);
         }
+    }
+
+    private List<Change> decode(ConsumerRecord<byte[], byte[]> message, FeedIds ids) {
+        List<Change> changes = new ArrayList<>(sink.decode(message));
+        Screen.locating(message, () -> {
+            changes.replaceAll(ids::scoped);
+            if (!changes.isEmpty() && message.key() != null) {
+                growth.requireOnePartition(
+                        changes.getFirst().key(),
+                        message.partition(),
+                        changes.stream().anyMatch(change -> needsOrder(change, message)));
+            }
+        });
+        return changes;
     }
 
     /** Additions commute, and an order column decides between whole rows. It drops a late set, and doesn't merge it. */
@@ -280,15 +284,13 @@ final class TopicFeed {
             case ADD -> false;
             case SET, APPEND -> true;
             case WHOLE ->
-                !settings.ordered()
-                        || message.value() == null
-                        || settings.ids.rules().mode() == WriteRules.Mode.MERGE;
+                !settings.ordered() || message.value() == null || settings.rules.mode() == WriteRules.Mode.MERGE;
         };
     }
 
     /** Whether a message at this offset must be left for later. If so, its partition is held. */
     private boolean waits(TopicPartition source, long offset) {
-        long limit = Math.max(growth.waitsFrom(source), mustReach.getOrDefault(source, 0L));
+        long limit = growth.waitsFrom(source);
         if (offset >= limit && !held.contains(source)) {
             progress(source).polledTo(new OffsetAndMetadata(limit));
             hold(source);
@@ -310,6 +312,7 @@ final class TopicFeed {
             if (!group.hasReached(next)) {
                 return;
             }
+            passMarks();
             growth.pass();
             held.clear();
             renewNotes();
@@ -322,7 +325,10 @@ final class TopicFeed {
 
     /** Between two batches. */
     private void stopIfRefused() {
-        if (refusal == null) {
+        // The way on may change the options, and with them an old batch's ids.
+        if (refusal == null
+                || assigned.keySet().stream()
+                        .anyMatch(source -> progress(source).oldBatch() != null && !held.contains(source))) {
             return;
         }
         if (refusal.getCause() instanceof Growth.MovedKey) {
@@ -331,19 +337,20 @@ final class TopicFeed {
         renewNotes();
         finish();
         if (writes > 0 && !saved.isEmpty()) {
-            // The way on may change the options, and the last batch would then be sent again under other ids.
+            // The way on may change the options, and the last batch would then be sent again as other writes.
             return;
         }
-        throw stopped(refusal, "The messages before it are saved, and it and those after it in its partition are not");
+        boolean unfinished = assigned.values().stream()
+                .anyMatch(
+                        progress -> progress.round().sentTo() > progress.saved().offset());
+        throw stopped(
+                refusal,
+                "The messages before it are saved, and it and those after it in its partition are not"
+                        + (unfinished ? ", unless an earlier run got to them" : ""));
     }
 
     private void renewNotes() {
-        assigned.forEach((source, progress) -> {
-            // The note of an unfinished batch must stay.
-            if (!mustReach.containsKey(source)) {
-                saved.put(source, group.offset(progress.saved(), progress, null));
-            }
-        });
+        assigned.forEach((source, progress) -> saved.put(source, group.offset(progress)));
     }
 
     private TarnException stopped(TarnException cause, String account) {
@@ -357,55 +364,42 @@ final class TopicFeed {
                 cause);
     }
 
-    private void add(Change change, int place, ConsumerRecord<byte[], byte[]> message, long pass) {
-        boolean inherited = pass == Progress.NO_PASS;
-        // Rows' own ids outlast a pass and a group, so those of the tombstones between them must too.
-        String feed = inherited || settings.hasIds()
-                ? (inherited ? settings.name : settings.source) + "-" + message.partition()
-                : Note.text(pass);
-        String row = feed + "-" + message.offset();
-        String id;
-        // Earlier releases joined a key's sets under the last one's id, so those are all sent anew.
-        if (inherited && (settings.hasIds() || settings.ordered() || change.kind() != Kind.SET)) {
-            id = WriteIds.byPlace(row, change, place);
-        } else if (change.id() != null) {
-            id = change.id();
-        } else {
-            // A topic that has lost its end gives an offset to another message, but under another epoch.
-            id = WriteIds.of(row + "-" + message.leaderEpoch().orElse(0), change);
-        }
-        // Among rows with their own ids, any write may be a repeat, which must undo nothing. But earlier releases
-        // never sent the rows before a tombstone, which would now count alone.
-        boolean lastWins = !settings.ordered() && (!settings.hasIds() || (inherited && change.id() == null));
-        batch.add(change.withId(id), lastWins);
-        batchBytes += change.bytes();
-    }
-
     private void readNotes(Set<TopicPartition> partitions) {
+        // The partitions may start elsewhere than the first poll did.
+        polled = Iterators.peekingIterator(Collections.emptyIterator());
+        polledTo = Map.of();
+        FeedEpoch epoch = settings.epoch;
         group.starts(partitions).forEach((source, start) -> {
             Progress progress = new Progress(start);
-            Intent intent = start.note().intent();
             assigned.put(source, progress);
-            if (intent != null) {
-                mustReach.put(source, intent.end());
-                firstSentMs = Math.min(firstSentMs, intent.fromMs());
-                sentUntilMs = Math.max(sentUntilMs, intent.untilMs());
-                keepClearOf(intent.untilMs());
-            } else if (start.note().origin() == null) {
-                saved.put(source, group.offset(progress.saved(), progress, null));
+            senders.put(
+                    source,
+                    new Sender(
+                            new Marker(settings.dataset, epoch.index(), epoch.epoch(), source.partition()),
+                            new FeedIds(settings.rules, epoch, progress.round().number())));
+            if (start.isNew()) {
+                saved.put(source, group.offset(progress));
             }
         });
-        if (mustReach.isEmpty()) {
-            settings.ids.requireSafe();
-        } else {
-            sink.waitUntil(clearFromMs, "An earlier run stopped in the middle of a batch");
-        }
+        assigned.forEach(this::inherit);
         passSwitches();
         arrived = null;
     }
 
-    private void keepClearOf(long untilMs) {
-        clearFromMs = Math.max(clearFromMs, untilMs + BROKER_CLOCK_SLACK_MS);
+    private void inherit(TopicPartition source, Progress progress) {
+        Intent intent = progress.oldBatch();
+        if (intent == null) {
+            return;
+        }
+        OldBatch old = new OldBatch(settings, progress.pass());
+        try {
+            sink.read(
+                    source, progress.saved().offset(), intent.end(), message -> old.add(message, sink.decode(message)));
+        } catch (TarnException e) {
+            throw stopped(
+                    e, "It lies in a batch that an earlier run left unfinished, and any part of that may be saved");
+        }
+        inherited.put(source, old.without(sink.counted(old.changes(), intent)));
     }
 
     private void save() {
@@ -418,7 +412,7 @@ final class TopicFeed {
             // Also past aborted messages alone, since other members may wait for the group to reach the end.
             boolean moved = position(source) != progress.saved().offset();
             if (progress.markSaved() || moved) {
-                saved.put(source, group.offset(progress.saved(), progress, null));
+                saved.put(source, group.offset(progress));
             }
         });
         forgetBatch();
@@ -429,61 +423,18 @@ final class TopicFeed {
 
     /** If the group has moved on, the batch stays until the rebalance drops it, or the next step commits it. */
     private boolean saveBatch() {
-        Queue<List<Change>> unsaved = new ArrayDeque<>(batch.requests());
-        do {
-            long fromMs = Math.max(sink.nowMs() - WINDOW_MS, clearFromMs);
-            long untilMs = Math.max(sink.nowMs(), clearFromMs) + WINDOW_MS;
-            long earlierUntilMs = sentUntilMs;
-            firstSentMs = Math.min(firstSentMs, fromMs);
-            if (!group.announce(intent(untilMs), needsOrder)) {
-                return false;
-            }
-            saved.clear();
-            write(unsaved, earlierUntilMs, fromMs, untilMs);
-        } while (!unsaved.isEmpty());
-        return true;
-    }
-
-    private Map<TopicPartition, OffsetAndMetadata> intent(long untilMs) {
-        Map<TopicPartition, OffsetAndMetadata> intent = new HashMap<>(saved);
+        Map<TopicPartition, OffsetAndMetadata> notes = new HashMap<>(saved);
         for (TopicPartition source : inBatch) {
-            Progress progress = progress(source);
-            intent.put(
-                    source,
-                    group.offset(progress.saved(), progress, new Intent(position(source), firstSentMs, untilMs)));
+            progress(source).sending();
+            notes.put(source, group.offset(progress(source)));
         }
-        return intent;
-    }
-
-    /** Removes the requests that it saves. */
-    private void write(Queue<List<Change>> requests, long earlierUntilMs, long fromMs, long untilMs) {
-        try {
-            Predicate<Change> counted = earlierUntilMs > 0 && untilMs - firstSentMs >= Limits.ID_WINDOW_MS
-                    ? counted(requests, earlierUntilMs)
-                    : change -> false;
-            sentUntilMs = Math.max(sentUntilMs, untilMs);
-            for (; !requests.isEmpty(); requests.remove()) {
-                List<Change> changes =
-                        requests.element().stream().filter(counted.negate()).toList();
-                if (!changes.isEmpty()) {
-                    sink.write(changes, fromMs, untilMs);
-                }
-                writes += changes.size();
-            }
-        } catch (TarnException e) {
-            if (!PASSING.contains(e.code())) {
-                throw e;
-            }
-            if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
-                keepClearOf(untilMs);
-            }
-            sink.waitUntil(Math.max(clearFromMs, sink.nowMs() + RETRY_MS), e.getMessage());
+        if (!group.announce(notes, needsOrder)) {
+            return false;
         }
-    }
-
-    private Predicate<Change> counted(Queue<List<Change>> requests, long untilMs) {
-        List<Change> all = requests.stream().flatMap(List::stream).toList();
-        return all.isEmpty() ? change -> false : sink.counted(all, firstSentMs, untilMs);
+        saved.clear();
+        sink.write(batch);
+        writes += batch.size();
+        return true;
     }
 
     private void forgetBatch() {
@@ -492,8 +443,6 @@ final class TopicFeed {
         inBatch.clear();
         batchMessages = 0;
         batchBytes = 0;
-        firstSentMs = NEVER;
-        sentUntilMs = 0;
     }
 
     private Progress progress(TopicPartition source) {
@@ -519,7 +468,8 @@ final class TopicFeed {
 
         @Override
         public void onPartitionsLost(Collection<TopicPartition> partitions) {
-            List.of(assigned, mustReach, saved).forEach(Map::clear);
+            List.of(assigned, senders, inherited, saved).forEach(Map::clear);
+            unpassed.clear();
             held.clear();
             refusal = null;
             forgetBatch();

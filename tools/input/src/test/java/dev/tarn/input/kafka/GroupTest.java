@@ -71,7 +71,13 @@ class GroupTest {
             consumer.updateEndOffsets(Map.of(SOURCE, 1_000L));
             consumer.commitSync(Map.of(SOURCE, new OffsetAndMetadata(offset, note)));
             Group.Checks checks = new Group.Checks(() -> 1, _ -> true, true, restore);
-            return new Group(consumer, "t", new Note.Ends("d", 2, "id"), new Growth("t", List.of(), false), checks)
+            return new Group(
+                            consumer,
+                            "t",
+                            new Note.Ends("d", 2, "id"),
+                            new Growth("t", List.of(), false),
+                            new Rounds(new TopicFeedTest.World(0, true, true), false),
+                            checks)
                     .starts(Set.of(SOURCE))
                     .get(SOURCE)
                     .position()

@@ -13,6 +13,7 @@ import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.WriteRules;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -171,6 +172,7 @@ class RegistryTest implements Screen.Schemas {
                 keys,
                 new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, null),
                 List.of(),
+                null,
                 true,
                 ignoreUnknown,
                 false,
@@ -187,6 +189,11 @@ class RegistryTest implements Screen.Schemas {
     @Override
     public long catchUp(int partition) {
         return 10;
+    }
+
+    @Override
+    public FlagCheck flag() {
+        return new FlagCheck(dataset(), WriteRules.WHOLE_ROWS, false);
     }
 
     @Override

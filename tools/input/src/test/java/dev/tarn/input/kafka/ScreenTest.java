@@ -9,6 +9,7 @@ import com.google.common.primitives.Ints;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.push.write.Change;
+import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.WriteRules;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ class ScreenTest implements Screen.Schemas {
             null,
             new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, null),
             List.of(),
+            null,
             true,
             false,
             false,
@@ -260,7 +262,7 @@ class ScreenTest implements Screen.Schemas {
                 .build();
         WriteRules merge = WriteRules.of(true, false, false, List.of(), List.of(), 0, null, null, null);
         var merging = new Ingest.Options(
-                "t", Map.of(), List.of(), null, null, merge, List.of(), true, true, false, false, false);
+                "t", Map.of(), List.of(), null, null, merge, List.of(), null, true, true, false, false, false);
         var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
         assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}).decode(tombstone))
                 .hasMessageContaining("merged after it");
@@ -313,12 +315,29 @@ class ScreenTest implements Screen.Schemas {
         Dataset dataset = builder.build();
         return new Screen(
                 new Ingest.Options(
-                        "t", Map.of(), avro, null, null, rules, List.of(), true, ignoreUnknown, false, false, false),
+                        "t",
+                        Map.of(),
+                        avro,
+                        null,
+                        null,
+                        rules,
+                        List.of(),
+                        null,
+                        true,
+                        ignoreUnknown,
+                        false,
+                        false,
+                        false),
                 dataset,
                 new Screen.Schemas() {
                     @Override
                     public Dataset dataset() {
                         return dataset;
+                    }
+
+                    @Override
+                    public FlagCheck flag() {
+                        return new FlagCheck(dataset(), WriteRules.WHOLE_ROWS, false);
                     }
 
                     @Override
@@ -337,6 +356,11 @@ class ScreenTest implements Screen.Schemas {
     @Override
     public Dataset dataset() {
         return catchUps == 0 ? OLD : NEW;
+    }
+
+    @Override
+    public FlagCheck flag() {
+        return new FlagCheck(dataset(), WriteRules.WHOLE_ROWS, false);
     }
 
     @Override

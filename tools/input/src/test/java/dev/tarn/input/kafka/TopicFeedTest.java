@@ -9,28 +9,34 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Write;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
-import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.Restore;
 import dev.tarn.push.write.WriteRules;
+import dev.tarn.records.StreamRecords;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -39,8 +45,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +53,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TopicFeedTest {
     private static final int MESSAGES = 300;
     private static final int KEYS_PER_PARTITION = 6;
+    private static final DatasetSpec SPEC =
+            DatasetSpec.newBuilder().setPartitions(3).build();
     private static final List<TopicPartition> PARTITIONS =
             List.of(new TopicPartition("t", 0), new TopicPartition("t", 1));
     private static final Map<TopicPartition, Long> ENDS =
@@ -66,10 +72,10 @@ class TopicFeedTest {
 
     @ParameterizedTest
     @CsvSource({"false, true", "true, false"})
-    void keysDoGoBackwardWithoutTheNotesOrTheWindows(boolean keepsNotes, boolean keepsWindows) {
+    void keysDoGoBackwardWithoutTheNotesOrTheMarks(boolean keepsNotes, boolean keepsMarks) {
         int stepsBack = 0;
         for (long seed = 0; seed < 20; seed++) {
-            World world = new World(seed, keepsNotes, keepsWindows);
+            World world = new World(seed, keepsNotes, keepsMarks);
             world.run();
             stepsBack += world.stepsBack;
         }
@@ -87,26 +93,45 @@ class TopicFeedTest {
 
     @ParameterizedTest
     @CsvSource({"false, true", "true, false"})
-    void messagesDoCountTwiceWithoutTheIdsOrTheLookBack(boolean keepsIds, boolean looksBack) {
-        assertThat(LongStream.range(0, 20)).anyMatch(seed -> !new Counters(seed, keepsIds, looksBack).endsRight());
+    void messagesDoCountTwiceWithoutTheNotesOrTheMarks(boolean keepsNotes, boolean keepsMarks) {
+        assertThat(LongStream.range(0, 20)).anyMatch(seed -> !new Counters(seed, keepsNotes, keepsMarks).endsRight());
+    }
+
+    @Test
+    void sendsExactlyWhatTheDatasetHasLost() {
+        for (long seed = 0; seed < 200; seed++) {
+            Counters world = new Counters(seed, true, true);
+            world.run();
+            world.loseTheEndOfAPartition();
+            assertThat(world.endsRight()).as("seed %d", seed).isTrue();
+        }
+    }
+
+    @Test
+    void aReplayCountsEachMessageOnceMoreThoughWritesOfTheLastEpochStillLand() {
+        for (long seed = 0; seed < 200; seed++) {
+            Counters world = new Counters(seed, true, true);
+            Arrays.fill(world.kinds, 39);
+            world.run();
+            FeedEpoch.nextEpoch(world.registered).addReplayFrom(100).addReplayFrom(250);
+            world.run();
+            world.run();
+            assertThat(world.rows.values().stream()
+                            .mapToLong(row -> row.get("count"))
+                            .sum())
+                    .as("seed %d", seed)
+                    .isEqualTo(2 * MESSAGES + 200 + 50);
+        }
     }
 
     @Test
     void noPutCountsAgainOverWhatAnotherWriterHasDoneSince() {
         for (long seed = 0; seed < 20; seed++) {
-            Set<String> ids = new HashSet<>();
             List<String> counted = new ArrayList<>();
             new World(seed, true, true) {
                 @Override
                 void apply(Change change) {
-                    if (change.id() == null || ids.add(change.id())) {
-                        counted.add(change.key()[0] + "@" + offsets.get(change.write()));
-                    }
-                }
-
-                @Override
-                public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
-                    return change -> ids.contains(change.id());
+                    counted.add(change.key()[0] + "@" + offsetOf(change));
                 }
             }.run();
             assertThat(counted).as("seed %d", seed).isNotEmpty().doesNotHaveDuplicates();
@@ -119,22 +144,28 @@ class TopicFeedTest {
         PARTITIONS.forEach(source -> world.commits.put(
                 source, new OffsetAndMetadata(0, "tarn-2 caught up 0 writing to 50 from 900000 until 920000")));
         assertThat(world.endsRight()).isTrue();
-        assertThat(world.lastSeenMs).containsKey("feed-0-49-0").doesNotContainKey("feed-0-299-0");
-        assertThat(world.commits.values()).allMatch(commit -> commit.metadata().startsWith("tarn-3 dataset d "));
+        assertThat(world.log).extracting(Change::id).contains("feed-0-49-0").doesNotContain("feed-0-299-0");
+        assertThat(world.commits.values()).allMatch(commit -> commit.metadata().startsWith("tarn-4 dataset d "));
     }
 
     @Test
-    void idsOnPutsAreRefusedBeforeAnythingIsWritten() {
+    void putsWithIdsCountAgainOnceTheGroupIsMovedBack() {
         Events world = new Events();
         world.rules = withIds(List.of());
-        assertThatThrownBy(world::run).hasMessageContaining("--id is refused");
-        assertThat(world.ids).isEmpty();
+        world.run();
+        world.commitAll("");
+        world.run();
+        assertThat(world.log.stream()
+                        .filter(change -> "0/7".equals(change.id()))
+                        .map(change -> StreamRecords.identity(change.toWrite().record()))
+                        .distinct())
+                .hasSize(2);
     }
 
     @Test
-    void aTombstoneAmongRowsWithIdsIsRefusedThoughTheDatasetIsOrdered() {
+    void aTombstoneAmongAdditionsWithIdsIsRefusedThoughTheDatasetIsOrdered() {
         Events world = new Events();
-        world.rules = withIds(List.of());
+        world.rules = withIds(List.of("n"));
         world.ordered = true;
         assertThatThrownBy(world::run).hasMessageContainingAll("offset 1", "tombstones");
         assertThat(world.ids).isNotEmpty().isSubsetOf("0/0", "1/0");
@@ -217,7 +248,7 @@ class TopicFeedTest {
     void anOrderColumnLetsWholeRowsGoOnAfterAGrowthButNoSets() {
         World rows = new World(1, true, true) {
             @Override
-            public void write(List<Change> changes, long fromMs, long untilMs) {}
+            public void write(List<Change> changes) {}
         };
         Counters sets = new Counters(1, true, true);
         Arrays.fill(sets.kinds, 1);
@@ -270,7 +301,7 @@ class TopicFeedTest {
                 }
 
                 @Override
-                public void write(List<Change> changes, long fromMs, long untilMs) {}
+                public void write(List<Change> changes) {}
             };
             world.ordered = true;
             if (setAt >= 0) {
@@ -358,7 +389,7 @@ class TopicFeedTest {
         PARTITIONS.forEach(source -> world.commits.put(
                 source, new OffsetAndMetadata(0, "tarn-2 caught up 0 writing to 50 from 900000 until 920000")));
         world.rules = withIds(List.of());
-        assertThatThrownBy(world::run).hasMessageContaining("--id is refused");
+        world.run();
         assertThat(world.ids).contains("feed-0-1-0", "0/2").doesNotContain("0/0");
     }
 
@@ -386,15 +417,16 @@ class TopicFeedTest {
         }
 
         @Override
-        public void write(List<Change> changes, long fromMs, long untilMs) {
-            changes.forEach(this::apply);
+        public void write(List<Change> changes) {
+            changes.forEach(this::land);
         }
     }
 
     @Test
     void aHoleIsAsOldAsTheLastTimeThatAllWasSaved() {
         List<Long> ages = new ArrayList<>();
-        Progress progress = new Progress(new Group.Start(new OffsetAndMetadata(10), true, new Note(null, 1_000, null)));
+        Progress progress = new Progress(new Group.Start(
+                new OffsetAndMetadata(10), true, new Note(null, 1_000, null, new Note.Round(0, 1, 0, 1, 0, 0))));
         progress.countMessage();
         progress.polledTo(new OffsetAndMetadata(11));
         progress.checkHoles(5_000, ages::add);
@@ -417,20 +449,13 @@ class TopicFeedTest {
 
     /** A message deletes its key, or adds one to it and perhaps sets one of two fields. */
     private static final class Counters extends World {
-        private record Landed(String id, long timeMs) {}
 
-        final boolean keepsIds;
-        boolean looksBack;
         final int[] kinds;
-        final IdentityHashMap<Write, FieldUpdates> fields = new IdentityHashMap<>();
-        final List<Landed> log = new ArrayList<>();
-        final Map<String, Long> lastSeenMs = new HashMap<>();
+
         final Map<Byte, Map<String, Long>> rows = new HashMap<>();
 
-        Counters(long seed, boolean keepsIds, boolean looksBack) {
-            super(seed, true, true);
-            this.keepsIds = keepsIds;
-            this.looksBack = looksBack;
+        Counters(long seed, boolean keepsNotes, boolean keepsMarks) {
+            super(seed, keepsNotes, keepsMarks);
             this.kinds = random.ints(MESSAGES, 0, 40).toArray();
         }
 
@@ -454,7 +479,7 @@ class TopicFeedTest {
                     .putFields("f" + kind % 2, ByteString.copyFrom(Longs.toByteArray(offset)))
                     .build();
             Change set = Change.set(key, field);
-            fields.put(set.write(), field);
+
             return kind == 0 ? List.of(Change.delete(key)) : kind < 20 ? List.of(set, add) : List.of(add);
         }
 
@@ -464,7 +489,9 @@ class TopicFeedTest {
                 case WHOLE -> row.clear();
                 case ADD, APPEND -> row.merge("count", 1L, Long::sum);
                 case SET ->
-                    fields.get(change.write())
+                    change.write()
+                            .record()
+                            .getSet()
                             .getFieldsMap()
                             .forEach((name, value) -> row.put(name, Longs.fromByteArray(value.toByteArray())));
             }
@@ -472,14 +499,20 @@ class TopicFeedTest {
 
         @Override
         void apply(Change change) {
-            if (change.id() != null) {
-                log.add(new Landed(change.id(), nowMs));
-                Long before = lastSeenMs.put(change.id(), nowMs);
-                if (keepsIds && before != null && nowMs - before < Limits.ID_WINDOW_MS) {
-                    return;
-                }
-            }
             apply(change, rows);
+        }
+
+        void loseTheEndOfAPartition() {
+            int lostFrom = random.nextInt(log.size());
+            List<Change> kept = IntStream.range(0, log.size())
+                    .filter(i -> i < lostFrom || partitionOf(log.get(i)) != 0)
+                    .mapToObj(log::get)
+                    .toList();
+            List.of(log, stragglers).forEach(List::clear);
+            rows.clear();
+            marks.replaceAll(_ -> new MarkTable());
+            kept.forEach(this::land);
+            generation++;
         }
 
         @Override
@@ -491,39 +524,37 @@ class TopicFeedTest {
         public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
             return changes(message.key()[0], message.offset());
         }
-
-        @Override
-        public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
-            Set<String> ids = log.stream()
-                    .filter(landed -> looksBack && landed.timeMs >= fromMs && landed.timeMs < untilMs)
-                    .map(Landed::id)
-                    .collect(toSet());
-            // A feed that never looked back would start its batch over at each of these many crashes, and never end.
-            looksBack = true;
-            return change -> ids.contains(change.id());
-        }
     }
 
-    private record Sent(Change change, long fromMs, long untilMs) {}
+    private static int partitionOf(Change change) {
+        return KeyPlacement.of(SPEC).partition(change.key());
+    }
+
+    private static long offsetOf(Change put) {
+        return Longs.fromByteArray(put.write().record().getPut().toByteArray());
+    }
 
     private static final class Crash extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
 
-    private static class World implements TopicFeed.Sink {
+    static class World implements TopicFeed.Sink, Rounds.Control {
         final Random random;
         final boolean keepsNotes;
         final int[] keys;
         final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
-        final IdentityHashMap<Write, Long> offsets = new IdentityHashMap<>();
+        final List<Change> log = new ArrayList<>();
+        final List<MarkTable> marks = Arrays.asList(new MarkTable(), new MarkTable(), new MarkTable());
+        final Feed.Builder registered = Feed.newBuilder().setEpoch(1);
+        long generation;
         final Map<Byte, Long> dataset = new HashMap<>();
         /** Writes of frozen processes, and those whose outcome was unknown. They land at any later time. */
-        final List<Sent> stragglers = new ArrayList<>();
+        final List<Change> stragglers = new ArrayList<>();
 
-        final boolean keepsWindows;
+        final boolean keepsMarks;
         final long skewMs;
         long nowMs = 1_000_000;
-        final long producedMs = nowMs;
+
         int stepsBack;
         WriteRules rules = WriteRules.WHOLE_ROWS;
         boolean ordered;
@@ -532,10 +563,10 @@ class TopicFeedTest {
         List<Ingest.Switch> grownAt = List.of();
         Growth growth;
 
-        World(long seed, boolean keepsNotes, boolean keepsWindows) {
+        World(long seed, boolean keepsNotes, boolean keepsMarks) {
             this.random = new Random(seed);
             this.skewMs = random.nextInt(30_000) - 15_000L;
-            this.keepsWindows = keepsWindows;
+            this.keepsMarks = keepsMarks;
             this.keepsNotes = keepsNotes;
             this.keys = random.ints(MESSAGES, 0, KEYS_PER_PARTITION).toArray();
         }
@@ -564,6 +595,7 @@ class TopicFeedTest {
                     "t",
                     new Note.Ends("d", 1, "id"),
                     growth,
+                    new Rounds(this, false),
                     new Group.Checks(() -> partitions, _ -> true, false, none));
         }
 
@@ -573,7 +605,14 @@ class TopicFeedTest {
                     member,
                     group,
                     growth,
-                    new TopicFeed.Settings("t", "source", "feed", new IdRules(rules, ordered), 0),
+                    new TopicFeed.Settings(
+                            "t",
+                            "source",
+                            "feed",
+                            SPEC.toBuilder().setOrderBy(ordered ? "t" : "").build(),
+                            rules,
+                            epoch(),
+                            0),
                     this);
         }
 
@@ -605,14 +644,50 @@ class TopicFeedTest {
 
         @Override
         public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
-            Change change = Change.put(message.key(), message.value());
-            offsets.put(change.write(), message.offset());
-            return List.of(change);
+            return List.of(Change.put(message.key(), message.value()));
         }
 
         @Override
-        public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
-            return change -> false;
+        public Predicate<Change> counted(List<Change> changes, Note.Intent batch) {
+            Set<String> ids = log.stream().map(Change::id).collect(toSet());
+            return change -> ids.contains(change.id());
+        }
+
+        @Override
+        public void read(TopicPartition source, long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
+            LongStream.range(from, to).forEach(offset -> reader.accept(message(source, offset)));
+        }
+
+        ConsumerRecord<byte[], byte[]> message(TopicPartition source, long offset) {
+            return new ConsumerRecord<>(
+                    "t", source.partition(), offset, new byte[] {key(source, offset)}, Longs.toByteArray(offset));
+        }
+
+        @Override
+        public void passMarks(Collection<Marker> sources) {
+            for (int partition = 0; partition < marks.size(); partition++) {
+                for (Marker source : sources) {
+                    source.passing(partition).ifPresent(marks.get(partition)::admit);
+                }
+            }
+        }
+
+        @Override
+        public FeedEpoch epoch() {
+            return new FeedEpoch(0, registered.build(), generation);
+        }
+
+        @Override
+        public void requireCurrent() {}
+
+        @Override
+        public long newRound() {
+            return registered.setRounds(registered.getRounds() + 1).getRounds();
+        }
+
+        @Override
+        public List<MarkTable> marks() {
+            return marks;
         }
 
         @Override
@@ -621,34 +696,31 @@ class TopicFeedTest {
         }
 
         @Override
-        public void write(List<Change> changes, long fromMs, long untilMs) {
+        public void write(List<Change> changes) {
             for (Change change : changes) {
-                nowMs += random.nextInt(random.nextInt(100) == 0 ? 2 * (int) TopicFeed.WINDOW_MS : 10);
+                nowMs += random.nextInt(random.nextInt(100) == 0 ? 40_000 : 10);
                 if (!stragglers.isEmpty() && random.nextInt(10) == 0) {
                     land(stragglers.remove(random.nextInt(stragglers.size())));
                 }
-                Sent sent = new Sent(change, fromMs, untilMs);
-                stragglers.add(sent);
+                stragglers.add(change);
                 mayCrash();
-                if (random.nextInt(40) == 0) {
-                    throw new TarnException(ErrorCode.OUTCOME_UNKNOWN, "no answer");
+                // After an unknown outcome the sender makes a second copy, and the first may land whenever.
+                if (random.nextInt(40) != 0) {
+                    stragglers.removeLast();
                 }
-                if (!land(stragglers.remove(stragglers.size() - 1))) {
-                    throw new TarnException(ErrorCode.UNAVAILABLE, "outside the window");
-                }
+                land(change);
             }
         }
 
-        boolean land(Sent sent) {
-            if (keepsWindows && (nowMs < sent.fromMs || nowMs >= sent.untilMs)) {
-                return false;
+        void land(Change change) {
+            log.add(change);
+            if (marks.get(partitionOf(change)).admit(change.write().record().getMarks(0)) || !keepsMarks) {
+                apply(change);
             }
-            apply(sent.change);
-            return true;
         }
 
         void apply(Change change) {
-            long value = offsets.get(change.write());
+            long value = offsetOf(change);
             Long before = dataset.put(change.key()[0], value);
             stepsBack += before != null && before > value ? 1 : 0;
         }
@@ -657,11 +729,6 @@ class TopicFeedTest {
         @Override
         public long nowMs() {
             return nowMs + skewMs;
-        }
-
-        @Override
-        public void waitUntil(long timeMs, String reason) {
-            nowMs += Math.max(0, timeMs - nowMs());
         }
 
         /** Returns a random number of messages in each poll, and sometimes loses its partitions. */
@@ -694,20 +761,7 @@ class TopicFeedTest {
                     long to = paused.contains(source) ? from : Math.min(MESSAGES, from + random.nextInt(20));
                     polled.put(source, new ArrayList<>());
                     for (long offset = from; offset < to; offset++) {
-                        byte[] key = {key(source, offset)};
-                        polled.get(source)
-                                .add(new ConsumerRecord<>(
-                                        "t",
-                                        source.partition(),
-                                        offset,
-                                        producedMs,
-                                        TimestampType.CREATE_TIME,
-                                        0,
-                                        0,
-                                        key,
-                                        Longs.toByteArray(offset),
-                                        new RecordHeaders(),
-                                        Optional.empty()));
+                        polled.get(source).add(message(source, offset));
                     }
                     positions.put(source, to < MESSAGES ? to : MESSAGES + aborted);
                 }
@@ -751,12 +805,6 @@ class TopicFeedTest {
             @Override
             public synchronized Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> sources) {
                 return ENDS;
-            }
-
-            /** The first poll has begun there already. */
-            @Override
-            public synchronized void seek(TopicPartition source, long offset) {
-                assertThat(offset).isZero();
             }
 
             @Override

@@ -1,0 +1,96 @@
+package dev.tarn.push.feed;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.client.Admin;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
+import dev.tarn.proto.PutFeed;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.control.States;
+import java.util.function.Consumer;
+
+/**
+ * A feed as its sender found it in the control state.
+ *
+ * @param generation see {@link FeedRules#generation}
+ */
+public record FeedEpoch(int index, Feed feed, long generation) {
+    /** Finds or creates a feed, and changes it. The change runs again if another came first. Blocks. */
+    public static FeedEpoch open(Admin admin, Dataset known, String name, Consumer<Feed.Builder> change) {
+        for (Dataset dataset = current(admin, known); ; ) {
+            int index = indexFor(dataset, name);
+            Feed before = FeedRules.at(dataset, index);
+            Feed.Builder after = before.getName().isEmpty()
+                    ? Feed.newBuilder().setName(name).setEpoch(before.getEpoch() + 1)
+                    : before.toBuilder();
+            change.accept(after);
+            try {
+                if (!after.build().equals(before)) {
+                    await(admin.submit(Command.newBuilder()
+                            .setDataset(dataset.getSpec().getName())
+                            .setDatasetId(dataset.getId())
+                            .setPutFeed(PutFeed.newBuilder()
+                                    .setIndex(index)
+                                    .setBefore(before)
+                                    .setAfter(after))
+                            .build()));
+                }
+                return new FeedEpoch(index, after.build(), FeedRules.generation(dataset));
+            } catch (TarnException e) {
+                Dataset tried = dataset;
+                dataset = e.code() == ErrorCode.CONFLICT ? current(admin, known) : tried;
+                if (dataset.getFeedsList().equals(tried.getFeedsList())) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Makes all of the feed's messages count again, and ends the epoch of its running senders. */
+    public static Feed.Builder nextEpoch(Feed.Builder feed) {
+        return feed.setEpoch(feed.getEpoch() + 1).clearRounds().clearReplayFrom();
+    }
+
+    /** By the controllers' word. Blocks. */
+    public static Dataset current(Admin admin, Dataset known) {
+        await(admin.describe(known.getSpec().getName()));
+        return States.requireDataset(admin.state(), known.getSpec().getName(), known.getId());
+    }
+
+    public long epoch() {
+        return feed.getEpoch();
+    }
+
+    /** If not, writes that the log has acknowledged since may not have counted. */
+    public boolean holdsIn(Dataset dataset) {
+        Feed now = FeedRules.at(dataset, index);
+        return FeedRules.generation(dataset) == generation
+                && now.getEpoch() == epoch()
+                && now.getName().equals(feed.getName());
+    }
+
+    /** A forgotten feed's index is taken last, since that silences any sender that it still has. */
+    private static int indexFor(Dataset dataset, String name) {
+        if (name.isEmpty()) {
+            throw new TarnException(ErrorCode.INVALID, "A feed's name can't be empty");
+        }
+        int index = FeedRules.indexOf(dataset, name);
+        if (index < 0) {
+            index = dataset.getFeedsCount() < FeedRules.MOST_FEEDS
+                    ? dataset.getFeedsCount()
+                    : FeedRules.indexOf(dataset, "");
+        }
+        if (index < 0) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "A dataset can have " + FeedRules.MOST_FEEDS
+                            + " feeds. Give up one that has ended, with `tarn feeds "
+                            + dataset.getSpec().getName() + " --forget FEED`");
+        }
+        return index;
+    }
+}

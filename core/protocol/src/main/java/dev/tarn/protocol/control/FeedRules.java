@@ -1,0 +1,94 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.ClusterStateOrBuilder;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.Feed;
+import dev.tarn.proto.NoteMarks;
+import dev.tarn.proto.PutFeed;
+import dev.tarn.protocol.Limits;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The rules for a dataset's feeds. Marks outlive the stream, so it is trimmed only to where they have been noted. */
+public final class FeedRules {
+    public static final int MOST_FEEDS = 256;
+    private static final int MOST_FEED_BYTES = 64 << 10;
+
+    private FeedRules() {}
+
+    /** Changes whenever marks may have gone back, so that senders can't trust what they know to be saved. */
+    public static long generation(DatasetOrBuilder dataset) {
+        return dataset.getLossesAccepted();
+    }
+
+    /** The index of the feed with this name, or -1. */
+    public static int indexOf(DatasetOrBuilder dataset, String name) {
+        return dataset.getFeedsList().stream().map(Feed::getName).toList().indexOf(name);
+    }
+
+    /** Past the end of the list, it has no name and no epoch. */
+    public static Feed at(DatasetOrBuilder dataset, int index) {
+        return index < dataset.getFeedsCount() ? dataset.getFeeds(index) : Feed.getDefaultInstance();
+    }
+
+    /** The offset of the record that has the marks below the trim, or 0 if there are none. */
+    public static long noteOffset(DatasetOrBuilder dataset, int partition) {
+        return partition < dataset.getMarkNotesCount() ? dataset.getMarkNotes(partition) : 0;
+    }
+
+    static void put(ClusterStateOrBuilder state, Dataset.Builder dataset, PutFeed put) {
+        States.requireFormat(state, 4, "A feed of this release");
+        Feed after = put.getAfter();
+        Limits.check("The size in bytes of a feed's name and offsets", after.getSerializedSize(), MOST_FEED_BYTES);
+        int index = put.getIndex();
+        if (index < 0
+                || index > dataset.getFeedsCount()
+                || index >= MOST_FEEDS
+                || after.getEpoch() < put.getBefore().getEpoch()) {
+            throw Rejections.invalid("The feed has no such index or epoch");
+        }
+        Feed now = at(dataset, index);
+        if (now.equals(after)) {
+            return;
+        }
+        int namesake = after.getName().isEmpty() ? -1 : indexOf(dataset, after.getName());
+        if (!now.equals(put.getBefore()) || (namesake >= 0 && namesake != index)) {
+            throw Rejections.conflict("Another command has changed the dataset's feeds");
+        }
+        if (index == dataset.getFeedsCount()) {
+            dataset.addFeeds(after);
+        } else {
+            dataset.setFeeds(index, after);
+        }
+    }
+
+    /** Nothing needs the stream below these offsets, but for its marks. */
+    static void trim(Dataset.Builder dataset, List<Long> offsets) {
+        dataset.clearWantedTrim();
+        if (dataset.getFeedsCount() == 0 || !dataset.getStreamed()) {
+            dataset.clearTrim().addAllTrim(offsets);
+            return;
+        }
+        List<Long> wanted = VersionRules.highest(offsets, dataset.getTrimList());
+        if (!wanted.equals(dataset.getTrimList())) {
+            dataset.addAllWantedTrim(wanted);
+        }
+    }
+
+    static void note(Dataset.Builder dataset, NoteMarks note) {
+        int partitions = dataset.getTrimCount();
+        if (note.getTrimList().equals(dataset.getTrimList())) {
+            return;
+        }
+        if (note.getGeneration() != generation(dataset)
+                || IntStream.of(note.getTrimCount(), note.getMarkNotesCount(), dataset.getWantedTrimCount())
+                        .anyMatch(count -> count != partitions)
+                || IntStream.range(0, partitions)
+                        .anyMatch(i ->
+                                note.getTrim(i) < dataset.getTrim(i) || note.getTrim(i) > dataset.getWantedTrim(i))) {
+            throw Rejections.conflict("The stream can't be trimmed to where these marks were noted");
+        }
+        dataset.clearTrim().addAllTrim(note.getTrimList()).clearMarkNotes().addAllMarkNotes(note.getMarkNotesList());
+    }
+}

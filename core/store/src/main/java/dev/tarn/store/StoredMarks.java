@@ -1,0 +1,51 @@
+package dev.tarn.store;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.Marks;
+import dev.tarn.store.StreamEntry.Kind;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Feeds' marks as entries of a stream store. They are {@link Kind#ID} entries with a negative number for a time, which
+ * embedded readers of release 0.3.0 pass over. A kind of their own would stop those.
+ */
+public enum StoredMarks {
+    /** Marks that the entry's record has moved, or all that there are after it. */
+    COUNTED(-1),
+    /** What a record has noted of an earlier offset. */
+    NOTED(-2);
+
+    private static final int STEP_BYTES = 1 << 18;
+
+    private final long number;
+
+    StoredMarks(long number) {
+        this.number = number;
+    }
+
+    static boolean isOne(StreamEntry id) {
+        return StoredWrites.number(id) < 0;
+    }
+
+    public void add(FeedChunkBuilder chunk, long offset, Marks marks) {
+        chunk.add(ByteString.EMPTY, offset, Kind.ID, StoredWrites.numbered(number, marks.toByteString()));
+    }
+
+    /** Gives those in {@code [from, to)}, which the store must have reached. */
+    public void read(StreamStore store, long from, long to, Consumer<Marks> reader) {
+        Set<Kind> ids = Set.of(Kind.ID);
+        for (long next = store.nextWith(ids, from); next < to; next = store.nextWith(ids, next)) {
+            FeedChunk chunk = store.readFeed(next, STEP_BYTES);
+            if (chunk == null) {
+                return;
+            }
+            for (StreamEntry entry : chunk.entries(ids)) {
+                if (entry.offset() < to && StoredWrites.number(entry) == number) {
+                    reader.accept(StoredWrites.parse(Marks.parser(), StoredWrites.afterNumber(entry)));
+                }
+            }
+            next = chunk.to();
+        }
+    }
+}

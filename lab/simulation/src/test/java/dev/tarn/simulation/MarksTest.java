@@ -1,0 +1,140 @@
+package dev.tarn.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.client.Write;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.MarkTable;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.feed.Marker;
+import dev.tarn.push.write.Change;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.verify.history.Keys;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Marks outlive the records that moved them. A feed's message N puts the stamp N. */
+class MarksTest {
+    private static final long PUSHED = 9_000;
+
+    @Test
+    void aReplicaThatHasOnlyTheTrimmedLogTellsRepeatsFromNewWrites() {
+        play((quiet, messages) -> {
+            send(quiet, messages.subList(0, 3));
+            Quiet.Written push = quiet.write(AsOf.NOW, PUSHED);
+            // This copy lies between the cut and the note.
+            send(quiet, messages.subList(0, 3));
+            finish(quiet, push);
+
+            rebuildAll(quiet);
+            assertAllRead(quiet, PUSHED);
+            send(quiet, messages.subList(3, 4));
+            assertAllRead(quiet, 3);
+        });
+    }
+
+    @Test
+    void aNewLeaderReadsBackToTheLastSummary() {
+        play((quiet, messages) -> {
+            send(quiet, messages.subList(0, 2_500));
+            finish(quiet, quiet.write(AsOf.NOW, PUSHED));
+            send(quiet, messages.subList(2_500, 4_000));
+            servers(quiet).forEach(SimNode::crash);
+            servers(quiet).forEach(SimNode::start);
+            send(quiet, messages.subList(0, 3));
+            assertAllRead(quiet, 3_999);
+            send(quiet, messages.subList(4_000, 4_001));
+            assertAllRead(quiet, 4_000);
+        });
+    }
+
+    @Test
+    void marksGoBackWithALoss() {
+        play((quiet, messages) -> {
+            send(quiet, messages.subList(0, 3));
+            long kept = quiet.logEnd();
+            send(quiet, messages.subList(3, 200));
+            lose(quiet, kept);
+
+            MarkTable marks = new MarkTable();
+            quiet.await(quiet.admin().marks(quiet.dataset(), 0)).forEach(marks::add);
+            assertThat(marks.position(0, 1, 0)).startsWith(2L);
+            send(quiet, messages.subList(200, 201));
+            assertAllRead(quiet, 2);
+            send(quiet, messages.subList(2, 201));
+            assertAllRead(quiet, 200);
+        });
+    }
+
+    @Test
+    void aFeedGoesOnThoughTheLogHasLostTheNote() {
+        play((quiet, messages) -> {
+            send(quiet, messages.subList(0, 3));
+            finish(quiet, quiet.write(AsOf.NOW, PUSHED));
+            lose(quiet, quiet.dataset().getMarkNotes(0));
+            rebuildAll(quiet);
+            send(quiet, messages.subList(3, 4));
+            assertAllRead(quiet, 3);
+        });
+    }
+
+    private static void play(BiConsumer<Quiet, List<Write>> script) {
+        Quiet.play(DatasetSpec.newBuilder().setRetireMs(1_000), quiet -> {
+            quiet.await(quiet.admin().submit(UserFeed.creation(Rows.DATASET)));
+            Marker marker = new Marker(quiet.dataset().getSpec(), 0, 1, 0);
+            DatasetCodec codec = DatasetCodec.of(quiet.dataset());
+            script.accept(
+                    quiet,
+                    LongStream.rangeClosed(0, 4_000)
+                            .mapToObj(n -> marker.mark(
+                                            Change.put(
+                                                    Keys.bytes(1),
+                                                    codec.values().fromJava(Rows.fields(n))),
+                                            n)
+                                    .write())
+                            .toList());
+        });
+    }
+
+    private static void send(Quiet quiet, List<Write> writes) {
+        quiet.await(quiet.client.tarn().raw(Rows.DATASET).writeAsync(writes, null))
+                .requireSaved();
+        quiet.runFor(2_000);
+    }
+
+    private static void finish(Quiet quiet, Quiet.Written push) {
+        quiet.await(push.job().seal(push.tasks()));
+        quiet.await(push.job().awaitDone());
+        quiet.runFor(40_000);
+        assertThat(quiet.dataset().getTrim(0)).isGreaterThan(2);
+    }
+
+    private static void lose(Quiet quiet, long from) {
+        quiet.lose(quiet.stream(), from);
+        quiet.runFor(8_000);
+        quiet.acceptLoss();
+        quiet.runFor(10_000);
+    }
+
+    private static void rebuildAll(Quiet quiet) {
+        servers(quiet).forEach(SimNode::crash);
+        servers(quiet).forEach(server -> server.disk.suffer(SimDisk.Fate.EMPTY));
+        servers(quiet).forEach(SimNode::start);
+    }
+
+    private static void assertAllRead(Quiet quiet, long stamp) {
+        quiet.runFor(10_000);
+        assertThat(servers(quiet))
+                .extracting(server -> quiet.ask(server, 1).stamp())
+                .containsOnly(stamp);
+    }
+
+    private static List<SimServer> servers(Quiet quiet) {
+        return quiet.world.nodes().stream()
+                .filter(SimServer.class::isInstance)
+                .map(SimServer.class::cast)
+                .toList();
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tarn.input.kafka;
+
+import com.google.common.base.Suppliers;
+import dev.tarn.input.kafka.Group.Start;
+import dev.tarn.input.kafka.Note.Round;
+import dev.tarn.protocol.MarkTable;
+import dev.tarn.push.feed.FeedEpoch;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** Decides where each partition goes on, and in which {@link Round}. A group's offset holds for one epoch and generation. */
+final class Rounds {
+    private static final int ROUND_AT = 0;
+    private static final int OFFSET_AT = 2;
+
+    /** The feed in the cluster. */
+    interface Control {
+        FeedEpoch epoch();
+
+        /** Throws {@link Outdated} unless the epoch and its generation still hold, by the controllers' word. */
+        void requireCurrent();
+
+        /** Higher than any that was used before the call. */
+        long newRound();
+
+        /** Of each partition of the dataset. */
+        List<MarkTable> marks();
+    }
+
+    /** The feed must start over, because it was replayed or the dataset has lost writes. */
+    static final class Outdated extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final Control control;
+    private final FeedEpoch epoch;
+    private final boolean replayAsked;
+
+    /** @param replayAsked whether this process was given the epoch's replay */
+    Rounds(Control control, boolean replayAsked) {
+        this.control = control;
+        this.replayAsked = replayAsked;
+        epoch = control.epoch();
+    }
+
+    /** A topic that has lost its end gives an offset to another message, but under a higher leader epoch. */
+    static long[] position(Round round, ConsumerRecord<?, ?> message) {
+        return new long[] {round.number(), message.leaderEpoch().orElse(0), message.offset()};
+    }
+
+    /** Where a replay starts the partition, unless the group has got there already. */
+    Optional<Start> replayed(TopicPartition source, Note note, Note.Ends ends) {
+        Note.Origin origin = note.origin();
+        Round round = origin != null && origin.ends().equals(ends) ? note.round() : null;
+        List<Long> from = epoch.feed().getReplayFromList();
+        // An offset that Kafka's tools have set doesn't say whether that was before the replay began.
+        boolean replays = round != null
+                ? !round.isOf(epoch)
+                : replayAsked
+                        && epoch.feed().getRounds() == 0
+                        && (origin == null || origin.ends().dataset().equals(ends.dataset()));
+        if (!replays || source.partition() >= from.size()) {
+            return Optional.empty();
+        }
+        control.requireCurrent();
+        long offset = from.get(source.partition());
+        return Optional.of(new Start(
+                new OffsetAndMetadata(offset), true, new Note(null, 0, null, new Round(epoch, 0, offset, offset))));
+    }
+
+    /** Gives each start a round of this epoch and generation. */
+    void settle(Map<TopicPartition, Start> starts) {
+        Supplier<Long> newRound = Suppliers.memoize(control::newRound);
+        Supplier<List<MarkTable>> marks = Suppliers.memoize(control::marks);
+        starts.replaceAll((source, start) -> {
+            Round round = start.note().round();
+            long offset = start.position().offset();
+            if (round == null || !round.isOf(epoch)) {
+                return start.in(new Round(epoch, newRound.get(), offset, offset), offset);
+            }
+            return round.generation() == epoch.generation()
+                    ? start
+                    : start.in(
+                            new Round(epoch, round.number(), round.start(), round.sentTo()),
+                            Math.min(offset, lowestMark(marks.get(), source, round)));
+        });
+    }
+
+    private static long lowestMark(List<MarkTable> partitions, TopicPartition source, Round round) {
+        return partitions.stream()
+                .map(marks -> marks.position(round.feed(), round.epoch(), source.partition()))
+                .mapToLong(mark ->
+                        mark.isEmpty() || mark.get(ROUND_AT) != round.number() ? round.start() : mark.get(OFFSET_AT))
+                .min()
+                .orElseThrow();
+    }
+}
