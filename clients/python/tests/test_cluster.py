@@ -203,6 +203,25 @@ def test_late_copies_of_definitions_and_deletions_change_nothing(gateway: str, m
         assert late() == [412, 404, 412]
 
 
+def test_the_best_keys_come_with_their_fields(client: tarn.Client, create: Create) -> None:
+    rows = client.records(create(id="long", v="bytes", title="string")).session()
+    rows.write(tarn.Put(key, {"v": np.int8([key, -1]).tobytes(), "title": f"t{key}"}) for key in range(4))
+    best = rows.top(2, [0, 3, 9, 2], "v", [2, 1], fields=["title"]).top
+    assert best == [tarn.Ranked(3, 5, {"title": "t3"}), tarn.Ranked(2, 3, {"title": "t2"})]
+    assert rows.top(2, [9], "v", [2, 1], fields=["title"]).top == []
+
+
+def test_settings_change_by_the_revision(client: tarn.Client, create: Create) -> None:
+    name = create(id="long", n="long")
+    rows = client.records(name)
+    rows.configure(keep=3, rewind=timedelta(0))
+    for n in range(4):
+        run("push", name, "-", rows=json.dumps({"id": 1, "n": n}))
+    assert len(rows.versions()["versions"]) == 3
+    with pytest.raises(tarn.TarnError, match="has other settings"):
+        rows.define(["id"], ttl=timedelta(days=60))
+
+
 def run(*arguments: str, rows: str = "") -> Any:
     command = [os.environ["TARN_COMMAND"], "--json", *arguments]
     return json.loads(subprocess.run(command, input=rows, text=True, stdout=subprocess.PIPE, check=True).stdout)

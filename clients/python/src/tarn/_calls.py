@@ -4,7 +4,8 @@ import base64
 import json
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, timedelta
+from itertools import zip_longest
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
@@ -26,6 +27,7 @@ _METHODS = {**_ON_THE_DATASET, "datasets": "GET", "versions": "GET", "erasures":
 _SESSIONLESS = {
     "describe": "revision",
     "define": "dataset",
+    "settings": "dataset",
     "drop": "deleted",
     "cut": "cut",
     "datasets": "datasets",
@@ -52,7 +54,7 @@ class Call(Generic[T]):
 
     @property
     def needs_revision(self) -> bool:
-        return self.action in ("define", "drop")
+        return self.action in ("define", "settings", "drop")
 
     def read_revision(self) -> "Call[str | None]":
         return Call(self.dataset, "describe", {}, lambda reply: reply["revision"])
@@ -166,16 +168,24 @@ class Calls(Generic[V]):
         return Call(self.name, "score", body, lambda reply: _batch(reply, "scores", float))
 
     def top(
-        self, k: int, keys: Iterable[Key], field: str, query: Iterable[float], metric: Metric = "dot"
+        self,
+        k: int,
+        keys: Iterable[Key],
+        field: str,
+        query: Iterable[float],
+        metric: Metric = "dot",
+        *,
+        fields: Sequence[str] | None = None,
     ) -> Call[Ranking]:
-        """The k keys with the highest scores."""
+        """The k keys with the highest scores, each with these fields as its `value`."""
         candidates = _listed(keys)
 
         def parse(reply: Document) -> Ranking:
-            top = [Ranked(candidates[item["index"]], float(item["score"])) for item in reply["top"]]
+            ranked = zip_longest(reply["top"], reply.get("values", ()))
+            top = [Ranked(candidates[item["index"]], float(item["score"]), value) for item, value in ranked]
             return Ranking(top, reply["version"], reply["lag_ms"], reply.get("label"))
 
-        body = {**self.score(candidates, field, query, metric).body, "top_k": to_json(k)}
+        body = {**self.score(candidates, field, query, metric).body, "top_k": to_json(k), "fields": to_json(fields)}
         return Call(self.name, "score", body, parse)
 
     def put(self, key: Key, value: Mapping[str, Any] | bytes, *, id: str | None = None) -> Call[None]:
@@ -268,10 +278,26 @@ class Calls(Generic[V]):
         order_by: str | None = None,
         partitions: int | None = None,
         place_by: Sequence[str] | None = None,
+        ttl: timedelta | None = None,
     ) -> Call[None]:
         """Creates the dataset, or gives the one that exists this Avro schema. One of bytes has None for its key."""
         body = {"key": key, "bytes": key is None, "schema": schema, "order_by": order_by, "partitions": partitions}
-        return Call(self.name, "define", {**body, "place_by": place_by}, lambda reply: None)
+        return Call(self.name, "define", {**body, "place_by": place_by, "ttl_ms": _ms(ttl)}, lambda reply: None)
+
+    def configure(
+        self,
+        *,
+        keep: int | None = None,
+        rewind: timedelta | None = None,
+        no_rewind: bool = False,
+        checkpoint: timedelta | None = None,
+        retire_after: timedelta | None = None,
+        home: str | None = None,
+    ) -> Call[None]:
+        """Changes the given settings, as `tarn dataset set` does."""
+        ages = {"rewind_ms": _ms(rewind), "checkpoint_ms": _ms(checkpoint), "retire_after_ms": _ms(retire_after)}
+        body = {"keep": to_json(keep), "no_rewind": no_rewind, "home": home, **ages}
+        return Call(self.name, "settings", body, lambda reply: None)
 
     def drop(self) -> Call[None]:
         """Deletes the dataset and all its data, for good."""
@@ -327,6 +353,10 @@ def _listed(keys: Any) -> list[Any]:
 def _batch(reply: Document, member: str, decode: Callable[[Any], T]) -> Batch[T]:
     values = [None if item is None else decode(item) for item in reply[member]]
     return Batch(values, reply["version"], reply["lag_ms"], reply.get("label"))
+
+
+def _ms(age: timedelta | None) -> int | None:
+    return None if age is None else age // timedelta(milliseconds=1)
 
 
 def _without_none(**members: Any) -> Document:

@@ -174,6 +174,7 @@ class Dataset(_Handle[V]):
     erasure = _blocking(Calls[V].erasure)
     cut = _blocking(Calls[V].cut)
     define = _blocking(Calls[V].define)
+    configure = _blocking(Calls[V].configure)
     drop = _blocking(Calls[V].drop)
 
 
@@ -222,6 +223,7 @@ class AsyncDataset(_Handle[V]):
     erasure = _awaitable(Calls[V].erasure)
     cut = _awaitable(Calls[V].cut)
     define = _awaitable(Calls[V].define)
+    configure = _awaitable(Calls[V].configure)
     drop = _awaitable(Calls[V].drop)
 
 

@@ -48,6 +48,7 @@ class Arrays:
 class Ranked:
     key: Key
     score: float
+    value: Record | None = None
 
 
 @dataclass(frozen=True)

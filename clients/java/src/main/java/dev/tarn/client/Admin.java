@@ -313,6 +313,11 @@ public final class Admin {
     }
 
     /** Changes the settings that are given. Keeping fewer versions gives the oldest up at once. */
+    public CompletableFuture<Dataset> setSettings(String dataset, SetSettings settings, String revision) {
+        return definitions.set(dataset, settings, revision);
+    }
+
+    /** The same at any revision. */
     public CompletableFuture<Dataset> setSettings(String dataset, SetSettings settings) {
         return change(dataset, Command.newBuilder().setSetSettings(settings));
     }

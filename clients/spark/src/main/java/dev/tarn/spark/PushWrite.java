@@ -2,9 +2,12 @@ package dev.tarn.spark;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.DeleteFlag;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
@@ -15,6 +18,7 @@ import dev.tarn.records.DatasetCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.spark.api.java.JavaRDD;
@@ -37,6 +41,9 @@ record PushWrite(WriteOptions options) implements V1Write {
     public InsertableRelation toInsertableRelation() {
         return (rows, overwrite) -> {
             Schema columns = SparkType.columns(rows.schema(), options.nullItems());
+            if (isRepeat()) {
+                return;
+            }
             try (TarnPush push = options.push()) {
                 try {
                     write(rows, columns, push);
@@ -44,8 +51,31 @@ record PushWrite(WriteOptions options) implements V1Write {
                     push.abort(e.getMessage());
                     throw e;
                 }
+            } catch (TarnException e) {
+                // Another start of the run may have got there first.
+                if (e.code() != ErrorCode.CONFLICT || !isRepeat()) {
+                    throw e;
+                }
             }
         };
+    }
+
+    /** Whether an earlier start of the run has written the rows. If so, it waits for that push in place of its own. */
+    private boolean isRepeat() {
+        if (options.run().isEmpty()) {
+            return false;
+        }
+        Target target = Target.of(options.given());
+        try (TarnClient client = TarnClient.connect(target.cluster(), target.region())) {
+            Optional<PushResult> earlier = PushJob.resultOf(
+                            client, await(client.admin().describe(target.dataset())), options.run())
+                    .map(TarnClient::await);
+            String canary = options.canary();
+            if (canary != null && earlier.filter(PushResult::held).isPresent()) {
+                await(client.admin().tryPush(target.dataset(), earlier.get().pushId(), canary, SERVE_TIMEOUT));
+            }
+            return earlier.isPresent();
+        }
     }
 
     private void write(Dataset<Row> rows, Schema columns, TarnPush push) {
@@ -57,12 +87,22 @@ record PushWrite(WriteOptions options) implements V1Write {
         options.expectRows().ifPresent(push.job::expectRows);
         boolean confirmed = List.of(sealOptions).contains(PushJob.Option.CONFIRM);
         Map<Schema, String> inputs = Map.of(columns, "The data frame");
+        String deleteIf = options.deleteIf();
+        if (deleteIf != null) {
+            if (!States.push(push.job.dataset(), push.job.target().pushId())
+                    .orElseThrow()
+                    .getPatch()) {
+                throw new TarnException(ErrorCode.INVALID, "The option deleteIf goes with patch");
+            }
+            inputs = new DeleteFlag(push.job.dataset(), deleteIf, inputs).hideIn(inputs);
+        }
         SchemaPlan schemas = new SchemaPlan(push.job.dataset(), inputs);
         push.job.checkColumns(schemas, inputs, sealOptions);
         if (!confirmed) {
             schemas.requireShown();
         }
-        List<TaskResult> results = run(rows, new RowEncoder(schemas.dataset(), !confirmed, rows.schema()), push);
+        List<TaskResult> results =
+                run(rows, new RowEncoder(schemas.dataset(), !confirmed, deleteIf, rows.schema()), push);
         try {
             push.job.checkKeyCount(results, sealOptions);
             schemas.register(push.client.admin(), push.job);

@@ -15,14 +15,16 @@ record WriteOptions(CaseInsensitiveStringMap given) {
     static final String PUSH = "push";
     static final String NULL_ITEMS = "nullItems";
 
+    private static final String RUN = "run";
+    private static final String DELETE_IF = "deleteIf";
     private static final String CANARY = "canary";
     private static final String COMPRESS = "compress";
     private static final String DETERMINISTIC = "deterministic";
     private static final String EXPECT_ROWS = "expectRows";
     private static final List<String> TO_BEGIN =
-            List.of("cluster", "user", "region", "dataset", "asOf", "patch", "label");
+            List.of("cluster", "user", "region", "dataset", "asOf", "patch", "label", RUN);
     private static final List<String> ALWAYS =
-            List.of(COMPRESS, DETERMINISTIC, CANARY, EXPECT_ROWS, NULL_ITEMS, "hold", "confirm");
+            List.of(COMPRESS, DETERMINISTIC, CANARY, EXPECT_ROWS, NULL_ITEMS, DELETE_IF, "hold", "confirm");
 
     WriteOptions {
         boolean begun = given.containsKey(PUSH);
@@ -32,6 +34,9 @@ record WriteOptions(CaseInsensitiveStringMap given) {
                 throw new IllegalArgumentException(
                         "This write takes the options " + allowed + " and " + ALWAYS + ", not " + option);
             }
+        }
+        if ("".equals(given.get(RUN))) {
+            throw new IllegalArgumentException("The option run can't be empty");
         }
         if (given.containsKey(CANARY) && given.getBoolean("hold", false)) {
             throw new IllegalArgumentException("Give hold or canary, not both");
@@ -47,7 +52,17 @@ record WriteOptions(CaseInsensitiveStringMap given) {
         return new TarnPush(
                 Target.of(given),
                 asOf,
-                new PushOptions(given.getBoolean("patch", false), given.getOrDefault("label", ""), ""));
+                new PushOptions(given.getBoolean("patch", false), given.getOrDefault("label", ""), run()));
+    }
+
+    /** Empty for none. */
+    String run() {
+        return given.getOrDefault(RUN, "");
+    }
+
+    @Nullable
+    String deleteIf() {
+        return given.get(DELETE_IF);
     }
 
     /** See {@link PushJob#compress} for what it gains, and why it is off. */

@@ -144,6 +144,16 @@ class SparkWriteIT {
                 .containsExactlyInAnyOrder("{\"id\":0,\"text\":\"new\"}", "{\"id\":1,\"text\":\"old\"}");
         assertThat(cluster.tarn("get", "patched-by-spark", "0").path("label").asText())
                 .isEqualTo("m1");
+
+        // The second start of the run would delete the other key.
+        for (int key = 0; key < 2; key++) {
+            writer(spark.sql("SELECT " + key + "L id, cast(null as string) text, true gone"), "patched-by-spark")
+                    .option("patch", true)
+                    .option("deleteIf", "gone")
+                    .option("run", "hour 9")
+                    .save();
+        }
+        assertThat(export("patched-by-spark")).containsExactly("{\"id\":1,\"text\":\"old\"}");
     }
 
     @Test

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The dot product or cosine of a query with a vector field, read in place. A null or empty vector has no score, a null
- * element counts as 0, and the cosine of a zero vector is 0.
+ * element counts as 0, and the cosine of a zero vector is 0. Bytes are a vector of signed 8-bit integers.
  */
 final class Scorer implements ViewFunction {
     private static final byte[] NO_SCORE = {};
@@ -33,7 +33,7 @@ final class Scorer implements ViewFunction {
         query = score.query();
         math = new FloatMath(query.length);
         cosine = score.metric() == View.Metric.COSINE;
-        FloatVectors.check(field);
+        requireVector(field);
         double squares = 0;
         for (double element : query) {
             squares += element * element;
@@ -72,6 +72,22 @@ final class Scorer implements ViewFunction {
         Cursor in = new Cursor(excerpt);
         int id = in.readSchemaId();
         return in.isMixed() ? scoreMixed(id, in) : scoreField(written(id), in);
+    }
+
+    private static void requireVector(Schema.Field field) {
+        Schema type = Types.nonNull(field.schema());
+        boolean isArray = type.getType() == Schema.Type.ARRAY;
+        Schema element = isArray ? Types.nonNull(type.getElementType()) : type;
+        boolean fits = switch (element.getType()) {
+            case FLOAT, DOUBLE, INT, LONG -> isArray;
+            case BYTES, FIXED -> !isArray;
+            default -> false;
+        };
+        if (!fits || element.getLogicalType() != null) {
+            throw new Misfit("is " + Types.describe(field.schema())
+                            + "; a vector is an array of numbers, or bytes that hold int8")
+                    .in(field.name());
+        }
     }
 
     /** The field in the schema that wrote a value. Null if that is from before the field. */
@@ -115,14 +131,9 @@ final class Scorer implements ViewFunction {
             return NO_SCORE;
         }
         Sums sums = new Sums();
-        int length = 0;
-        for (int count = in.readBlock(); count > 0; count = in.readBlock()) {
-            if (length + count > query.length) {
-                throw wrongLength(length + count);
-            }
-            addBlock(array.getElementType(), in, length, count, sums);
-            length += count;
-        }
+        int length = array.getType() == Schema.Type.ARRAY
+                ? addItems(array.getElementType(), in, sums)
+                : addBytes(in.readBytes(array), sums);
         if (length == 0) {
             return NO_SCORE;
         }
@@ -133,6 +144,26 @@ final class Scorer implements ViewFunction {
         return ByteBuffer.allocate(Float.BYTES)
                 .putFloat(norms == 0 ? 0 : (float) (sums.dot / norms))
                 .array();
+    }
+
+    private int addItems(Schema element, Cursor in, Sums sums) {
+        int length = 0;
+        for (int count = in.readBlock(); count > 0; count = in.readBlock()) {
+            if (length + count > query.length) {
+                throw wrongLength(length + count);
+            }
+            addBlock(element, in, length, count, sums);
+            length += count;
+        }
+        return length;
+    }
+
+    private int addBytes(byte[] vector, Sums sums) {
+        for (int i = 0; i < Math.min(vector.length, query.length); i++) {
+            sums.dot += vector[i] * query[i];
+            sums.squares += vector[i] * vector[i];
+        }
+        return vector.length;
     }
 
     private void addBlock(Schema element, Cursor in, int from, int count, Sums sums) {
@@ -146,6 +177,7 @@ final class Scorer implements ViewFunction {
             double value = switch ((element.isUnion() ? in.readChoice(element.getTypes()) : element).getType()) {
                 case FLOAT -> in.readFloat();
                 case DOUBLE -> in.readDouble();
+                case INT, LONG -> (double) in.readLong();
                 default -> 0;
             };
             sums.dot += value * query[from + i];

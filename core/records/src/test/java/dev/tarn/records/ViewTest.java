@@ -181,6 +181,26 @@ class ViewTest {
     }
 
     @Test
+    void quantizedVectorsAreScoredAsListsOrAsSignedBytes() {
+        byte[] packed = {-128, 2, 127};
+        Map.of(
+                        "{'type':'array','items':['null','int']}",
+                        List.of(-128, 2, 127),
+                        "'bytes'",
+                        packed,
+                        "{'type':'fixed','name':'F','size':3}",
+                        packed)
+                .forEach((type, vector) -> {
+                    DatasetCodec codec = codec(row("v " + type));
+                    byte[] value = codec.values().fromJava(Map.of("v", vector));
+                    assertThat(score(codec, View.Metric.DOT, value, 1, 0.5f, 2)).isEqualTo(127);
+                    assertThat(score(codec, View.Metric.COSINE, value, -128, 2, 127))
+                            .isEqualTo(1);
+                    assertRefused(() -> score(codec, View.Metric.DOT, value, 1, 2), "has 3 elements");
+                });
+    }
+
+    @Test
     void aScoreNeedsAVectorFieldAndAFiniteQuery() {
         DatasetCodec codec = codec(row("n 'int'", "v " + FLOATS));
         assertRefused(() -> codec.view(new View.Score("n", View.Metric.DOT, new float[] {1})), "'n' is int");

@@ -5,6 +5,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.PartitionCount;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import java.util.stream.Stream;

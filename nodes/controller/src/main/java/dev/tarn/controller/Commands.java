@@ -12,6 +12,7 @@ import dev.tarn.proto.LogFault;
 import dev.tarn.proto.LogNode;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.PartitionCount;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Partitions;

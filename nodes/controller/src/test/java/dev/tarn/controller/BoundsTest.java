@@ -24,6 +24,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.PartitionCount;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Ruling;
 import dev.tarn.protocol.control.States;

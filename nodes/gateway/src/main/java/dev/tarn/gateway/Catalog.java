@@ -5,6 +5,7 @@ import dev.tarn.client.GroupAdmin;
 import dev.tarn.client.VersionAdmin;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.SetSettings;
 import dev.tarn.security.Caller;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ interface Catalog {
 
     /** See {@link dev.tarn.client.Admin#deleteDataset(String, String)}. */
     CompletableFuture<?> delete(String dataset, String revision);
+
+    /** The same for its settings. */
+    CompletableFuture<?> set(String dataset, SetSettings settings, String revision);
 
     /** Where the dataset's stream ends now, as a push takes it for its as-of time. */
     CompletableFuture<String> cut(String dataset);

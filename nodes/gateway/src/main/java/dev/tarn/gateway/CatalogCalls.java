@@ -13,9 +13,11 @@ import com.google.common.base.CharMatcher;
 import dev.tarn.client.OutdatedRevisionException;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.SetSettings;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.DatasetSettings;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.Revisions;
@@ -24,6 +26,7 @@ import dev.tarn.security.Caller;
 import dev.tarn.security.Right;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -67,12 +70,14 @@ record CatalogCalls(
 
     CompletableFuture<Json.Content> define(String dataset, JsonNode json) {
         caller.require(Right.ADMIN, dataset);
-        JsonObject body = new JsonObject(json, "key", "bytes", "schema", "partitions", "order_by", "place_by");
+        JsonObject body = new JsonObject(
+                json,
+                JsonSettings.membersAnd("key", "bytes", "schema", "partitions", "order_by", "place_by", "ttl_ms"));
         List<String> key = body.has("key") ? body.texts("key") : List.of();
         if (body.flag("bytes") != key.isEmpty()) {
             throw Inputs.invalid("Give either \"key\" with its columns, or \"bytes\": true");
         }
-        DatasetSpec spec = DatasetSpec.newBuilder()
+        DatasetSpec spec = withSettings(body, DatasetSpec.newBuilder())
                 .setName(dataset)
                 .addAllKeyColumns(key)
                 .setPlacingColumns(body.has("place_by") ? KeyPlacement.columns(key, body.texts("place_by")) : 0)
@@ -83,8 +88,41 @@ record CatalogCalls(
         // Without a revision it may only create, and only if the name has lost no dataset since the request came.
         String revision =
                 ifMatch != null ? revision(ifMatch) : Revisions.absentFrom(catalog.offsetAt(peer.heardNanos()));
-        return change(dataset, () -> catalog.define(spec, schema, revision))
+        return change(
+                        dataset,
+                        () -> requireSameSettings(dataset, body)
+                                .thenCompose(_ -> catalog.define(spec, schema, revision)))
                 .thenApply(done -> member("dataset", dataset));
+    }
+
+    CompletableFuture<Json.Content> set(String dataset, JsonNode json) {
+        caller.require(Right.ADMIN, dataset);
+        SetSettings settings = JsonSettings.parse(new JsonObject(json, JsonSettings.membersAnd("no_rewind")));
+        String revision = ifMatch != null ? revision(ifMatch) : "";
+        return change(dataset, () -> catalog.set(dataset, settings, revision))
+                .thenApply(done -> member("dataset", dataset));
+    }
+
+    private static DatasetSpec.Builder withSettings(JsonObject body, DatasetSpec.Builder spec) {
+        return DatasetSettings.apply(
+                JsonSettings.parse(body), body.has("ttl_ms") ? spec.setTtlMs(body.millis("ttl_ms")) : spec);
+    }
+
+    /** A definition sets them only for a new dataset, and must not seem to have changed them. */
+    private CompletableFuture<?> requireSameSettings(String dataset, JsonObject body) {
+        if (Arrays.stream(JsonSettings.membersAnd("ttl_ms")).noneMatch(body::has)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return catalog.currentState().thenAccept(state -> {
+            Dataset found = state.getDatasetsMap().get(dataset);
+            if (found != null
+                    && !withSettings(body, found.getSpec().toBuilder()).build().equals(found.getSpec())) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "Dataset " + dataset + " has other settings. Change them with POST /v1/datasets/" + dataset
+                                + "/settings. The time to live can't change");
+            }
+        });
     }
 
     CompletableFuture<Json.Content> delete(String dataset, JsonNode json) {
@@ -125,7 +163,7 @@ record CatalogCalls(
                 ? new HttpReply.Refusal(
                         PRECONDITION_REQUIRED,
                         "REVISION_REQUIRED",
-                        "Deleting or redefining a dataset needs its revision, so that a late request can't undo a newer one."
+                        "Deleting or changing a dataset needs its revision, so that a late request can't undo a newer one."
                                 + wayOn)
                 : new TarnException(
                         ErrorCode.CONFLICT,
@@ -158,6 +196,7 @@ record CatalogCalls(
         if (!spec.getOrderBy().isEmpty()) {
             out.writeStringField("order_by", spec.getOrderBy());
         }
+        JsonSettings.write(spec, out);
         int shown = PushSchemas.newestShown(dataset);
         if (shown > 0) {
             out.writeFieldName("schema");

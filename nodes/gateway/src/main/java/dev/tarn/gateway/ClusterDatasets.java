@@ -14,6 +14,7 @@ import dev.tarn.client.WriteResult;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.SetSettings;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
@@ -103,6 +104,11 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletion
     @Override
     public ErasureAdmin erasures(String dataset) {
         return client.admin().erasures(dataset);
+    }
+
+    @Override
+    public CompletableFuture<?> set(String dataset, SetSettings settings, String revision) {
+        return client.admin().setSettings(dataset, settings, revision);
     }
 
     @Override

@@ -105,8 +105,17 @@ public final class GetDocument implements Json.Content {
 
     @Override
     public void writeTo(JsonGenerator json) throws IOException {
-        ValueReader reader = reader();
         start(result, options, json);
+        writeValues(json);
+        json.writeEndObject();
+    }
+
+    ReadResult<byte[]> result() {
+        return result;
+    }
+
+    void writeValues(JsonGenerator json) throws IOException {
+        ValueReader reader = reader();
         json.writeArrayFieldStart("values");
         for (byte[] value : result.values()) {
             byte[] kept = value == null || quotesLongs ? null : RenderedValues.SHARED.jsonOf(reader, value);
@@ -119,7 +128,6 @@ public final class GetDocument implements Json.Content {
             }
         }
         json.writeEndArray();
-        json.writeEndObject();
     }
 
     void writeArrow(OutputStream out, long maxBytes) throws IOException {

@@ -1,12 +1,8 @@
 package dev.tarn.gateway;
 
-import static java.util.Objects.requireNonNull;
-
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadTrace;
-import dev.tarn.client.Scores;
 import dev.tarn.client.Session;
 import dev.tarn.client.Together;
 import dev.tarn.client.Write;
@@ -14,14 +10,13 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.Json;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP calls that read and write, from the body of a request to the content of its answer. */
 record HttpCalls(Datasets datasets) {
@@ -55,25 +50,23 @@ record HttpCalls(Datasets datasets) {
 
     CompletableFuture<Json.Content> score(String dataset, JsonNode json) {
         JsonObject body = new JsonObject(
-                json, "keys", "field", "query", "metric", "top_k", "timeout_ms", "trace", "push", "session");
+                json,
+                "keys",
+                "field",
+                "query",
+                "metric",
+                "top_k",
+                "fields",
+                "longs",
+                "timeout_ms",
+                "trace",
+                "push",
+                "session");
         List<JsonNode> keys = body.array("keys");
         View view =
                 Inputs.score(body.text("field"), body.has("metric") ? body.text("metric") : "dot", body.get("query"));
         Integer topK = body.has("top_k") ? body.count("top_k") : null;
-        ReadOptions options = options(body);
-        AtomicReference<List<byte[]>> encoded = new AtomicReference<>(List.of());
-        return datasets.read(
-                        dataset, codec -> encoded.updateAndGet(_ -> each("keys", keys, codec::fromJson)), view, options)
-                .thenApply(result -> out -> {
-                    GetDocument.start(result, options, out);
-                    Scores scores = Scores.of(result, requireNonNull(encoded.get()));
-                    if (topK == null) {
-                        out.writeObjectField("scores", scores.values());
-                    } else {
-                        writeTop(scores.top(topK), keys, out);
-                    }
-                    out.writeEndObject();
-                });
+        return new ScoreCall(datasets, dataset, keys, view, topK, fields(body), quotesLongs(body), options(body)).run();
     }
 
     CompletableFuture<Json.Content> write(String dataset, JsonNode json, Peer peer) {
@@ -99,30 +92,22 @@ record HttpCalls(Datasets datasets) {
 
     private Function<ReadOptions, CompletableFuture<GetDocument>> prepareGet(String dataset, JsonObject body) {
         List<JsonNode> keys = body.array("keys");
-        List<String> fields = body.has("fields") ? body.texts("fields") : null;
+        List<String> fields = fields(body);
+        boolean quotesLongs = quotesLongs(body);
+        return options -> GetDocument.read(
+                datasets, dataset, codec -> each("keys", keys, codec::fromJson), fields, options, quotesLongs);
+    }
+
+    private static @Nullable List<String> fields(JsonObject body) {
+        return body.has("fields") ? body.texts("fields") : null;
+    }
+
+    private static boolean quotesLongs(JsonObject body) {
         String longs = body.has("longs") ? body.text("longs") : "number";
         if (!longs.equals("number") && !longs.equals("string")) {
             throw Inputs.invalid("\"longs\" must be \"number\" or \"string\"");
         }
-        return options -> GetDocument.read(
-                datasets,
-                dataset,
-                codec -> each("keys", keys, codec::fromJson),
-                fields,
-                options,
-                longs.equals("string"));
-    }
-
-    private static void writeTop(List<Scores.Ranked> top, List<JsonNode> keys, JsonGenerator out) throws IOException {
-        out.writeArrayFieldStart("top");
-        for (Scores.Ranked ranked : top) {
-            out.writeStartObject();
-            out.writeObjectField("key", keys.get(ranked.index()));
-            out.writeNumberField("index", ranked.index());
-            out.writeNumberField("score", ranked.score());
-            out.writeEndObject();
-        }
-        out.writeEndArray();
+        return longs.equals("string");
     }
 
     private static ReadOptions options(JsonObject body) {

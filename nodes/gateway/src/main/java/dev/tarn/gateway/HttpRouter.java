@@ -30,7 +30,7 @@ import java.util.regex.Pattern;
 final class HttpRouter {
     private static final String STATUS_PATH = "/v1/status";
     private static final Pattern CALL_PATH = Pattern.compile(
-            "/v1/(?:datasets/([^/]+)(?:/(get|score|write|erase|cut|versions|activate|abort|rollback|grow))?|get|groups/([^/]+)/(activate|rollback))");
+            "/v1/(?:datasets/([^/]+)(?:/(get|score|write|erase|cut|settings|versions|activate|abort|rollback|grow))?|get|groups/([^/]+)/(activate|rollback))");
     private static final Pattern ERASURE_PATH = Pattern.compile("/v1/datasets/([^/]+)/erasures/([0-9]{1,18})");
     private static final Map<HttpMethod, String> ON_A_DATASET =
             Map.of(HttpMethod.GET, "describe", HttpMethod.PUT, "define", HttpMethod.DELETE, "delete");
@@ -164,6 +164,7 @@ final class HttpRouter {
             case "get_several" -> read(() -> calls.getSeveral(body), gets -> arrow ? arrow(gets) : several(gets));
             case "score" -> read(() -> calls.score(dataset, body), Content::json);
             case "erase" -> change(new ErasureCalls(catalog, caller).erase(dataset, body));
+            case "settings" -> change(changes.set(dataset, body));
             case "cut" -> change(changes.cut(dataset, body));
             case "activate_group" -> change(new GroupCalls(catalog, caller).activate(dataset, body));
             case "rollback_group" -> change(new GroupCalls(catalog, caller).rollBack(dataset, body));

@@ -56,6 +56,15 @@ final class JsonObject {
                 .intValue();
     }
 
+    long millis(String name) {
+        JsonNode value = get(name);
+        return require(
+                        name,
+                        value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= 0,
+                        "a whole number of milliseconds")
+                .longValue();
+    }
+
     List<JsonNode> array(String name) {
         JsonNode array = require(name, get(name).isArray(), "an array");
         Limits.check("The length of \"" + name + "\"", array.size(), Limits.KEYS_PER_REQUEST);

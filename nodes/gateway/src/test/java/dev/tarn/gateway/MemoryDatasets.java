@@ -16,6 +16,7 @@ import dev.tarn.proto.Change;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.SetSettings;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -221,6 +222,11 @@ final class MemoryDatasets implements Datasets, Catalog {
     @Override
     public ErasureAdmin erasures(String dataset) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<?> set(String dataset, SetSettings settings, String revision) {
+        throw new UnsupportedOperationException("Only a real cluster has settings");
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.tarn.cli.cluster.TargetsCommand;
 import dev.tarn.cli.dataset.DatasetCommand;
 import dev.tarn.cli.dataset.GroupCommand;
 import dev.tarn.cli.dataset.RollbackCommand;
+import dev.tarn.cli.dataset.SizeCommand;
 import dev.tarn.cli.dataset.VerifyCommand;
 import dev.tarn.cli.dataset.VersionsCommand;
 import dev.tarn.cli.demo.DemoCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
             GetCommand.class,
             ExplainCommand.class,
             FeedsCommand.class,
+            SizeCommand.class,
             CutCommand.class,
             PushCommand.class,
             WriteCommand.class,

@@ -147,6 +147,18 @@ class UsageTest {
         assertThat(new DurationConverter().convert(text)).isEqualTo(expected);
     }
 
+    @Test
+    void sizeAgreesWithTheSizingGuide() {
+        var answer = run("size --keys 2000000000 --row 15KB --servers 1500 --reads 4000000 --updates 150000 --json"
+                        .split(" "))
+                .json();
+        assertThat(answer.get("partitions").asInt()).isEqualTo(7_500);
+        assertThat(answer.at("/nodes/0/peak_keys_per_second").asInt()).isEqualTo(6_000);
+        assertThat(answer.at("/nodes/0/disk_bytes").asDouble()).isBetween(300e9, 301e9);
+        assertThat(answer.at("/nodes/1/count").asInt()).isEqualTo(30);
+        assertThat(30 * answer.at("/nodes/1/disk_bytes").asDouble()).isBetween(555e12, 565e12);
+    }
+
     private static CommandResult run(String... args) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();

@@ -14,6 +14,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Nothing;
+import dev.tarn.proto.SetSettings;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Partitions;
@@ -160,6 +161,14 @@ public record Definitions(ControlView control, Commands commands, Function<Strin
             Dataset found = States.requireDataset(state, name, 0);
             requireHolds(state, name, revision);
             return deleteAsItIs(found);
+        });
+    }
+
+    public CompletableFuture<Dataset> set(String name, SetSettings settings, String revision) {
+        return current().thenCompose(state -> {
+            Dataset found = States.requireDataset(state, name, 0);
+            requireHolds(state, name, revision);
+            return change(found, Command.newBuilder().setSetSettings(settings));
         });
     }
 

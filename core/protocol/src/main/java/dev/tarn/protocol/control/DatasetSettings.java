@@ -37,6 +37,7 @@ public final class DatasetSettings {
         DatasetRules.checkSpec(spec);
         DatasetRules.checkKept(state, spec);
         DatasetRules.checkHome(state, given.getHomeRegion());
+        Revisions.renew(state, dataset);
         if (given.hasKeep()) {
             VersionRules.evict(state, dataset);
             VersionRules.dropUnneeded(dataset);

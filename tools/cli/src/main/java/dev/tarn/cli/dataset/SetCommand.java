@@ -49,6 +49,9 @@ final class SetCommand extends AdminCommand {
                                 "retire_after_ms",
                                 "purge_within_ms",
                                 "home")
-                        .addAll(List.of(summary)));
+                        .addAll(List.of(
+                                summary.hasNonNull("checkpoint_ms")
+                                        ? summary
+                                        : summary.deepCopy().put("checkpoint_ms", "default"))));
     }
 }
