@@ -2,8 +2,8 @@ package dev.tarn.server.feed;
 
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
-import dev.tarn.log.StreamMarks;
 import dev.tarn.log.MarkRecords;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.StreamPartition;
