@@ -40,13 +40,17 @@ final class FeedReader {
     }
 
     private void read(Segment segment, StreamState state) {
-        try (FrameReader reader = segment.file.readNear(firstWanted)) {
+        try (FrameReader reader = segment.file.readNear(firstWanted).withRecycledArrays()) {
             while (reader.hasNext() && wantsMore(state)) {
                 FeedChunk stored = new FeedChunk(reader.next());
                 if (stored.to() > firstWanted) {
+                    if (bytesRead == 0) {
+                        chunk.expect(stored.size() + (int) Math.min(segment.file.size() - reader.position(), maxBytes * 9L / 8));
+                    }
                     add(stored);
                 }
             }
+            reader.recycleArray();
         }
     }
 

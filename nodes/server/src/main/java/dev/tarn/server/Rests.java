@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.base.Suppliers;
 import dev.tarn.net.Turns;
 import dev.tarn.protocol.get.GetService;
@@ -22,12 +23,14 @@ final class Rests {
     // The kernel adds about 50 microseconds to each.
     private static final long REST_NANOS = 150_000;
     private static final long COMPILER_REST_NANOS = 600_000;
+    private static final int MOST_TURNS_OWED = 10;
     private static final int WINDOWS_BEFORE_REST = 2;
     private static final int WINDOWS_BEFORE_COMPILER_REST = 4;
 
     private final Supplier<List<KernelThread>> threads;
     private long windowStartNanos;
     private long workedBeforeNanos;
+    private int queuedMinusUnqueued;
     private int fullWindows;
     private long restNanos;
     private long lastRestNanos;
@@ -38,7 +41,7 @@ final class Rests {
         lastRestNanos = nowNanos;
     }
 
-    static GetService between(GetService reads) {
+    static GetService between(GetService reads, BooleanSupplier queueAtDisk) {
         Supplier<List<KernelThread>> threads =
                 Suppliers.memoizeWithExpiration(KernelThread::all, Duration.ofNanos(WINDOW_NANOS / 2));
         FastThreadLocal<Rests> ofThread = new FastThreadLocal<>() {
@@ -51,7 +54,7 @@ final class Rests {
             @Override
             public void serve(ByteBuf request, Exchange exchange) {
                 Turns turns = Turns.ofThisThread();
-                LockSupport.parkNanos(ofThread.get().dueNanos(turns.nowNanos(), turns.workedNanos()));
+                LockSupport.parkNanos(ofThread.get().dueNanos(turns.nowNanos(), turns.workedNanos(), queueAtDisk.getAsBoolean()));
                 reads.serve(request, exchange);
             }
 
@@ -66,20 +69,25 @@ final class Rests {
      * How long to rest before the next get.
      *
      * @param workedNanos the time for which the thread has had gets to answer, in all
+     * @param queueAtDisk whether reads are waiting for their turn at the disk
      */
-    long dueNanos(long nowNanos, long workedNanos) {
+    long dueNanos(long nowNanos, long workedNanos, boolean queueAtDisk) {
+        queuedMinusUnqueued += queueAtDisk ? 1 : -1;
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             endWindow(nowNanos, workedNanos);
         }
         if (nowNanos - lastRestNanos < TURN_NANOS) {
             return 0;
         }
+        // Reads from the disk keep a thread from its sockets for several turns.
+        long turns = Math.min(MOST_TURNS_OWED, (nowNanos - lastRestNanos) / TURN_NANOS);
         lastRestNanos = nowNanos;
-        return restNanos;
+        return turns * restNanos;
     }
 
     private void endWindow(long nowNanos, long workedNanos) {
-        boolean full = workedNanos - workedBeforeNanos > FULL_SHARE * (nowNanos - windowStartNanos);
+        boolean full = workedNanos - workedBeforeNanos > FULL_SHARE * (nowNanos - windowStartNanos) || queuedMinusUnqueued > 0;
+        queuedMinusUnqueued = 0;
         fullWindows = full ? Math.min(fullWindows + 1, WINDOWS_BEFORE_COMPILER_REST) : 0;
         windowStartNanos = nowNanos;
         workedBeforeNanos = workedNanos;

@@ -12,6 +12,7 @@ class RestsTest {
     private static final KernelThread COMPILER = new KernelThread(2, "C2 CompilerThre", true);
 
     private List<KernelThread> threads = List.of();
+    private boolean queueAtDisk;
     private long nowNanos;
     private long workedNanos;
     private final Rests rests = new Rests(() -> threads, 0);
@@ -21,7 +22,7 @@ class RestsTest {
         for (int get = 0; get < ms * 10; get++) {
             nowNanos += 100_000;
             workedNanos += (long) (100_000 * busy);
-            restedNanos += rests.dueNanos(nowNanos, workedNanos);
+            restedNanos += rests.dueNanos(nowNanos, workedNanos, queueAtDisk);
         }
         return restedNanos / 1e6 / ms;
     }
@@ -42,6 +43,13 @@ class RestsTest {
         assertThat(shareRested(5000, 1)).isBetween(0.06, 0.1);
         assertThat(shareRested(250, 0.8)).isPositive();
         assertThat(shareRested(1000, 0.8)).isZero();
+    }
+
+    @Test
+    void aStandingQueueAtTheDiskIsAnOverloadToo() {
+        threads = List.of(PUSH);
+        queueAtDisk = true;
+        assertThat(shareRested(5000, 0.1)).isBetween(0.06, 0.1);
     }
 
     @Test

@@ -51,6 +51,10 @@ public final class Libc {
     private static final int SPLICE_F_NONBLOCK = 2;
     private static final int AT_FDCWD = -100;
     private static final int O_CLOEXEC = 0x80000;
+
+    /** Spares each read a look at the clock. Only a file's owner may ask for it. */
+    private static final int O_NOATIME = 0x40000;
+
     private static final int O_DIRECT = ARM ? 0x10000 : 0x4000;
     private static final int POSIX_FADV_DONTNEED = 4;
 
@@ -110,7 +114,8 @@ public final class Libc {
     }
 
     static int openDirect(Path file) {
-        return open(file, O_DIRECT);
+        int descriptor = open(file, O_DIRECT | O_NOATIME);
+        return descriptor >= 0 ? descriptor : open(file, O_DIRECT);
     }
 
     private static int open(Path file, int flags) {

@@ -29,7 +29,7 @@ final class AsideReads {
     private record Owner(long datasetId, Lane lane) {}
 
     private static final class Backlog {
-        final Queue<Read> reads = new ArrayDeque<>();
+        final Queue<Runnable> reads = new ArrayDeque<>();
         int running;
     }
 
@@ -39,6 +39,7 @@ final class AsideReads {
     private final Queue<Runnable> awaitingTurn = new ArrayDeque<>();
     private final LoadingCache<Long, DiskAdmission> disks =
             CacheBuilder.newBuilder().maximumSize(Quotas.MAX_DATASETS).build(CacheLoader.from(DiskAdmission::new));
+    private volatile int queuedAtDisk;
     private int largeTurns;
     private long bytes;
 
@@ -67,22 +68,38 @@ final class AsideReads {
         return disks.getUnchecked(datasetId);
     }
 
-    /** A read of the disk lane starts on this thread, if it needn't queue. */
     void run(long datasetId, Lane lane, Read read) {
         Owner owner = new Owner(datasetId, lane);
-        synchronized (this) {
-            Backlog backlog = backlogs.computeIfAbsent(owner, _ -> new Backlog());
-            if (backlog.running == lane.readsPerDataset) {
-                backlog.reads.add(read);
-                return;
-            }
-            backlog.running++;
-        }
-        if (lane == Lane.DISK) {
-            start(owner, read);
-        } else {
+        if (admit(owner, () -> submit(owner, read))) {
             submit(owner, read);
         }
+    }
+
+    /**
+     * Starts a read of the disk lane on this thread, or after a wait in the queue on its own network thread. All of their
+     * work is thus on the threads that rest in an overload.
+     */
+    void runAtDisk(long datasetId, Executor networkThread, Read read) {
+        Owner owner = new Owner(datasetId, Lane.DISK);
+        if (admit(owner, () -> networkThread.execute(() -> start(owner, read)))) {
+            start(owner, read);
+        }
+    }
+
+    boolean hasQueueAtDisk() {
+        return queuedAtDisk > 0;
+    }
+
+    /** False if the read has to queue. */
+    private synchronized boolean admit(Owner owner, Runnable startLater) {
+        Backlog backlog = backlogs.computeIfAbsent(owner, _ -> new Backlog());
+        if (backlog.running < owner.lane.readsPerDataset) {
+            backlog.running++;
+            return true;
+        }
+        backlog.reads.add(startLater);
+        queuedAtDisk += owner.lane == Lane.DISK ? 1 : 0;
+        return false;
     }
 
     private void submit(Owner owner, Read read) {
@@ -114,16 +131,17 @@ final class AsideReads {
             if (waiting != null) {
                 threads.execute(waiting);
             }
-            Read next = takeNext(owner);
+            Runnable next = takeNext(owner);
             if (next != null) {
-                submit(owner, next);
+                next.run();
             }
         });
     }
 
-    private synchronized @Nullable Read takeNext(Owner owner) {
+    private synchronized @Nullable Runnable takeNext(Owner owner) {
         Backlog backlog = backlogs.computeIfAbsent(owner, _ -> new Backlog());
-        Read next = backlog.reads.poll();
+        Runnable next = backlog.reads.poll();
+        queuedAtDisk -= next != null && owner.lane == Lane.DISK ? 1 : 0;
         if (next == null && --backlog.running == 0) {
             backlogs.remove(owner);
         }

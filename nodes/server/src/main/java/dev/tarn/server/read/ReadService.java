@@ -79,6 +79,11 @@ public final class ReadService implements GetService {
         return meters.p99Micros();
     }
 
+    /** The time that such reads take is in no turn over the sockets, so this is how their overload shows. */
+    public boolean hasQueueAtDisk() {
+        return asideReads.hasQueueAtDisk();
+    }
+
     /** Only right after a flush. */
     void forgetThisThread() {
         groups.remove();
@@ -241,7 +246,7 @@ public final class ReadService implements GetService {
         }
 
         void answer(Lane lane, long startNanos) {
-            asideReads.run(datasetId, lane, done -> {
+            AsideReads.Read read = done -> {
                 ReadGroup group = requireNonNullElseGet(spareGroups.pollFirst(), newGroup);
                 group.startNanos = startNanos;
                 group.lane = lane;
@@ -256,7 +261,12 @@ public final class ReadService implements GetService {
                     clear(group, done);
                     asideReads.release(datasetId, charge);
                 }
-            });
+            };
+            if (lane == Lane.DISK) {
+                asideReads.runAtDisk(datasetId, exchange.isInProcess() ? mayBlock : exchange::resume, read);
+            } else {
+                asideReads.run(datasetId, lane, read);
+            }
         }
 
         /** Throws if the read is shed. Otherwise returns the task, which now also counts the disk's time. */

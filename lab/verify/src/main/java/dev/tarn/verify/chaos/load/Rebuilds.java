@@ -33,6 +33,9 @@ final class Rebuilds {
     /** Pushes of the same rows are framed in slightly different blocks. */
     private static final double FRAMING = 1.001;
 
+    private static final double TURN_BYTES_PER_SECOND = 512 << 20;
+    private static final double SLOWER_SAVES = 1.5;
+
     private Rebuilds() {}
 
     /** The drained region loses all its servers' disks, and each other region one. */
@@ -68,6 +71,7 @@ final class Rebuilds {
             List<WindowReport> during = windows.subList(DRAIN_SECOND / Load.WINDOW_SECONDS, windows.size());
             read.demandUnharmed("Before", windows.subList(0, 1));
             read.demandUnharmed("From the drain on", during);
+            read.demandUnder("Save p99, at 1.5 times the usual,", SLOWER_SAVES * windows.getFirst().saveP99Ms(), during, WindowReport::saveP99Ms);
             read.demandUnder("Save to readable, p99", 2_000, during, WindowReport::readableP99Ms);
             read.demandUnder("Save to readable, longest", 10_000, during, WindowReport::readableMaxMs);
         }
@@ -84,6 +88,7 @@ final class Rebuilds {
         List<ReplicaReport> lost = replicas(run, victims).toList();
         wipe(run, victims);
         double rereadBefore = rereadBytes(run);
+        double inTurnsBefore = baseBytesInTurns(run);
         double fromLogBefore = baseBytesFromLog(run);
         Stopwatch watch = Stopwatch.createStarted();
         CompletableFuture<Long> rebuiltMs = Heavy.inBackground(() -> {
@@ -105,6 +110,14 @@ final class Rebuilds {
         double due = pushes * bytesPerPush;
         String measured = format("%.0f MB, of which the pushes are %.0f MB", fromLog / 1e6, due / 1e6);
         run.demand().that("Each region reads a running push from the log once", fromLog <= FRAMING * due, measured);
+        boundTurns(run, baseBytesInTurns(run) - inTurnsBefore, bytes(lost), rebuiltMs.join() / 1e3);
+    }
+
+    private static void boundTurns(Run run, double readBytes, double lostBytes, double seconds) {
+        String read = format("%.0f MB in %.1f s, for %.0f MB lost", readBytes / 1e6, seconds, lostBytes / 1e6);
+        run.demand().that("Turns at the log read no more than was lost", readBytes <= FRAMING * lostBytes, read);
+        double capBytes = seconds * TURN_BYTES_PER_SECOND * run.bed().nodes(Role.LOG).size();
+        run.demand().that("Turns read at most 512 MiB/s from each log node", readBytes <= capBytes, read);
     }
 
     static void speed(Run run) {
@@ -177,6 +190,10 @@ final class Rebuilds {
 
     private static double baseBytesFromLog(Run run) {
         return Testbed.metric(run.bed().nodes(Role.SERVER), "tarn_server_base_bytes_total", "source=\"log\"");
+    }
+
+    private static double baseBytesInTurns(Run run) {
+        return Testbed.metric(run.bed().nodes(Role.SERVER), "tarn_server_base_bytes_total", "source=\"log_turn\"");
     }
 
     private static double rereadBytes(Run run) {
