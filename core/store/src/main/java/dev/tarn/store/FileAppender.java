@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tarn.store.io.EntryCache;
 import dev.tarn.store.io.Libc;
-import dev.tarn.store.io.WritePace;
+import dev.tarn.store.io.DiskPace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -87,7 +87,7 @@ final class FileAppender {
         boolean onDisk = sent >= end;
         while (sent < end) {
             long next = Math.min(end, (sent & -PIECE_BYTES) + PIECE_BYTES);
-            WritePace.write(path, sent, next);
+            DiskPace.write(path, sent, next);
             sent = next;
         }
         if (finished && onDisk) {

@@ -42,7 +42,7 @@ public enum ThreadRank {
         scheduler = ranksThisThread;
     }
 
-    static ThreadRank ofThisThread() {
+    public static ThreadRank ofThisThread() {
         return OF_THREAD.get();
     }
 

@@ -14,12 +14,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One context of Linux's AIO, which default containers allow, unlike io_uring. Any thread submits, and the ring's own
+ * One context of Linux's AIO, which default containers allow, unlike io_uring. Any thread submits, and one
  * thread ends the reads. One that the kernel refuses or fails goes to the fallback, which finds out why.
  */
 final class AioRing {
     /** More would only wait in the kernel, where a full queue blocks whoever submits. */
-    private static final int DEPTH = 96;
+    static final int DEPTH = 96;
 
     // A struct iocb, whose other fields stay 0 for a read.
     private static final int BLOCK_BYTES = 64;
@@ -28,6 +28,8 @@ final class AioRing {
     private static final int BUFFER_AT = 24;
     private static final int LENGTH_AT = 32;
     private static final int POSITION_AT = 40;
+    private static final int SIGNALS_AT = 56;
+    private static final int EVENT_DESCRIPTOR_AT = 60;
 
     // A struct io_event. Both start with a word of ours, which holds the slot.
     private static final int EVENT_BYTES = 32;
@@ -41,7 +43,10 @@ final class AioRing {
 
     private final long context;
     private final Consumer<DiskRead> fallback;
-    private final MemorySegment blocks = Arena.global().allocate(DEPTH * BLOCK_BYTES, BLOCK_BYTES);
+    private final MemorySegment blocks = Arena.ofAuto().allocate(DEPTH * BLOCK_BYTES, BLOCK_BYTES);
+    private final MemorySegment events = Arena.ofAuto().allocate(DEPTH * EVENT_BYTES, EVENT_BYTES);
+    private final @Nullable DiskRead[] ended = new DiskRead[DEPTH];
+    private final int depth;
 
     // Guarded by this.
     private final @Nullable DiskRead[] inFlight = new DiskRead[DEPTH];
@@ -49,25 +54,53 @@ final class AioRing {
     private final Queue<DiskRead> waiting = new ArrayDeque<>();
     private int freeCount;
 
-    private AioRing(long context, Consumer<DiskRead> fallback) {
+    private AioRing(long context, int depth, Consumer<DiskRead> fallback) {
+        this.depth = depth;
         this.context = context;
         this.fallback = fallback;
-        for (; freeCount < DEPTH; freeCount++) {
+        for (; freeCount < depth; freeCount++) {
             freeSlots[freeCount] = freeCount;
         }
     }
 
-    /** Empty if the system has no AIO, or no context left. */
+    /** One with a thread of its own. Empty if the system has no AIO, or no context left. */
     static Optional<AioRing> open(Consumer<DiskRead> fallback) {
+        Optional<AioRing> opened = setUp(DEPTH, fallback);
+        opened.ifPresent(ring -> Thread.ofPlatform().daemon().name("tarn-disk").start(() -> {
+            while (true) {
+                ring.reap(1);
+            }
+        }));
+        return opened;
+    }
+
+    /** One whose owner must {@link #reap} whenever the eventfd is signalled. */
+    static Optional<AioRing> openSignalling(int depth, int eventDescriptor, Consumer<DiskRead> fallback) {
+        Optional<AioRing> opened = setUp(depth, fallback);
+        opened.ifPresent(ring -> {
+            for (long block = 0; block < ring.blocks.byteSize(); block += BLOCK_BYTES) {
+                ring.blocks.set(JAVA_INT, block + SIGNALS_AT, 1);
+                ring.blocks.set(JAVA_INT, block + EVENT_DESCRIPTOR_AT, eventDescriptor);
+            }
+        });
+        return opened;
+    }
+
+    private static Optional<AioRing> setUp(int depth, Consumer<DiskRead> fallback) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment context = arena.allocate(JAVA_LONG);
-            if (Libc.ioSetup(DEPTH, context) < 0) {
-                return Optional.empty();
-            }
-            AioRing ring = new AioRing(context.get(JAVA_LONG, 0), fallback);
-            Thread.ofPlatform().daemon().name("tarn-disk").start(ring::reap);
-            return Optional.of(ring);
+            return Libc.ioSetup(depth, context) < 0
+                    ? Optional.empty()
+                    : Optional.of(new AioRing(context.get(JAVA_LONG, 0), depth, fallback));
         }
+    }
+
+    /** For the one thread that both submits and reaps. */
+    void close() {
+        while (freeCount < depth) {
+            reap(1);
+        }
+        Libc.ioDestroy(context);
     }
 
     void submit(List<DiskRead> reads) {
@@ -118,24 +151,21 @@ final class AioRing {
         return all;
     }
 
-    private void reap() {
-        MemorySegment events = Arena.global().allocate(DEPTH * EVENT_BYTES, EVENT_BYTES);
-        @Nullable DiskRead[] ended = new DiskRead[DEPTH];
-        while (true) {
-            long count = Libc.ioGetEvents(context, DEPTH, events);
-            for (int i = 0; i < count; i++) {
-                ended[i] = vacate(events.get(JAVA_LONG, (long) i * EVENT_BYTES));
-            }
-            submit(List.of());
-            for (int i = 0; i < count; i++) {
-                DiskRead read = requireNonNull(ended[i]);
-                ended[i] = null;
-                long result = events.get(JAVA_LONG, (long) i * EVENT_BYTES + RESULT_AT);
-                if (result < 0) {
-                    fallback.accept(read);
-                } else {
-                    read.done().accept((int) result);
-                }
+    /** Ends the reads that have arrived, once there are so many. */
+    void reap(int awaited) {
+        long count = Libc.ioGetEvents(context, awaited, DEPTH, events);
+        for (int i = 0; i < count; i++) {
+            ended[i] = vacate(events.get(JAVA_LONG, (long) i * EVENT_BYTES));
+        }
+        submit(List.of());
+        for (int i = 0; i < count; i++) {
+            DiskRead read = requireNonNull(ended[i]);
+            ended[i] = null;
+            long result = events.get(JAVA_LONG, (long) i * EVENT_BYTES + RESULT_AT);
+            if (result < 0) {
+                fallback.accept(read);
+            } else {
+                read.end((int) result);
             }
         }
     }

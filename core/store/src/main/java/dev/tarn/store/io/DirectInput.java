@@ -48,6 +48,7 @@ public final class DirectInput extends InputStream {
         if (position >= pieceEnd) {
             pieceStart = position & -DirectFile.BLOCK_BYTES;
             MemorySegment part = piece.asSlice(0, PIECE_BYTES - pieceStart % PIECE_BYTES);
+            DiskPace.awaitLull();
             boolean cached = pieceStart + part.byteSize() > cachedFrom.getAsLong();
             long limit = written.getAsLong();
             pieceEnd = Math.min(

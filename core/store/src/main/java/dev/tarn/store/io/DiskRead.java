@@ -19,6 +19,11 @@ public record DiskRead(DirectFile file, long position, MemorySegment target, Int
         } catch (IOException _) {
             read = -1;
         }
-        done.accept(read);
+        end(read);
+    }
+
+    void end(int bytes) {
+        DiskPace.readEnds();
+        done.accept(bytes);
     }
 }

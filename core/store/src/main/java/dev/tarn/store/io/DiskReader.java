@@ -1,5 +1,6 @@
 package dev.tarn.store.io;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class DiskReader {
     private static final int THREADS = 32;
     private static final int CORES_PER_RING = 4;
     private static final int MAX_RINGS = 16;
+    private static final int OWN_DEPTH = Math.clamp(2L * AioRing.DEPTH / Runtime.getRuntime().availableProcessors(), AioRing.DEPTH / CORES_PER_RING, AioRing.DEPTH);
 
     private static final Supplier<DiskReader> SHARED = Suppliers.memoize(() ->
             new DiskReader(Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_RING, 1, MAX_RINGS)));
@@ -31,6 +33,9 @@ public final class DiskReader {
                     .setNameFormat("tarn-disk-read-%d")
                     .build());
     private final List<AioRing> rings;
+
+    @SuppressWarnings("ThreadLocalUsage") // There is one reader.
+    private final ThreadLocal<@Nullable AioRing> ownRing = new ThreadLocal<>();
 
     DiskReader(int wantedRings) {
         rings = Stream.generate(() -> AioRing.open(this::onThread))
@@ -46,9 +51,45 @@ public final class DiskReader {
         return SHARED.get();
     }
 
-    /** Each read ends on one of this reader's threads. */
+    /**
+     * Has the reads that this thread submits from now on end on it too, which spares waking two threads for each get. Empty
+     * if the system refuses.
+     *
+     * @param eventDescriptor an eventfd, which is signalled whenever there are reads to end
+     */
+    public Optional<OwnReads> takeOwnReads(int eventDescriptor) {
+        return AioRing.openSignalling(OWN_DEPTH, eventDescriptor, this::onThread).map(OwnReads::new);
+    }
+
+    /** Only its own thread may call it. */
+    public final class OwnReads implements AutoCloseable {
+        private final AioRing ring;
+
+        private OwnReads(AioRing ring) {
+            this.ring = ring;
+            ownRing.set(ring);
+        }
+
+        /** Doesn't block. */
+        public void endArrived() {
+            ring.reap(0);
+        }
+
+        /** Waits for those that are under way. */
+        @Override
+        public void close() {
+            ownRing.remove();
+            ring.close();
+        }
+    }
+
+    /** Each read ends on one of this reader's threads, or on this one if it {@linkplain #takeOwnReads takes its own}. */
     public void submit(List<DiskRead> reads) {
-        WritePace.noteRead();
+        DiskPace.readsBegin(reads.size());
+        AioRing own = ownRing.get();
+        if (own != null) {
+            own.submit(reads);
+        } else
         if (rings.isEmpty()) {
             reads.forEach(this::onThread);
         } else {

@@ -39,6 +39,7 @@ public final class Libc {
     private static final int FADVISE = ARM ? 223 : 221;
     private static final int SYNC_FILE_RANGE = ARM ? 84 : 277;
     private static final int IO_SETUP = ARM ? 0 : 206;
+    private static final int IO_DESTROY = ARM ? 1 : 207;
     private static final int IO_SUBMIT = ARM ? 2 : 209;
     private static final int IO_GETEVENTS = ARM ? 4 : 208;
     private static final int IOPRIO_SET = ARM ? 30 : 251;
@@ -141,9 +142,12 @@ public final class Libc {
         return syscall(IO_SUBMIT, context, count, pointers, 0, 0);
     }
 
-    /** Waits for at least one. */
-    static long ioGetEvents(long context, int most, MemorySegment events) {
-        return syscall(IO_GETEVENTS, context, 1, most, events.address(), 0);
+    static void ioDestroy(long context) {
+        syscall(IO_DESTROY, context, 0, 0, 0, 0);
+    }
+
+    static long ioGetEvents(long context, int awaited, int most, MemorySegment events) {
+        return syscall(IO_GETEVENTS, context, awaited, most, events.address(), 0);
     }
 
     /** A thread of the idle policy would also use the disk only while that is idle, which beside steady reads is never. */

@@ -305,6 +305,7 @@ public final class ReadService implements GetService {
             if (bytes > group.lane.maxBytes && group.lane != Lane.LARGE) {
                 throw new Postponed(bytes > Lane.WAITING.maxBytes ? Lane.LARGE : Lane.WAITING);
             }
+            DiskEvents.watchOnThisThread();
             group.cold.fetch(group.lane == Lane.DISK ? exchange::resume : mayBlock, then);
         }
 

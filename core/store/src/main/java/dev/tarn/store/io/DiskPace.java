@@ -1,0 +1,59 @@
+package dev.tarn.store.io;
+
+import dev.tarn.protocol.runtime.ThreadRank;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Fits this process's other use of the disk between its gets. Writes go in small pieces, evenly spaced. Spare threads
+ * also sit out each moment in which more reads are at the disk than usual. See journal/dense-tail.md.
+ */
+public final class DiskPace {
+    /** For a piece of 128 KiB, so about 500 MB/s. */
+    private static final long GAP_NANOS = 250_000;
+
+    private static final long READING_FOR_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long PAUSE_NANOS = 200_000;
+    private static final int MOST_PAUSES = 8;
+    private static final int AVERAGED_GETS = 4096;
+
+    private static final AtomicLong NEXT_NANOS = new AtomicLong(System.nanoTime());
+    private static final AtomicInteger READS = new AtomicInteger();
+    private static volatile long lastReadNanos = System.nanoTime() - READING_FOR_NANOS;
+
+    /** How many reads are at the disk once a get has added its own. A lost update does no harm. */
+    private static volatile double usualReads;
+
+    private DiskPace() {}
+
+    /** Waits for its turn, and starts to write the range out of the page cache. */
+    public static void write(Path file, long from, long to) {
+        awaitLull();
+        long now = System.nanoTime();
+        if (now - lastReadNanos < READING_FOR_NANOS) {
+            long turn = NEXT_NANOS.updateAndGet(next -> Math.max(next, now - GAP_NANOS) + GAP_NANOS) - GAP_NANOS;
+            LockSupport.parkNanos(turn - now);
+        }
+        Libc.startWriting(file, from, to);
+    }
+
+    static void awaitLull() {
+        int pauses = ThreadRank.ofThisThread() == ThreadRank.SPARE ? MOST_PAUSES : 0;
+        for (; pauses > 0 && READS.get() > usualReads; pauses--) {
+            LockSupport.parkNanos(PAUSE_NANOS);
+        }
+    }
+
+    static void readsBegin(int count) {
+        lastReadNanos = System.nanoTime();
+        double usual = usualReads;
+        usualReads = usual + (READS.addAndGet(count) - usual) / AVERAGED_GETS;
+    }
+
+    static void readEnds() {
+        READS.decrementAndGet();
+    }
+}
