@@ -58,7 +58,7 @@ final class ColdEntry {
             return false;
         }
         try {
-            arrived(file.direct().readCached(buffer, start));
+            arrived(file.recent().read(buffer, start));
         } catch (IOException _) {
             arrived(-1);
         }

@@ -36,11 +36,15 @@ final class Mapping implements AutoCloseable {
     /** 0 once it is closed, and if it is empty. Taking a pin makes a change visible. */
     private long address;
 
-    /** @param frames null for an index */
+    /**
+     * @param recent for what has just been written
+     * @param frames null for an index
+     */
     private record Backing(
             Path path,
             Arena arena,
             DirectFile direct,
+            DirectFile recent,
             @Nullable FrameFile frames) {}
 
     /** Stands for a part of a file that has been read into a buffer. It is never closed. */
@@ -66,7 +70,7 @@ final class Mapping implements AutoCloseable {
         try (FileChannel channel = FileChannel.open(path, READ, WRITE)) {
             long size = channel.size();
             Arena arena = Arenas.create();
-            backing = new Backing(path, arena, new DirectFile(path), frames);
+            backing = new Backing(path, arena, new DirectFile(path), DirectFile.cached(path), frames);
             memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, capacity, arena);
             address = memory.address();
             // The JDK extends the file to the mapping's size.
@@ -118,6 +122,10 @@ final class Mapping implements AutoCloseable {
         return backing().direct();
     }
 
+    DirectFile recent() {
+        return backing().recent();
+    }
+
     /** Whether the bytes before a position may not be on the disk yet. A direct read would wait until they are. */
     boolean isJustWritten(long end) {
         return end > Objects.requireNonNull(backing().frames()).appender().cachedFrom();
@@ -161,6 +169,7 @@ final class Mapping implements AutoCloseable {
         address = 0;
         Pins.awaitReaders();
         backing().direct().close();
+        backing().recent().close();
         backing().arena().close();
     }
 

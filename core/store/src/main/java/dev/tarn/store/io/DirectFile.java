@@ -20,6 +20,7 @@ public final class DirectFile implements AutoCloseable {
     static final int NONE = -1;
 
     private final Path path;
+    private final boolean direct;
     private int descriptor = NONE;
     private int users;
     private boolean closed;
@@ -27,7 +28,17 @@ public final class DirectFile implements AutoCloseable {
     private volatile boolean unsupported;
 
     public DirectFile(Path path) {
+        this(path, true);
+    }
+
+    private DirectFile(Path path, boolean direct) {
         this.path = path;
+        this.direct = direct;
+    }
+
+    /** One that always reads through the page cache. */
+    public static DirectFile cached(Path path) {
+        return new DirectFile(path, false);
     }
 
     /** What reads must be aligned to, as far as is known. One that isn't still succeeds, but slowly. */
@@ -72,7 +83,7 @@ public final class DirectFile implements AutoCloseable {
             return NONE;
         }
         if (descriptor == NONE) {
-            descriptor = Math.max(NONE, Libc.openDirect(path));
+            descriptor = Math.max(NONE, Libc.openForReads(path, direct));
         }
         users += descriptor == NONE ? 0 : 1;
         return descriptor;

@@ -13,7 +13,14 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class DiskPace {
     /** For a piece of 128 KiB, so about 500 MB/s. */
-    private static final long GAP_NANOS = 250_000;
+    private static final long SHORTEST_GAP_NANOS = 250_000;
+
+    private static final long LONGEST_INTERVAL_NANOS = 1_500_000;
+
+    /** A spare thread's burst runs only so much faster than writes have lately, so a lasting one gathers speed. */
+    private static final double BURST_FACTOR = 1.5;
+
+    private static final int AVERAGED_WRITES = 1024;
 
     private static final long READING_FOR_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PAUSE_NANOS = 200_000;
@@ -27,6 +34,9 @@ public final class DiskPace {
     /** How many reads are at the disk once a get has added its own. A lost update does no harm. */
     private static volatile double usualReads;
 
+    private static volatile double usualIntervalNanos = LONGEST_INTERVAL_NANOS;
+    private static volatile long lastWriteNanos = System.nanoTime();
+
     private DiskPace() {}
 
     /** Waits for its turn, and starts to write the range out of the page cache. */
@@ -34,17 +44,24 @@ public final class DiskPace {
         awaitLull();
         long now = System.nanoTime();
         if (now - lastReadNanos < READING_FOR_NANOS) {
-            long turn = NEXT_NANOS.updateAndGet(next -> Math.max(next, now - GAP_NANOS) + GAP_NANOS) - GAP_NANOS;
+            double usual = usualIntervalNanos;
+            long gap = Math.max(SHORTEST_GAP_NANOS, isSpare() ? (long) (usual / BURST_FACTOR) : 0);
+            long turn = NEXT_NANOS.updateAndGet(next -> Math.max(next, now - gap) + gap) - gap;
+            usualIntervalNanos = usual + (Math.clamp(turn - lastWriteNanos, 0, LONGEST_INTERVAL_NANOS) - usual) / AVERAGED_WRITES;
+            lastWriteNanos = turn;
             LockSupport.parkNanos(turn - now);
         }
         Libc.startWriting(file, from, to);
     }
 
     static void awaitLull() {
-        int pauses = ThreadRank.ofThisThread() == ThreadRank.SPARE ? MOST_PAUSES : 0;
-        for (; pauses > 0 && READS.get() > usualReads; pauses--) {
+        for (int pauses = isSpare() ? MOST_PAUSES : 0; pauses > 0 && READS.get() > usualReads; pauses--) {
             LockSupport.parkNanos(PAUSE_NANOS);
         }
+    }
+
+    private static boolean isSpare() {
+        return ThreadRank.ofThisThread() == ThreadRank.SPARE;
     }
 
     static void readsBegin(int count) {

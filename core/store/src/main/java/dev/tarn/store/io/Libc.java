@@ -114,9 +114,10 @@ public final class Libc {
         }
     }
 
-    static int openDirect(Path file) {
-        int descriptor = open(file, O_DIRECT | O_NOATIME);
-        return descriptor >= 0 ? descriptor : open(file, O_DIRECT);
+    static int openForReads(Path file, boolean direct) {
+        int flags = direct ? O_DIRECT : 0;
+        int descriptor = open(file, flags | O_NOATIME);
+        return descriptor >= 0 ? descriptor : open(file, flags);
     }
 
     private static int open(Path file, int flags) {

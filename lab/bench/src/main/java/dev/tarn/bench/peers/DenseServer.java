@@ -79,11 +79,11 @@ final class DenseServer {
         }
     }
 
-    /** The limit that leaves the cache its size. The heap takes a quarter, and the server keeps a sixteenth and 256 MiB. */
+    /** The limit that leaves the cache its size. The heap takes a quarter, the reserve a sixteenth, and the rest of the JVM 384 MiB. */
     private static long memoryBytes(DenseBench plan) {
         long indexedKeys =
                 plan.shape().keys() * 5L / 4 + (plan.parts().contains(Part.MANY_KEYS) ? 3L * plan.manyKeys() : 0);
-        long besideHeap = plan.shape().cacheBytes() + INDEX_BYTES_PER_KEY * indexedKeys + (256 << 20);
+        long besideHeap = plan.shape().cacheBytes() + INDEX_BYTES_PER_KEY * indexedKeys + (384 << 20);
         return Math.max(besideHeap * 16 / 11, (besideHeap + (256 << 20)) * 16 / 15);
     }
 
