@@ -231,6 +231,11 @@ final class ServedConnection extends Frames.Reader {
         }
 
         @Override
+        public boolean isOnItsThread() {
+            return context.executor().inEventLoop();
+        }
+
+        @Override
         public void resume(Runnable task) {
             try {
                 context.executor().execute(() -> {

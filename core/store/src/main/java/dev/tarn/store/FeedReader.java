@@ -45,7 +45,8 @@ final class FeedReader {
                 FeedChunk stored = new FeedChunk(reader.next());
                 if (stored.to() > firstWanted) {
                     if (bytesRead == 0) {
-                        chunk.expect(stored.size() + (int) Math.min(segment.file.size() - reader.position(), maxBytes * 9L / 8));
+                        chunk.expect(stored.size()
+                                + (int) Math.min(segment.file.size() - reader.position(), maxBytes * 9L / 8));
                     }
                     add(stored);
                 }

@@ -4,9 +4,9 @@ import static dev.tarn.store.io.DirectInput.PIECE_BYTES;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tarn.store.io.DiskPace;
 import dev.tarn.store.io.EntryCache;
 import dev.tarn.store.io.Libc;
-import dev.tarn.store.io.DiskPace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

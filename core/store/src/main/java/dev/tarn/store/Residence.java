@@ -103,7 +103,8 @@ public final class Residence {
             mappings.get().forEach(Mapping::unload);
         }
         List<Mapping> mapped = mappings.get();
-        mapped.subList(0, Math.max(0, mapped.size() - 1)).forEach(finished -> finished.recent().close());
+        mapped.subList(0, Math.max(0, mapped.size() - 1))
+                .forEach(finished -> finished.recent().close());
         List<FrameFile> all = files.get();
         for (int i = 0; i < all.size(); i++) {
             FileAppender file = all.get(i).appender();

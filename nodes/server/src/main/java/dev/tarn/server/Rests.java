@@ -1,6 +1,5 @@
 package dev.tarn.server;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.base.Suppliers;
 import dev.tarn.net.Turns;
 import dev.tarn.protocol.get.GetService;
@@ -9,6 +8,7 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -54,7 +54,8 @@ final class Rests {
             @Override
             public void serve(ByteBuf request, Exchange exchange) {
                 Turns turns = Turns.ofThisThread();
-                LockSupport.parkNanos(ofThread.get().dueNanos(turns.nowNanos(), turns.workedNanos(), queueAtDisk.getAsBoolean()));
+                LockSupport.parkNanos(
+                        ofThread.get().dueNanos(turns.nowNanos(), turns.workedNanos(), queueAtDisk.getAsBoolean()));
                 reads.serve(request, exchange);
             }
 
@@ -86,7 +87,8 @@ final class Rests {
     }
 
     private void endWindow(long nowNanos, long workedNanos) {
-        boolean full = workedNanos - workedBeforeNanos > FULL_SHARE * (nowNanos - windowStartNanos) || queuedMinusUnqueued > 0;
+        boolean full =
+                workedNanos - workedBeforeNanos > FULL_SHARE * (nowNanos - windowStartNanos) || queuedMinusUnqueued > 0;
         queuedMinusUnqueued = 0;
         fullWindows = full ? Math.min(fullWindows + 1, WINDOWS_BEFORE_COMPILER_REST) : 0;
         windowStartNanos = nowNanos;

@@ -66,7 +66,9 @@ public final class ServerNode implements RunningNode {
         parts.register(this::closeCore);
         core.keepWithin(Threads.memory(bytesFrom(MEMORY_VARIABLE)));
         Lender lender = ReplySlabs.forCores(Runtime.getRuntime().availableProcessors());
-        UnaryOperator<GetService> wrapping = Scheduling.LOWERS_THREADS ? gets -> Rests.between(gets, reads::hasQueueAtDisk) : UnaryOperator.identity();
+        UnaryOperator<GetService> wrapping = Scheduling.LOWERS_THREADS
+                ? gets -> Rests.between(gets, reads::hasQueueAtDisk)
+                : UnaryOperator.identity();
         if (REHEARSES) {
             Rehearsal rehearsal = new Rehearsal(new Rehearsal.Stage(
                     cluster, node.host(), Path.of(node.dir(), "rehearsal"), loop, lender, wrapping));

@@ -24,6 +24,11 @@ public interface GetService {
 
         void fail(TarnException failure);
 
+        /** Whether this is the network thread of its connection, which never waits for a reply. */
+        default boolean isOnItsThread() {
+            return false;
+        }
+
         /** Runs a task that doesn't block on the thread where a reply costs least. */
         default void resume(Runnable task) {
             task.run();

@@ -43,11 +43,12 @@ public final class DiskPace {
     public static void write(Path file, long from, long to) {
         awaitLull();
         long now = System.nanoTime();
-        if (now - lastReadNanos < READING_FOR_NANOS) {
+        if (isReading()) {
             double usual = usualIntervalNanos;
             long gap = Math.max(SHORTEST_GAP_NANOS, isSpare() ? (long) (usual / BURST_FACTOR) : 0);
             long turn = NEXT_NANOS.updateAndGet(next -> Math.max(next, now - gap) + gap) - gap;
-            usualIntervalNanos = usual + (Math.clamp(turn - lastWriteNanos, 0, LONGEST_INTERVAL_NANOS) - usual) / AVERAGED_WRITES;
+            usualIntervalNanos =
+                    usual + (Math.clamp(turn - lastWriteNanos, 0, LONGEST_INTERVAL_NANOS) - usual) / AVERAGED_WRITES;
             lastWriteNanos = turn;
             LockSupport.parkNanos(turn - now);
         }
@@ -58,6 +59,11 @@ public final class DiskPace {
         for (int pauses = isSpare() ? MOST_PAUSES : 0; pauses > 0 && READS.get() > usualReads; pauses--) {
             LockSupport.parkNanos(PAUSE_NANOS);
         }
+    }
+
+    /** Whether a get has needed the disk lately. */
+    static boolean isReading() {
+        return System.nanoTime() - lastReadNanos < READING_FOR_NANOS;
     }
 
     private static boolean isSpare() {

@@ -1,6 +1,5 @@
 package dev.tarn.store.io;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +21,10 @@ public final class DiskReader {
     private static final int THREADS = 32;
     private static final int CORES_PER_RING = 4;
     private static final int MAX_RINGS = 16;
-    private static final int OWN_DEPTH = Math.clamp(2L * AioRing.DEPTH / Runtime.getRuntime().availableProcessors(), AioRing.DEPTH / CORES_PER_RING, AioRing.DEPTH);
+    private static final int OWN_DEPTH = Math.clamp(
+            2L * AioRing.DEPTH / Runtime.getRuntime().availableProcessors(),
+            AioRing.DEPTH / CORES_PER_RING,
+            AioRing.DEPTH);
 
     private static final Supplier<DiskReader> SHARED = Suppliers.memoize(() ->
             new DiskReader(Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_RING, 1, MAX_RINGS)));
@@ -58,7 +61,8 @@ public final class DiskReader {
      * @param eventDescriptor an eventfd, which is signalled whenever there are reads to end
      */
     public Optional<OwnReads> takeOwnReads(int eventDescriptor) {
-        return AioRing.openSignalling(OWN_DEPTH, eventDescriptor, this::onThread).map(OwnReads::new);
+        return AioRing.openSignalling(OWN_DEPTH, eventDescriptor, this::onThread)
+                .map(OwnReads::new);
     }
 
     /** Only its own thread may call it. */
@@ -89,8 +93,7 @@ public final class DiskReader {
         AioRing own = ownRing.get();
         if (own != null) {
             own.submit(reads);
-        } else
-        if (rings.isEmpty()) {
+        } else if (rings.isEmpty()) {
             reads.forEach(this::onThread);
         } else {
             rings.get((int) (Thread.currentThread().threadId() % rings.size())).submit(reads);

@@ -30,7 +30,11 @@ import org.slf4j.LoggerFactory;
 public final class Trash {
     private static final Logger LOG = LoggerFactory.getLogger(Trash.class);
     private static final long STEP_BYTES = 4 << 20;
-    private static final long SMALL_BYTES = 4 * STEP_BYTES;
+
+    /** Freeing a mebibyte can hold a disk for half a millisecond. */
+    private static final long STEP_BYTES_BESIDE_READS = 512 << 10;
+
+    private static final int FEWEST_STEPS = 4;
     private static final long BYTES_PER_SECOND = 256 << 20;
 
     /** The pace rises as far as it takes for each file to be gone by then. */
@@ -76,7 +80,7 @@ public final class Trash {
     /** One that has a second name, as in a backup, must stay whole. */
     private static boolean isLarge(Path path) throws IOException {
         return Files.isRegularFile(path, NOFOLLOW_LINKS)
-                && Files.size(path) > SMALL_BYTES
+                && Files.size(path) > FEWEST_STEPS * stepBytes()
                 && Files.getAttribute(path, "unix:nlink").equals(1);
     }
 
@@ -99,19 +103,30 @@ public final class Trash {
         }
     }
 
+    private static long stepBytes() {
+        return DiskPace.isReading() ? STEP_BYTES_BESIDE_READS : STEP_BYTES;
+    }
+
+    private static void pause(long freedBytes, long longestNanos) {
+        long nanos = SECONDS.toNanos(freedBytes) / (DiskPace.isReading() ? BYTES_PER_SECOND / 2 : BYTES_PER_SECOND);
+        LockSupport.parkNanos(Math.min(nanos, longestNanos));
+        if (nanos < longestNanos) {
+            DiskPace.awaitLull();
+        }
+    }
+
     private static void shrink(FileChannel file, long bytes, File disk, long dueNanos) {
         long left = bytes;
         try (file) {
             while (left > 0) {
-                long step = Math.min(STEP_BYTES, left);
+                long step = Math.min(stepBytes(), left);
                 file.truncate(left - step);
                 left -= step;
                 long backlog = BACKLOG_BYTES.addAndGet(-step) + step;
                 if (disk.getUsableSpace() >= disk.getTotalSpace() / SCARCE_DIVISOR) {
                     double share = (double) step / backlog;
                     long leftNanos = dueNanos - System.nanoTime();
-                    LockSupport.parkNanos(
-                            Math.min(SECONDS.toNanos(step) / BYTES_PER_SECOND, (long) (share * leftNanos)));
+                    pause(step, (long) (share * leftNanos));
                 }
             }
         } catch (IOException e) {

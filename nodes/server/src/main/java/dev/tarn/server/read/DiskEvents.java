@@ -19,7 +19,8 @@ final class DiskEvents implements EpollIoHandle {
     private static final FastThreadLocal<Optional<DiskEvents>> OF_THREAD = new FastThreadLocal<>() {
         @Override
         protected Optional<DiskEvents> initialValue() {
-            return ThreadExecutorMap.currentExecutor() instanceof IoEventLoop loop && loop.isCompatible(DiskEvents.class)
+            return ThreadExecutorMap.currentExecutor() instanceof IoEventLoop loop
+                            && loop.isCompatible(DiskEvents.class)
                     ? Optional.of(new DiskEvents().joining(loop))
                     : Optional.empty();
         }

@@ -263,7 +263,7 @@ public final class ReadService implements GetService {
                 }
             };
             if (lane == Lane.DISK) {
-                asideReads.runAtDisk(datasetId, exchange.isInProcess() ? mayBlock : exchange::resume, read);
+                asideReads.runAtDisk(datasetId, exchange.isOnItsThread() ? exchange::resume : mayBlock, read);
             } else {
                 asideReads.run(datasetId, lane, read);
             }
@@ -305,7 +305,9 @@ public final class ReadService implements GetService {
             if (bytes > group.lane.maxBytes && group.lane != Lane.LARGE) {
                 throw new Postponed(bytes > Lane.WAITING.maxBytes ? Lane.LARGE : Lane.WAITING);
             }
-            DiskEvents.watchOnThisThread();
+            if (exchange.isOnItsThread()) {
+                DiskEvents.watchOnThisThread();
+            }
             group.cold.fetch(group.lane == Lane.DISK ? exchange::resume : mayBlock, then);
         }
 

@@ -71,7 +71,11 @@ final class Rebuilds {
             List<WindowReport> during = windows.subList(DRAIN_SECOND / Load.WINDOW_SECONDS, windows.size());
             read.demandUnharmed("Before", windows.subList(0, 1));
             read.demandUnharmed("From the drain on", during);
-            read.demandUnder("Save p99, at 1.5 times the usual,", SLOWER_SAVES * windows.getFirst().saveP99Ms(), during, WindowReport::saveP99Ms);
+            read.demandUnder(
+                    "Save p99, at 1.5 times the usual,",
+                    SLOWER_SAVES * windows.getFirst().saveP99Ms(),
+                    during,
+                    WindowReport::saveP99Ms);
             read.demandUnder("Save to readable, p99", 2_000, during, WindowReport::readableP99Ms);
             read.demandUnder("Save to readable, longest", 10_000, during, WindowReport::readableMaxMs);
         }
@@ -116,7 +120,8 @@ final class Rebuilds {
     private static void boundTurns(Run run, double readBytes, double lostBytes, double seconds) {
         String read = format("%.0f MB in %.1f s, for %.0f MB lost", readBytes / 1e6, seconds, lostBytes / 1e6);
         run.demand().that("Turns at the log read no more than was lost", readBytes <= FRAMING * lostBytes, read);
-        double capBytes = seconds * TURN_BYTES_PER_SECOND * run.bed().nodes(Role.LOG).size();
+        double capBytes =
+                seconds * TURN_BYTES_PER_SECOND * run.bed().nodes(Role.LOG).size();
         run.demand().that("Turns read at most 512 MiB/s from each log node", readBytes <= capBytes, read);
     }
 
