@@ -103,11 +103,6 @@ public final class LookupBatch {
         return probes[key].stop == Stop.UNCHANGED;
     }
 
-    /** Whether a located key's entry may be the sum of partial updates. */
-    public boolean mayHaveUpdates(int key) {
-        return probes[key].mayBeAtDelta();
-    }
-
     private void grow() {
         probes = Arrays.copyOf(probes, Math.max(1, count * 2));
         for (int i = count; i < probes.length; i++) {

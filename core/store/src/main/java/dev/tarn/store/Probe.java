@@ -198,10 +198,6 @@ final class Probe {
         return indexHash;
     }
 
-    boolean mayBeAtDelta() {
-        return atEntry() && (layer == IN_STREAM ? !source().plain : checkpoint() != null);
-    }
-
     long fileId() {
         return mapping().id == 0 ? copiedFileId : mapping().id;
     }

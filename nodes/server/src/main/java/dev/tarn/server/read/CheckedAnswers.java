@@ -151,9 +151,9 @@ final class CheckedAnswers {
         }
     }
 
-    /** A row that can expire changes without a write. A put with a time needs no merging, but a view has to unpack it. */
+    /** A row that can expire changes without a write. */
     private boolean keepsMerged(int lookup) {
-        return (view == null ? lookups.mayHaveUpdates(lookup) : lookups.locatedBytes(lookup) > 0) && !dataset.expires();
+        return lookups.locatedBytes(lookup) > 0 && !dataset.expires();
     }
 
     /** A merged row also depends on the layers beneath its delta, and on the schemas. */
