@@ -29,12 +29,13 @@ public final class DerivedValues {
     private static final int FEWEST_RECORDS = 64;
 
     private static final int LINE_BYTES = 64;
-    // A record is file:8 place:8 purpose:8 streamOffset:8 keyLength:4, the key, the value.
+    // A record is file:8 place:8 purpose:8 streamOffset:8 untilMs:8 keyLength:4, the key, the value.
     private static final int PLACE_AT = 8;
     private static final int PURPOSE_AT = 16;
     private static final int OFFSET_AT = 24;
-    private static final int KEY_LENGTH_AT = 32;
-    private static final int KEY_AT = 36;
+    private static final int UNTIL_AT = 32;
+    private static final int KEY_LENGTH_AT = 40;
+    private static final int KEY_AT = 44;
 
     private final long lapBytes;
     /** With room past the lap's end, so that no record wraps round. */
@@ -61,7 +62,7 @@ public final class DerivedValues {
      *
      * @param purpose a hash of all that the value depends on beside the entry
      */
-    public boolean recall(LookupBatch batch, int key, long purpose) {
+    public boolean recall(LookupBatch batch, int key, long purpose, LogClock clock) {
         Probe probe = batch.probe(key);
         if (end == 0 || !probe.atEntry()) {
             return false;
@@ -81,6 +82,7 @@ public final class DerivedValues {
                 && LittleEndian.getLong(record, 0) == probe.fileId()
                 && LittleEndian.getLong(record, PLACE_AT) == probe.placeInFile()
                 && LittleEndian.getLong(record, PURPOSE_AT) == purpose
+                && LittleEndian.getLong(record, UNTIL_AT) > clock.expiry().highestMsSince(offset - 1)
                 && LittleEndian.getInt(record, KEY_LENGTH_AT) == probe.keyLength
                 && probe.hasKey(record, KEY_AT, valueStart)
                 && (probe.stop != Stop.STREAM_ENTRY || offset >= probe.cut());
@@ -90,11 +92,12 @@ public final class DerivedValues {
      * Keeps a value that comes from the entry which the batch has just read for the key. It may decline.
      *
      * @param streamOffset what {@link LookupBatch#streamOffset} is to say of it
+     * @param untilMs it counts only until the log's clock has shown this time, from that offset on
      */
-    public void keep(LookupBatch batch, int key, long purpose, long streamOffset, byte[] value) {
+    public void keep(LookupBatch batch, int key, long purpose, long streamOffset, long untilMs, byte[] value) {
         Probe probe = batch.probe(key);
         long size = (long) KEY_AT + probe.keyLength + value.length;
-        if (size > lapBytes / FEWEST_RECORDS || !writing.tryLock()) {
+        if (untilMs == Long.MIN_VALUE || !probe.atEntry() || size > lapBytes / FEWEST_RECORDS || !writing.tryLock()) {
             return;
         }
         try {
@@ -103,7 +106,7 @@ public final class DerivedValues {
             VarHandle.storeStoreFence();
             ByteBuffer record = ring.get().asSlice(start % lapBytes, size).asByteBuffer();
             record.order(ByteOrder.LITTLE_ENDIAN).putLong(probe.fileId()).putLong(probe.placeInFile());
-            record.putLong(purpose).putLong(streamOffset).putInt(probe.keyLength);
+            record.putLong(purpose).putLong(streamOffset).putLong(untilMs).putInt(probe.keyLength);
             record.put(probe.keyBytes(), probe.keyStart, probe.keyLength).put(value);
             VarHandle.releaseFence();
             table.put(probe.hash() ^ purpose, size, start);

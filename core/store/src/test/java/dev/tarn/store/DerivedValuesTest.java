@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DerivedValuesTest {
+    private static final long UNTIL_MS = 1000;
     private static final int RING_BYTES = 64 << 10;
 
     private final DerivedValues derived = new DerivedValues(RING_BYTES);
@@ -38,6 +39,7 @@ class DerivedValuesTest {
         assertThat(recall(batch, 1)).isEqualTo("derived");
         assertThat(batch.streamOffset()).isEqualTo(7);
         assertThat(recall(batch, 2)).isNull();
+        assertThat(derived.recall(batch, 0, 1, LogClock.at(UNTIL_MS))).isFalse();
 
         applyPut(stream, 0, "same");
         assertThat(recall(locate(null), 1)).isNull();
@@ -98,10 +100,10 @@ class DerivedValuesTest {
     }
 
     private void keep(LookupBatch batch, long purpose, String value) {
-        derived.keep(batch, 0, purpose, 7, value.getBytes(UTF_8));
+        derived.keep(batch, 0, purpose, 7, UNTIL_MS, value.getBytes(UTF_8));
     }
 
     private String recall(LookupBatch batch, long purpose) {
-        return derived.recall(batch, 0, purpose) ? new String(batch.value(), UTF_8) : null;
+        return derived.recall(batch, 0, purpose, LogClock.at(UNTIL_MS - 1)) ? new String(batch.value(), UTF_8) : null;
     }
 }

@@ -49,10 +49,11 @@ public final class RowReader {
      *
      * @param stored the value in its {@linkplain PackedValues stream form}, or null for an absent key
      * @param position what a replica must have reached to give this answer or a later one
+     * @param lastsUntilMs from this time of the log's clock on, the same writes may give another answer
      */
-    public record Resolved(byte @Nullable [] stored, long position) {
-        static Resolved of(byte @Nullable [] value, long position) {
-            return new Resolved(value == null ? null : PackedValues.escape(value), position);
+    public record Resolved(byte @Nullable [] stored, long position, long lastsUntilMs) {
+        static Resolved of(byte @Nullable [] value, long position, long lastsUntilMs) {
+            return new Resolved(value == null ? null : PackedValues.escape(value), position, lastsUntilMs);
         }
 
         public byte @Nullable [] value() {
@@ -115,10 +116,10 @@ public final class RowReader {
         StreamState state = version.stream().state();
         long erasedAt = erasures.offsetOf(key);
         if (erasedAt >= 0) {
-            return new Resolved(null, erasedAt + 1);
+            return new Resolved(null, erasedAt + 1, Long.MAX_VALUE);
         }
         StreamEntry entry = find(key);
-        return entry == null ? Resolved.of(pushedRow(key), 0) : resolve(entry, state, null, _ -> {});
+        return entry == null ? Resolved.of(pushedRow(key), 0, Long.MAX_VALUE) : resolve(entry, state, null, _ -> {});
     }
 
     /**
@@ -150,6 +151,7 @@ public final class RowReader {
         Delta delta = expired ? Deltas.expired(found) : found;
         // Only a replica that has come this far is sure to have seen the clock pass.
         long position = expired ? state.position() : Math.max(1, delta.getOffset() + 1);
+        long lastsUntilMs = expired ? Long.MIN_VALUE : found.hasExpiresAtMs() ? found.getExpiresAtMs() : Long.MAX_VALUE;
         if (fields != null && size(delta) > Limits.VALUE_BYTES) {
             delta = FieldChanges.only(fields, delta, codec);
         }
@@ -161,12 +163,12 @@ public final class RowReader {
                 : inBase(key);
         if (row != null && delta.getHidesBase() && PackedValues.isPacked(row, 0, row.length)) {
             if (delta.getChangesCount() == 0) {
-                return new Resolved(row, position);
+                return new Resolved(row, position, lastsUntilMs);
             }
             beforeReading.accept(PackedValues.unpackedBytes(row));
             row = PackedValues.unpack(row);
         }
-        return Resolved.of(FieldChanges.apply(row, delta, part -> load(key, part), codec), position);
+        return Resolved.of(FieldChanges.apply(row, delta, part -> load(key, part), codec), position, lastsUntilMs);
     }
 
     static long size(Delta delta) {

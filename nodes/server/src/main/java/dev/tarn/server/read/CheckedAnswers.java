@@ -13,6 +13,7 @@ import dev.tarn.server.read.PartitionReads.Held;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.Base;
 import dev.tarn.store.DerivedValues;
+import dev.tarn.store.LogClock;
 import dev.tarn.store.Lookup;
 import dev.tarn.store.LookupBatch;
 import dev.tarn.store.LookupBatch.Result;
@@ -60,8 +61,9 @@ final class CheckedAnswers {
             writeFound(view.excerptPosition(), viewed, 0, viewed.length);
             return;
         }
-        if ((view != null && derived.recall(lookups, lookup, view.purpose()))
-                || (keepsMerged(lookup) && derived.recall(lookups, lookup, purposeOfMerged(held)))) {
+        LogClock clock = held.state().clock();
+        if ((view != null && derived.recall(lookups, lookup, view.purpose(), clock))
+                || derived.recall(lookups, lookup, purposeOfMerged(held), clock)) {
             writeDerived(lookups.streamOffset() + 1, lookups.buffer(), lookups.valueStart(), lookups.valueLength());
         } else {
             read(lookup, held);
@@ -107,9 +109,10 @@ final class CheckedAnswers {
                     lookup,
                     view.purpose(),
                     position,
+                    Long.MAX_VALUE,
                     held.version().layers().beneath().decode(lookups.value()));
         } else if (view != null && PackedValues.isPacked(bytes, start, length)) {
-            keepAndWrite(lookup, view.purpose(), position, PackedValues.unpack(lookups.value()));
+            keepAndWrite(lookup, view.purpose(), position, Long.MAX_VALUE, PackedValues.unpack(lookups.value()));
         } else if (lowestPosition > 0 && position == 0 && Coding.mayBeCompressed(bytes, start, length)) {
             // A client decodes only what has position 0.
             byte[] value = PackedValues.escape(held.version().layers().beneath().decode(lookups.value()));
@@ -144,16 +147,7 @@ final class CheckedAnswers {
             return;
         }
         byte[] value = view == null ? stored : PackedValues.unpack(stored);
-        if (keepsMerged(lookup)) {
-            keepAndWrite(lookup, purposeOfMerged(held), resolved.position(), value);
-        } else {
-            writeValue(resolved.position(), value, 0, value.length);
-        }
-    }
-
-    /** A row that can expire changes without a write. */
-    private boolean keepsMerged(int lookup) {
-        return lookups.locatedBytes(lookup) > 0 && !dataset.expires();
+        keepAndWrite(lookup, purposeOfMerged(held), resolved.position(), resolved.lastsUntilMs(), value);
     }
 
     /** A merged row also depends on the layers beneath its delta, and on the schemas. */
@@ -164,9 +158,9 @@ final class CheckedAnswers {
     }
 
     /** For a value that took many times longer to work out than to copy. */
-    private void keepAndWrite(int lookup, long purpose, long position, byte[] value) {
+    private void keepAndWrite(int lookup, long purpose, long position, long untilMs, byte[] value) {
         byte[] kept = view == null ? value : view.excerptOf(value);
-        derived.keep(lookups, lookup, purpose, position - 1, kept);
+        derived.keep(lookups, lookup, purpose, position - 1, untilMs, kept);
         examine(value.length - kept.length);
         writeDerived(position, kept, 0, kept.length);
     }
