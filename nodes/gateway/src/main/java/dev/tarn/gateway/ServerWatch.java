@@ -67,7 +67,7 @@ final class ServerWatch {
     /** A get of no keys takes the same path as a real one. */
     private void ask(String address) {
         var _ = transport
-                .get(address, new GetRequest(0, 0, new byte[0][], new long[0], 0, null), TIMEOUT_MS)
+                .get(address, GetRequest.PROBE, TIMEOUT_MS)
                 .whenCompleteAsync(
                         (reply, failure) -> {
                             if (failure == null

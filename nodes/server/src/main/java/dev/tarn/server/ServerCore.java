@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import dev.tarn.protocol.control.States;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNote;
@@ -101,6 +102,8 @@ public final class ServerCore implements CallHandler {
     private volatile ServerReport lastReport = ServerReport.getDefaultInstance();
     private volatile boolean ready;
     private boolean warming;
+/** Until clients send it its full share, the next server must not be stopped. */
+private long easedInMs = Long.MIN_VALUE;
     private long lastReadP99Micros;
     private boolean strained;
     private long nextSaveMs = Long.MIN_VALUE;
@@ -251,6 +254,7 @@ public final class ServerCore implements CallHandler {
 
     private void endWarming() {
         warming = false;
+easedInMs = resources.loop().nowMs() + States.EASING_IN_MS;
         reporter.sendSoon();
     }
 
@@ -261,7 +265,7 @@ public final class ServerCore implements CallHandler {
 
     private void followControl() {
         replicas.follow(control.datasetsFreshness());
-        ready = !warming
+        ready = !warming && resources.loop().nowMs() >= easedInMs
                 && Servers.has(control.state(), node.name())
                 && !Servers.named(control.state(), node.name()).getWarming()
                 && reporter.refusal().isEmpty()

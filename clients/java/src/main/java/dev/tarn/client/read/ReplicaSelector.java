@@ -112,7 +112,7 @@ final class ReplicaSelector {
     }
 
     private int rank(Replica replica, int partition) {
-        int rank = replica.rank(partition, nowMs);
+        int rank = replica.rank(partition, priority, nowMs);
         Latency way = replica.peer().latency;
         if (replica.remote() && (unreached.contains(way) || 2 * way.distanceMs() > deadlineMs - nowMs)) {
             rank = Rank.outOfReach(rank);

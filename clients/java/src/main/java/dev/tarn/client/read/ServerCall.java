@@ -120,7 +120,7 @@ final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Bool
             part.peer().heard(nowMs);
         } else if (nowMs < deadlineMs) {
             // A call that merely ran out of its caller's time says nothing about the server.
-            part.peer().suspect(Health.DOWN, nowMs);
+            part.peer().onCallFailed(nowMs);
         }
         if (failure instanceof ShedException shed) {
             part.replica.onLoad(shed.load(), prefix, nowMs - part.sentMs, nowMs);

@@ -1,5 +1,7 @@
 package dev.tarn.client.route;
 
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.get.Priority;
 import dev.tarn.proto.Server;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -35,6 +37,7 @@ public final class Peer {
     private volatile Health health;
     private volatile long heardMs = Long.MIN_VALUE;
     private volatile long silentSinceMs;
+private volatile long easedInMs = Long.MIN_VALUE;
     private long probeGapMs = MIN_PROBE_GAP_MS;
     private long nextProbeMs = Long.MIN_VALUE;
     private long relapseBeforeMs = Long.MIN_VALUE;
@@ -59,7 +62,22 @@ public final class Peer {
         return health;
     }
 
-    public boolean isDown() {
+    /**
+ * Whether a read should leave it alone, as it is warming or has just started. The few reads that it gets meanwhile show its
+ * compiler what real ones are like. See journal/warm-up.md.
+ */
+boolean isSpared(int priority, long nowMs) {
+long leftMs = warming ? States.EASING_IN_MS : nowMs < easedInMs ? easedInMs - nowMs : 0;
+return priority * 1000L < leftMs * Priority.HALVING;
+}
+
+/** Whatever answers next may be a new process, which the control state doesn't yet know to be warming. */
+public void onCallFailed(long nowMs) {
+easedInMs = nowMs + States.EASING_IN_MS;
+suspect(Health.DOWN, nowMs);
+}
+
+public boolean isDown() {
         return !up || health == Health.DOWN;
     }
 
@@ -68,11 +86,12 @@ public final class Peer {
      *
      * @param newest is asked under the lock, so that no older state overwrites a newer one
      */
-    synchronized boolean update(Function<String, Server> newest) {
+    synchronized boolean update(Function<String, Server> newest, long nowMs) {
         Server server = newest.apply(name);
         boolean enters = !remote && (!up || drained) && server.getUp() && !server.getDrained();
         up = server.getUp();
-        warming = server.getWarming();
+        easedInMs = warming ? nowMs + States.EASING_IN_MS : enters ? Long.MIN_VALUE : easedInMs;
+warming = server.getWarming();
         drained = server.getDrained();
         address = server.getAddress().isEmpty() ? address : server.getAddress();
         if (enters) {
@@ -155,7 +174,7 @@ public final class Peer {
     synchronized void probed(boolean answered, long sentMs, long nowMs) {
         probeSentMs = NOT_PROBING;
         if (!answered) {
-            health = heardMs > sentMs ? health : Health.DOWN;
+            if (heardMs <= sentMs) { health = Health.DOWN; easedInMs = nowMs + States.EASING_IN_MS; }
             putOffProbe(nowMs);
         } else if (health == Health.NEW || health == Health.WELL || (health == Health.STALE && nowMs < nextProbeMs)) {
             // Its time says nothing, or reads have told more meanwhile.

@@ -76,10 +76,10 @@ public final class Peers {
         Latency latency = latencies.computeIfAbsent(server.getRegion(), unused -> new Latency(!remote));
         Peer made = new Peer(
                 ids.getAndIncrement(), server, remote, latency, suspect -> loop.execute(() -> prober.watch(suspect)));
-        made.update(this::newest);
+        made.update(this::newest, loop.nowMs());
         peer = byName.computeIfAbsent(name, unused -> made);
         // Again, in case a change has just passed it by.
-        peer.update(this::newest);
+        peer.update(this::newest, loop.nowMs());
         return peer;
     }
 
@@ -95,7 +95,7 @@ public final class Peers {
             return;
         }
         for (Peer peer : byName.values()) {
-            if (peer.update(this::newest) && inUse.contains(peer)) {
+            if (peer.update(this::newest, loop.nowMs()) && inUse.contains(peer)) {
                 var unused = prober.connect(peer);
             }
         }

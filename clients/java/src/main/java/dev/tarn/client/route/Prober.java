@@ -29,8 +29,7 @@ final class Prober {
 
     private static final int MOST_CONNECTING = 48;
     private static final long TIMEOUT_MS = 1500;
-    /** A get of no keys from no dataset. It takes the same path as a real one, and any answer shows life. */
-    private static final GetRequest PROBE = new GetRequest(0, 0, new byte[0][], new long[0], 0, null);
+    
 
     private final Loop loop;
     private final List<Lane> lanes;
@@ -117,7 +116,7 @@ final class Prober {
     private CompletableFuture<Boolean> ask(Lane lane, Peer peer) {
         return lane.get(
                         peer.address(),
-                        PROBE,
+                        GetRequest.PROBE,
                         Math.max(TIMEOUT_MS, peer.latency.deadAfterMs(loop.nowMs(), loop.nowMs())))
                 .handle((reply, failure) ->
                         failure == null || TarnException.from(failure).code() != ErrorCode.UNAVAILABLE);

@@ -40,9 +40,10 @@ public final class Replica {
     }
 
     /** See {@link Rank}. */
-    public int rank(int partition, long nowMs) {
+    public int rank(int partition, int priority, long nowMs) {
         Health health = peer.health();
-        int grade = Math.max(Rank.grade(health), peer.warming ? Rank.WARMING : 0);
+        int grade = Rank.grade(health);
+if (peer.isSpared(priority, nowMs)) { grade = Math.max(grade, peer.warming ? Rank.WARMING : Rank.grade(Health.SLOW)); }
         Trouble trouble = troubleOf(partition);
         boolean troubled = trouble != null && nowMs < trouble.untilMs;
         if (!peer.up || health == Health.DOWN || (trouble != null && troubled && trouble.unserved)) {
@@ -60,7 +61,7 @@ public final class Replica {
 
     /** Whether it is worth asking after another replica's answer was stale. */
     public boolean mayBeFresh(int partition, long nowMs) {
-        int place = Rank.place(rank(partition, nowMs));
+        int place = Rank.place(rank(partition, 0, nowMs));
         return peer.health() != Health.STALE && (place == Rank.HOME || (place == Rank.ABROAD && !home.keepsUp));
     }
 

@@ -71,7 +71,7 @@ public final class Route {
     public List<Replica> ranked(int partition, long nowMs) {
         // Ranks are taken once, since they may change during the sort.
         return Arrays.stream(replicas(partition))
-                .map(replica -> Map.entry(replica.rank(partition, nowMs), replica))
+                .map(replica -> Map.entry(replica.rank(partition, 0, nowMs), replica))
                 .sorted(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue)
                 .toList();

@@ -44,7 +44,10 @@ public record GetRequest(
     @SuppressWarnings("MutablePublicArray")
     public static final long[] NONE_HELD = {};
 
-    /** A request without a priority. */
+    /** A get of no keys from no dataset. It takes the same path as a real one, and any answer shows life. */
+public static final GetRequest PROBE = new GetRequest(0, 0, new byte[0][], new long[0], 0, null);
+
+/** A request without a priority. */
     public GetRequest(
             long datasetId,
             long version,
