@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.protocol.control.States;
 import static dev.tarn.client.FakeCluster.keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -181,7 +182,23 @@ class ReadTest {
         assertThat(latencies(50).get(49)).isEqualTo(1);
     }
 
-    private void setWarming(String servers, boolean warming) {
+    @Test
+void aServerThatHasWarmedUpGetsItsShareByDegrees() {
+latencies(2000);
+int full = cluster.gets("east-0");
+setWarming("east-0", true);
+latencies(2000);
+assertThat(cluster.gets("east-0")).isBetween(1, full / 50);
+
+setWarming("east-0", false);
+latencies(100);
+assertThat(cluster.gets("east-0")).isLessThan(5);
+loop.runFor(States.EASING_IN_MS);
+latencies(2000);
+assertThat(cluster.gets("east-0")).isGreaterThan(full * 9 / 10);
+}
+
+private void setWarming(String servers, boolean warming) {
         cluster.change(state -> List.copyOf(Servers.of(state).values()).stream()
                 .filter(server -> server.getName().contains(servers))
                 .forEach(server -> Servers.put(

@@ -42,7 +42,9 @@ public final class Cutoff {
                 hot.prefix == prefix ? hot.at(nowMs) : 0);
     }
 
-    /** Whether the server's last word was that gets queue there, or are shed. */
+    public boolean isSet(long nowMs) { return general.at(nowMs) > 0 || ofPrefix.at(nowMs) > 0; }
+
+/** Whether the server's last word was that gets queue there, or are shed. */
     public boolean isBusy(long nowMs) {
         return nowMs < general.untilMs || common.at(nowMs) > 0;
     }

@@ -58,7 +58,7 @@ final class BatchGet {
         this.route = route;
         deadlineMs = request.deadlineMs();
         version = new VersionSelector(route, batch.versionFloor, request.options(), nowMs);
-        replicas = new ReplicaSelector(batch.prefix, deadlineMs, salt);
+        replicas = new ReplicaSelector(batch.prefix, request.startMs(), deadlineMs, salt);
         recovery = new Recovery(request, route.load(), salt);
         read = new VersionRead(version.chosen(), batch, cache, popular, nowMs);
     }
@@ -141,7 +141,7 @@ final class BatchGet {
         replicas.at(route, recovery.priority(nowMs), nowMs);
         boolean troubled = route.load().common.anyKnown(nowMs);
         if (troubled
-                && read.dependsOn(route, replicas, replica -> replica.peer().isStalled(nowMs))) {
+                && read.dependsOn(route, replicas, replica -> replica.isStalled(nowMs))) {
             recovery.pauseWhole(nowMs);
             return List.of();
         }

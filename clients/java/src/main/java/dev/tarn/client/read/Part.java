@@ -10,7 +10,10 @@ import java.util.Arrays;
 final class Part {
     private static final long STALE_LAG_MS = 5000;
 
-    final Replica replica;
+    /** A part's allowance for its size. */
+static final int KEYS_PER_MS = 100;
+
+final Replica replica;
     /** The {@link Rank#place} that the replica had as it was chosen. */
     final int place;
 
@@ -48,7 +51,10 @@ final class Part {
         return reply.lagMs() > STALE_LAG_MS;
     }
 
-    Peer peer() {
+    /** Whether its time tells about its server. */
+boolean isTypical() { return !large && waitMs == 0 && !connecting; }
+
+Peer peer() {
         return replica.peer();
     }
 

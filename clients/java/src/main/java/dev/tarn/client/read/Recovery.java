@@ -103,7 +103,11 @@ final class Recovery {
     void onOverdue(VersionRead read, Part part, Route route, ReplicaSelector replicas, long nowMs) {
         Peer peer = part.peer();
         long ageMs = nowMs - part.sentMs;
-        if (ageMs < STALL_MS && peer.latency.isLikeLatest(ageMs)) {
+        if (part.isTypical()) { peer.onOverdue(part.sentMs); }
+if (peer.isLate()) {
+load.common.knownUntil(nowMs + STALL_MS);
+}
+if (ageMs < STALL_MS && peer.latency.isLikeLatest(ageMs)) {
             part.waitOn(nowMs);
             return;
         }
@@ -115,16 +119,14 @@ final class Recovery {
             if (dead || !part.large) {
                 peer.suspect(dead ? Health.DOWN : silent ? Health.SILENT : Health.SLOW, nowMs);
             }
-            if (peer.isStalled(nowMs)) {
-                load.common.knownUntil(nowMs + STALL_MS);
-            }
+            
             if (silent && peer.remote) {
                 replicas.onUnreached(peer.latency);
             }
             metDeadServer |= dead;
         }
         if ((ageMs >= STALL_MS && (dead || !peer.latency.hasQueues(nowMs)))
-                || (dead && !connecting && read.hasUntried(part, route))) {
+                || ((dead || replicas.hasGivenUpOn(peer)) && !connecting && read.hasUntried(part, route))) {
             read.failOver(part);
         } else if (read.canHedge(part, route, replicas, connecting && !dead, nowMs) && load.retries.mayRepeat(nowMs)) {
             read.release(part);

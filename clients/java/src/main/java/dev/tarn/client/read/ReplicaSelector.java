@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaSelector {
     private static final Part[] NO_PARTS = new Part[1];
 
-    private final long prefix;
+    private static final long SHORTEST_SILENCE_MS = 30;
+
+private final long prefix;
     private final long deadlineMs;
+private final long bearableSilenceMs;
     /** Regions abroad that have been silent to this read. */
     private List<Latency> unreached = List.of();
 
@@ -36,7 +39,8 @@ final class ReplicaSelector {
 
     private int expectedGroups;
 
-    ReplicaSelector(long prefix, long deadlineMs, int salt) {
+    ReplicaSelector(long prefix, long startMs, long deadlineMs, int salt) {
+bearableSilenceMs = Math.max(SHORTEST_SILENCE_MS, (deadlineMs - startMs) / 5);
         this.prefix = prefix;
         this.deadlineMs = deadlineMs;
         this.salt = salt;
@@ -107,7 +111,12 @@ final class ReplicaSelector {
         return part;
     }
 
-    boolean wouldRefuse(Replica replica) {
+    
+
+/** A read with a short timeout can't wait until a silent server counts as down. */
+boolean hasGivenUpOn(Peer peer) { return anyCutoff && !peer.remote && peer.isSilentAlone(bearableSilenceMs, nowMs); }
+
+boolean wouldRefuse(Replica replica) {
         return anyCutoff && priority < replica.cutoff().at(prefix, nowMs);
     }
 
@@ -115,8 +124,7 @@ final class ReplicaSelector {
         int rank = replica.rank(partition, priority, nowMs);
         Latency way = replica.peer().latency;
         if (replica.remote() && (unreached.contains(way) || 2 * way.distanceMs() > deadlineMs - nowMs)) {
-            rank = Rank.outOfReach(rank);
-        }
+            rank = Rank.outOfReach(rank); } else if (hasGivenUpOn(replica.peer())) { rank = Rank.avoided(rank); }
         return wouldRefuse(replica) ? Rank.refusing(rank) : rank;
     }
 

@@ -92,16 +92,16 @@ final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Bool
 
     private void onAnswer(GetReply reply, long nowMs) {
         Peer peer = part.peer();
-        peer.heard(nowMs);
+        peer.answered(part.sentMs, nowMs);
         long tookMs = nowMs - part.sentMs;
         if (part.large) {
             peer.answeredLargeRead = true;
-        } else if (part.waitMs == 0 && !part.connecting) {
+        } else if (part.isTypical()) {
             // If all answers are late, the cause is not this server.
             if (tookMs > peer.latency.hiccupMs() && !peer.latency.isLikeLatest(tookMs)) {
                 peer.suspect(Health.SLOW, nowMs);
             }
-            peer.latency.record(tookMs);
+            peer.latency.record(tookMs, reply.load().isBusy());
         }
         part.replica.onLoad(reply.load(), prefix, tookMs, nowMs);
         if (sent.traced()) {
@@ -117,7 +117,7 @@ final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Bool
 
     private void onFailure(TarnException failure, long nowMs) {
         if (failure.code() != ErrorCode.UNAVAILABLE) {
-            part.peer().heard(nowMs);
+            part.peer().answered(part.sentMs, nowMs);
         } else if (nowMs < deadlineMs) {
             // A call that merely ran out of its caller's time says nothing about the server.
             part.peer().onCallFailed(nowMs);

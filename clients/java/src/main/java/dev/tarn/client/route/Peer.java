@@ -37,6 +37,10 @@ public final class Peer {
     private volatile Health health;
     private volatile long heardMs = Long.MIN_VALUE;
     private volatile long silentSinceMs;
+// The times at which calls were sent.
+private volatile long answeredUpToMs = Long.MIN_VALUE;
+private volatile long overdueFromMs;
+private volatile long overdueUpToMs = Long.MIN_VALUE;
 private volatile long easedInMs = Long.MIN_VALUE;
     private long probeGapMs = MIN_PROBE_GAP_MS;
     private long nextProbeMs = Long.MIN_VALUE;
@@ -110,11 +114,34 @@ warming = server.getWarming();
     }
 
     /** Whether it has been silent for so long that more calls would only lengthen its queue. */
-    public boolean isStalled(long nowMs) {
-        return health == Health.SILENT && nowMs - Math.max(heardMs, silentSinceMs) > STALLED_MS;
-    }
+boolean isStalled(long nowMs) { return silentForMs(nowMs) > STALLED_MS; }
 
-    public void heard(long nowMs) {
+/** Whether a call is overdue, and no later one has been answered. */
+public boolean isLate() { return answeredUpToMs < overdueUpToMs; }
+
+/** Whether its answers, if any come, are to calls of long ago. */
+boolean isBacklogged(long nowMs) { return isLate() && nowMs - Math.max(overdueFromMs, answeredUpToMs) > latency.backlogMs(); }
+
+/** Whether it has been silent for so long while others of its region answered, and none had a queue. */
+public boolean isSilentAlone(long forMs, long nowMs) {
+long silentMs = silentForMs(nowMs);
+return silentMs > forMs && latency.isCalmSince(nowMs - silentMs / 2, nowMs);
+}
+
+private long silentForMs(long nowMs) { return health == Health.SILENT ? nowMs - Math.max(heardMs, silentSinceMs) : 0; }
+
+public void onOverdue(long sentMs) {
+overdueFromMs = isLate() ? Math.min(overdueFromMs, sentMs) : sentMs;
+overdueUpToMs = Math.max(overdueUpToMs, sentMs);
+}
+
+/** For an answer or a refusal. */
+public void answered(long sentMs, long nowMs) {
+if (sentMs > answeredUpToMs) { answeredUpToMs = sentMs; }
+heard(nowMs);
+}
+
+    private void heard(long nowMs) {
         if (heardMs != nowMs) {
             heardMs = nowMs;
             latency.heard(nowMs);
@@ -129,7 +156,7 @@ warming = server.getWarming();
 
     /** Its cutoff now shares out the load. If clients avoided it too, they would all swing from one replica to the next. */
     void onCutoff() {
-        if (health == Health.SLOW) {
+if (health == Health.SLOW) {
             health = Health.WELL;
         }
     }
@@ -173,7 +200,7 @@ warming = server.getWarming();
 
     synchronized void probed(boolean answered, long sentMs, long nowMs) {
         probeSentMs = NOT_PROBING;
-        if (!answered) {
+answeredUpToMs = answered ? Math.max(answeredUpToMs, sentMs) : answeredUpToMs; if (!answered) {
             if (heardMs <= sentMs) { health = Health.DOWN; easedInMs = nowMs + States.EASING_IN_MS; }
             putOffProbe(nowMs);
         } else if (health == Health.NEW || health == Health.WELL || (health == Health.STALE && nowMs < nextProbeMs)) {

@@ -39,10 +39,13 @@ public final class Replica {
         return cutoff;
     }
 
-    /** See {@link Rank}. */
+    /** Whether more calls would only lengthen a queue that is too long already. A cutoff, once it is known, sees to that. */
+public boolean isStalled(long nowMs) { return peer.isStalled(nowMs) || (peer.isBacklogged(nowMs) && !cutoff.isSet(nowMs)); }
+
+/** See {@link Rank}. */
     public int rank(int partition, int priority, long nowMs) {
         Health health = peer.health();
-        int grade = Rank.grade(health);
+        int grade = Math.max(Rank.grade(health), isStalled(nowMs) ? Rank.SILENT : 0);
 if (peer.isSpared(priority, nowMs)) { grade = Math.max(grade, peer.warming ? Rank.WARMING : Rank.grade(Health.SLOW)); }
         Trouble trouble = troubleOf(partition);
         boolean troubled = trouble != null && nowMs < trouble.untilMs;

@@ -104,7 +104,8 @@ public final class Shedder {
     private void adjust(long nanos, long workedNanos, long nowNanos) {
         double waitNanos = (double) waitsNanos / arrived;
         double growth = (waitNanos - lastWaitNanos) / nanos;
-        lastWaitNanos = waitNanos;
+        boolean backlog = lastWaitNanos > 6 * TARGET_NANOS;
+lastWaitNanos = waitNanos;
         if (admitted > 0) {
             // While gets queue, the time between turns is not idle: other threads or processes have the core.
             boolean neverIdle = waitNanos > TARGET_NANOS && 2 * waitNanos > nanos - workedNanos;
@@ -122,7 +123,9 @@ public final class Shedder {
             halvings = log2(constrainToRange(load / Math.max(0.1, 1 - growth), 1, 16));
         } else {
             // Growth counts in proportion here, so that a hiccup's rise and fall cancel.
-            double error = log2(constrainToRange(load / wanted, 0.2, 16)) + growth / Math.log(2);
+double error = log2(constrainToRange(load / wanted, 0.1, 16)) + growth / Math.log(2);
+// Clients pause behind a backlog, which says nothing of what they want.
+error = backlog ? Math.max(0, error) : error;
             double pace = nanos / (halvings > NEARLY_CLOSED ? QUICK_RESPONSE_NANOS : RESPONSE_NANOS);
             // A long interval without work was idle, and one with work may have been a pause.
             double weight = error < 0 ? pace : Math.min(0.5, pace);

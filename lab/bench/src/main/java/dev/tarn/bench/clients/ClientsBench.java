@@ -120,7 +120,7 @@ public final class ClientsBench {
                     rig.load(crowd, rate(times * peak), "warmup_seconds = 3", "seconds = 13", relief), List.of());
             Calls calls = crowd.calls().minus(before);
             print(
-                    "%d clients, %d x %,.0f/s (sent %.1f x): %.0f%% answered (%.0f, %.0f and %.0f in the first seconds), %.3f repeats a read, %d abroad; 2 s after: %s",
+                    "%d clients, %d x %,.0f/s (sent %.1f x): %.0f%% answered (%.0f, %.0f and %.0f in the first seconds), servers %.0f%% busy, %.3f repeats a read, %d abroad; 2 s after: %s",
                     clients,
                     times,
                     peak,
@@ -129,6 +129,7 @@ public final class ClientsBench {
                     100 * moments.answeredPerSecond(0, 1) / peak,
                     100 * moments.answeredPerSecond(1, 2) / peak,
                     100 * moments.answeredPerSecond(2, 3) / peak,
+windows.getFirst().serverNanosPerKey() * 1e-7 * windows.getFirst().keysPerSecond() / plan.serverCores(),
                     calls.perRead(calls.repeated()),
                     calls.abroad(),
                     describe(windows.subList(1, 2)));
