@@ -184,19 +184,17 @@ class ReadTest {
 
     @Test
 void aServerThatHasWarmedUpGetsItsShareByDegrees() {
-latencies(2000);
-int full = cluster.gets("east-0");
+int full = getsOfFirstServer(2000);
 setWarming("east-0", true);
-latencies(2000);
-assertThat(cluster.gets("east-0")).isBetween(1, full / 50);
+assertThat(getsOfFirstServer(2000)).isBetween(1, full / 50);
 
 setWarming("east-0", false);
-latencies(100);
-assertThat(cluster.gets("east-0")).isLessThan(5);
+assertThat(getsOfFirstServer(100)).isLessThan(5);
 loop.runFor(States.EASING_IN_MS);
-latencies(2000);
-assertThat(cluster.gets("east-0")).isGreaterThan(full * 9 / 10);
+assertThat(getsOfFirstServer(2000)).isGreaterThan(full * 9 / 10);
 }
+
+private int getsOfFirstServer(int reads) { cluster.node("east-0").gets = 0; latencies(reads); return cluster.gets("east-0"); }
 
 private void setWarming(String servers, boolean warming) {
         cluster.change(state -> List.copyOf(Servers.of(state).values()).stream()

@@ -42,7 +42,9 @@ public final class Cutoff {
                 hot.prefix == prefix ? hot.at(nowMs) : 0);
     }
 
-    public boolean isSet(long nowMs) { return general.at(nowMs) > 0 || ofPrefix.at(nowMs) > 0; }
+    public boolean singlesOut(long prefix, long nowMs) { Belief hot = ofPrefix; return hot.prefix == prefix && nowMs < hot.untilMs; }
+
+public boolean isSet(long nowMs) { return general.at(nowMs) > 0 || ofPrefix.at(nowMs) > 0; }
 
 /** Whether the server's last word was that gets queue there, or are shed. */
     public boolean isBusy(long nowMs) {
@@ -58,6 +60,7 @@ public final class Cutoff {
         common.knownUntil(heard.untilMs);
         if (load.ofPrefix()) {
             ofPrefix = heard;
+common.ofPrefixUntilMs = heard.untilMs;
             return;
         }
         general = heard;

@@ -147,7 +147,7 @@ final class BatchGet {
         }
         // One refused part would waste the work on all the others.
         if ((troubled && read.dependsOn(route, replicas, replicas::wouldRefuse)) || !recovery.payForRetries(nowMs)) {
-            recovery.keepBack(nowMs);
+            recovery.keepBack(isBystander(nowMs), nowMs);
             return List.of();
         }
         List<Part> parts = read.plan(route, replicas, recovery.graceMs(), nowMs);
@@ -158,7 +158,10 @@ final class BatchGet {
         return parts;
     }
 
-    private void resume(long nowMs) {
+    private boolean isBystander(long nowMs) {
+return route.load().common.anyOfPrefix(nowMs) && !read.dependsOn(route, replicas, replica -> replica.cutoff().singlesOut(batch.prefix, nowMs)); }
+
+private void resume(long nowMs) {
         sessionAhead |= read.isSessionAhead();
         recovery.resume();
         replicas.forgetUnreached();

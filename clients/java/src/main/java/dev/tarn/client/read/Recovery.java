@@ -150,13 +150,17 @@ if (ageMs < STALL_MS && peer.latency.isLikeLatest(ageMs)) {
         return true;
     }
 
-    /** Has the read wait since servers would refuse it. Throws once it has waited for long enough. */
-    void keepBack(long nowMs) {
+    /**
+ * Has the read wait since servers would refuse it. Throws once it has waited for long enough.
+ *
+ * @param bystander whether another prefix is the overload, which then needn't last for this read
+ */
+void keepBack(boolean bystander, long nowMs) {
         if (keptBackSinceMs == NEVER) {
             keptBackSinceMs = nowMs;
             load.patience.count(1);
         }
-        long giveUpAtMs = keptBackSinceMs + load.patience.limitMs(request.patienceMs(), nowMs);
+        long giveUpAtMs = keptBackSinceMs + (bystander ? request.patienceMs() : load.patience.limitMs(request.patienceMs(), nowMs));
         if (nowMs >= giveUpAtMs) {
             TarnException refusal = load.patience.giveUp(request.dataset(), request.patienceMs(), nowMs);
             throw lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED ? lastFailure : refusal;

@@ -66,6 +66,10 @@ public final class Shedder {
      * @param workedNanos all the time that the queue's worker has spent on gets so far
      */
     public boolean admit(int priority, int timeoutMs, long waitedNanos, long workedNanos, long nowNanos) {
+return admit(priority, 0, timeoutMs, waitedNanos, workedNanos, nowNanos); }
+
+/** The same for a get whose own cutoff is lower by the relief. */
+public boolean admit(int priority, int relief, int timeoutMs, long waitedNanos, long workedNanos, long nowNanos) {
         if (startNanos == NEVER) {
             startInterval(workedNanos, nowNanos);
         } else if (nowNanos - startNanos >= INTERVAL_NANOS) {
@@ -73,7 +77,7 @@ public final class Shedder {
             startInterval(workedNanos, nowNanos);
         }
         long timeoutNanos = timeoutMs * NANOS_PER_MS;
-        boolean passes = (priority == Priority.NONE ? drawPriority() : priority) >= cutoff;
+        boolean passes = (priority == Priority.NONE ? drawPriority() : priority) + relief >= cutoff;
         // A short queue refuses nothing, and a read with time to spare sits out a burst.
         boolean wanted = passes || waitedNanos < TARGET_NANOS / 2 || nowNanos - overloadSinceNanos < timeoutNanos / 4;
         boolean admit = wanted && waitedNanos < timeoutNanos * 3 / 4;

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
     private final Shedder shedder = new Shedder();
     private final HotPrefix hotPrefix = new HotPrefix(() -> Turns.ofThisThread().waitedNanos());
-    private final Quotas quotas;
+    private final Shares shares = new Shares();
+private final Quotas quotas;
     private final ReadMeters meters;
     private final Loop clock;
 
@@ -33,17 +34,20 @@ final class Admission {
         Turns turns = Turns.ofThisThread();
         int priority = Math.max(0, request.priority());
         int quotaCutoff = quotas.cutoff(dataset, clock);
-        String refusal = null;
+        boolean popular = hotPrefix.isPopular(prefix);
+int relief = shares.relief(popular ? prefix : dataset.getId(), request.count(), request.priority(), shedder.cutoff(), nowMs);
+String refusal = null;
         if (priority < quotaCutoff) {
             refusal = "The dataset is over its read quota";
         } else if (!hotPrefix.admit(prefix, request.count(), priority, nowMs)) {
             refusal = "These keys' prefix is read so often that it holds up other reads, so it is limited";
         } else if (!shedder.admit(
-                request.priority(), request.timeoutMs(), turns.queuedNanos(), turns.workedNanos(), turns.nowNanos())) {
+                request.priority(), relief, request.timeoutMs(), turns.queuedNanos(), turns.workedNanos(), turns.nowNanos())) {
             refusal = "The server has more reads than it can finish";
         }
-        int generalCutoff = Math.max(quotaCutoff, shedder.cutoff());
-        int cutoff = Math.max(generalCutoff, hotPrefix.cutoff(prefix, nowMs));
+        int queueCutoff = Math.max(0, shedder.cutoff() - relief);
+int generalCutoff = Math.max(quotaCutoff, popular ? 0 : queueCutoff);
+int cutoff = Math.max(Math.max(quotaCutoff, queueCutoff), hotPrefix.cutoff(prefix, nowMs));
         if (refusal != null) {
             meters.shed.increment();
             throw new ShedException(refusal, cutoff, cutoff > generalCutoff);

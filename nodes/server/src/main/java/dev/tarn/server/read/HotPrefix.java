@@ -18,7 +18,9 @@ final class HotPrefix {
     private static final long WINDOW_MS = 100;
     private static final int WINDOWS_TOLERATED = 5;
     private static final long QUEUED_NANOS = 2_000_000;
-    private static final long MEMORY_MS = 5_000;
+    private static final double QUEUED_SHARE = 0.5;
+private static final double QUEUED_SHARE_ONCE_LIMITED = 0.05;
+private static final long MEMORY_MS = 5_000;
     private static final double FIRST_CUT = 0.5;
     private static final double CUT = 0.8;
     private static final double GROWTH = 1.02;
@@ -42,6 +44,7 @@ final class HotPrefix {
     private long queuedKeys;
     private long otherKeys;
     private int crowdedWindows;
+private boolean popular;
     private long othersUntilMs = Long.MIN_VALUE;
 
     private double keysPerMs = LIFTED;
@@ -83,7 +86,10 @@ final class HotPrefix {
         return prefix == NONE || prefix != suspect ? 0 : Priority.cutoff((paidUntilMs - nowMs) / DEBT_MS_PER_HALVING);
     }
 
-    private void vote(long prefix, int keys) {
+    /** Whether it has most of the keys, or would without its limit. */
+boolean isPopular(long prefix) { return popular && prefix == suspect; }
+
+private void vote(long prefix, int keys) {
         votes += prefix == candidate ? keys : -keys;
         if (votes < 0) {
             candidate = prefix;
@@ -97,13 +103,14 @@ final class HotPrefix {
         }
         double rate = (double) suspectKeys / Math.max(1, nowMs - windowStartMs);
         boolean crowded = suspectKeys > otherKeys
-                && 2 * queuedKeys > suspectKeys
+                && queuedKeys > suspectKeys * (keysPerMs == LIFTED ? QUEUED_SHARE : QUEUED_SHARE_ONCE_LIMITED)
                 && rate > FEWEST_KEYS_PER_MS
                 && nowMs < othersUntilMs;
         crowdedWindows = crowded ? crowdedWindows + 1 : 0;
         adjustRate(crowded, rate, nowMs);
         if (keysPerMs == LIFTED) {
             suspect = votes > 0 ? candidate : nextPrefix;
+popular = votes > FEWEST_KEYS_PER_MS * WINDOW_MS;
             paidUntilMs = Double.NEGATIVE_INFINITY;
         }
         windowStartMs = nowMs;
