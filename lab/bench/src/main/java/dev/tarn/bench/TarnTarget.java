@@ -229,7 +229,7 @@ public final class TarnTarget implements Target, AutoCloseable {
         @Override
         public CompletableFuture<Answer> read(List<byte[]> keys) {
             return view == null
-                    ? source.getViewsAsync(keys, options).thenApply(Answer::of)
+                    ? Answer.when(source.getViewsAsync(keys, options))
                     : source.getAllAsync(_ -> keys, view, options)
                             .thenApply(result -> new Answer(result.values(), result.version(), result.lagMs()));
         }

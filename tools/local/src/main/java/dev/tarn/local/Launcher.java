@@ -34,7 +34,7 @@ record Launcher(int processes, boolean large, boolean lean, boolean tied) {
     Process launch(List<String> arguments, int nodes, NodeOptions options, Path logFile) throws IOException {
         List<String> command = new ArrayList<>();
         // Out of the terminal's reach, so that neither Ctrl-C nor a hang-up stops the node.
-        command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+        command.add(options.ownSession() && Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
         command.addAll(options.wrapper());
         command.add(Installation.launcher().toString());
         command.addAll(arguments);

@@ -1,5 +1,6 @@
 package dev.tarn.bench.clients;
 
+import dev.tarn.client.ValueViews;
 import dev.tarn.bench.Target;
 import dev.tarn.client.ReadMetrics;
 import dev.tarn.client.ReadOptions;
@@ -82,16 +83,9 @@ public final class ClientCrowd {
         public CompletableFuture<Target.Answer> read(List<byte[]> keys) {
             TarnClient any = clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
             long sentNanos = System.nanoTime();
-            CompletableFuture<Target.Answer> answer = new CompletableFuture<>();
-            // A dependent stage would wrap each refusal in an exception with a stack trace, which costs more than the
-            // refusal.
-            var unused = any.raw(dataset).getViewsAsync(keys, options).handle((views, failure) -> {
-                moments.count(sentNanos, failure == null);
-                return failure == null
-                        ? answer.complete(Target.Answer.of(views))
-                        : answer.completeExceptionally(failure);
-            });
-            return answer;
+            CompletableFuture<ValueViews> read = any.raw(dataset).getViewsAsync(keys, options);
+var unused = read.handle((views, failure) -> moments.count(sentNanos, failure == null));
+return Target.Answer.when(read);
         }
 
         @Override

@@ -20,9 +20,9 @@ final class Moments {
     private final AtomicIntegerArray slow = new AtomicIntegerArray(MOST);
     private final AtomicIntegerArray failed = new AtomicIntegerArray(MOST);
 
-    void count(long sentNanos, boolean answered) {
+    int count(long sentNanos, boolean answered) {
         AtomicIntegerArray kind = !answered ? failed : System.nanoTime() - sentNanos > SLOW_NANOS ? slow : quick;
-        kind.incrementAndGet(Math.clamp((sentNanos - startNanos) / NANOS_EACH, 0, MOST - 1));
+        return kind.incrementAndGet(Math.clamp((sentNanos - startNanos) / NANOS_EACH, 0, MOST - 1));
     }
 
     /** Seconds since the first read. */

@@ -60,14 +60,13 @@ final class Overload {
         try (Heavy placed = new Heavy(run, "placed", members, CLIENTS);
                 Heavy quiet = new Heavy(run, "quiet", others, 1);
                 Pinning pinning = new Pinning(run)) {
-            placed.start(members.at(5 * FIRST_RATE, 10)).join();
-            pinning.serversShareOneCore();
+            pinning.serversShareOneCore(() -> placed.start(warmUp(run, members)).join());
             CompletableFuture<List<WindowReport>> bystander = quiet.start(others);
             CompletableFuture<List<WindowReport>> otherMembers = placed.start(members);
             run.mark("The popular prefix");
-            placed.finish(placed.start(Workload.of(DATA, TWO_PREFIXES, "reads_per_second = 40_000", "seconds = 25")));
-            placed.demandUnharmed("Other prefixes, through the same clients", placed.finish(otherMembers));
-            quiet.demandUnharmed("Another dataset", quiet.finish(bystander));
+            placed.finish(placed.start(Workload.of(DATA, TWO_PREFIXES, "reads_per_second = " + run.fullOrShort(40_000, 10_000), "seconds = 25")));
+            demandUnharmed(run, placed, "Other prefixes, through the same clients", placed.finish(otherMembers));
+            demandUnharmed(run, quiet, "Another dataset", quiet.finish(bystander));
         }
     }
 
@@ -81,8 +80,7 @@ final class Overload {
         try (Heavy loud = new Heavy(run, "loud", data, clients);
                 Heavy quiet = new Heavy(run, "quiet", data, 1);
                 Pinning pinning = new Pinning(run)) {
-            loud.start(data.at(5 * FIRST_RATE, 10)).join();
-            pinning.serversShareOneCore();
+            pinning.serversShareOneCore(() -> loud.start(warmUp(run, data)).join());
             WindowReport sustainable = findSustainable(run, loud, data);
             WindowReport peak = findPeak(run, loud, sustainable);
             loud.demandAbroad("Under overload", 0.001, () -> withoutQuota(run, loud, sustainable, peak));
@@ -138,7 +136,7 @@ final class Overload {
                         "The servers' memory stays flat",
                         memory <= MOST_MEMORY_GROWTH * memoryBefore,
                         format("%,.0f MB, then %,.0f", memoryBefore, memory));
-        loud.demandUnharmed("From 5 s after the overload", windows.subList(2, 3));
+        demandUnharmed(run, loud, "From 5 s after the overload", windows.subList(2, 3));
     }
 
     private static void withQuota(Run run, Heavy loud, Heavy quiet, WindowReport sustainable, WindowReport peak) {
@@ -149,10 +147,16 @@ final class Overload {
         String timing = "warmup_seconds = 3\nseconds = 10";
         CompletableFuture<List<WindowReport>> bystander = quiet.start(Workload.of(DATA, timing));
         loud.finish(loud.start(Workload.of(DATA, rate(3, peak), timing)));
-        quiet.demandUnharmed("Another dataset", quiet.finish(bystander));
+        demandUnharmed(run, quiet, "Another dataset", quiet.finish(bystander));
     }
 
-    private static String rate(int times, WindowReport window) {
+    /** The short form's servers are slowed on purpose, so it can't hold them to 5 ms. */
+private static void demandUnharmed(Run run, Heavy reads, String when, List<WindowReport> windows) {
+if (run.fullOrShort(true, false)) { reads.demandUnharmed(when, windows); } else { reads.demandNone(when + ": no failed read", windows, WindowReport::failedReads); } }
+
+private static Workload warmUp(Run run, Workload data) { return data.at(run.fullOrShort(5, 1) * FIRST_RATE, 10); }
+
+private static String rate(int times, WindowReport window) {
         return "reads_per_second = " + times * window.keysPerSecond() / BATCH_KEYS;
     }
 
