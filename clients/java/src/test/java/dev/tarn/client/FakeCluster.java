@@ -207,7 +207,8 @@ public final class FakeCluster implements Transport {
         FakeNode target = byAddress.get(address);
         target.gets += request.keys().length > 0 ? 1 : 0;
         target.probes += request.keys().length > 0 ? 0 : 1;
-        FakeNode.Turn turn = request.keys().length > 0 ? target.enqueue(request, loop.nowMs()) : target.enqueueProbe(loop.nowMs());
+        FakeNode.Turn turn =
+                request.keys().length > 0 ? target.enqueue(request, loop.nowMs()) : target.enqueueProbe(loop.nowMs());
         return deliver(address, turn.doneInMs(), timeoutMs, node -> {
             if (!turn.admitted()) {
                 throw new ShedException("Shed", turn.load().cutoff(), false);

@@ -37,8 +37,8 @@ public final class FakeNode {
     double refusalCost;
 
     int probes;
-/** Whether probes wait behind the gets, as they do in a socket but not before a disk. */
-boolean queuesProbes;
+    /** Whether probes wait behind the gets, as they do in a socket but not before a disk. */
+    boolean queuesProbes;
 
     double allowedGetsPerSecond = Double.POSITIVE_INFINITY;
     Predicate<GetRequest> limits = request -> false;
@@ -103,9 +103,13 @@ boolean queuesProbes;
         static final Turn AT_ONCE = new Turn(0, true, ServerLoad.IDLE);
     }
 
-    Turn enqueueProbe(long nowMs) { return queuesProbes ? new Turn(Math.max(0, Math.round(busyUntilMs - nowMs)), true, ServerLoad.IDLE) : Turn.AT_ONCE; }
+    Turn enqueueProbe(long nowMs) {
+        return queuesProbes
+                ? new Turn(Math.max(0, Math.round(busyUntilMs - nowMs)), true, ServerLoad.IDLE)
+                : Turn.AT_ONCE;
+    }
 
-/** Queues a get before the servers' real {@link Shedder}. */
+    /** Queues a get before the servers' real {@link Shedder}. */
     Turn enqueue(GetRequest request, long nowMs) {
         double startMs = Math.max(busyUntilMs, (double) nowMs);
         boolean admitted = shedder.admit(

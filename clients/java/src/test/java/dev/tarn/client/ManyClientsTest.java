@@ -1,6 +1,5 @@
 package dev.tarn.client;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.DatasetSpec;
@@ -12,6 +11,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,14 +73,15 @@ class ManyClientsTest {
     }
 
     /** Returns the gets that a read takes. A refusal costs a server half as much as an answer. */
-private double limitServersTo(int peak, int servers) {
+    private double limitServersTo(int peak, int servers) {
         Period calm = offer(peak / 2.0, 0.5);
         double getsPerRead = (double) calm.gets() / calm.answeredInMs().size();
         cluster.nodes("").forEach(node -> {
             node.workMsPerGet = 1000.0 * servers / peak / getsPerRead;
             node.refusalCost = 0.5;
         });
-return getsPerRead; }
+        return getsPerRead;
+    }
 
     @ParameterizedTest(name = "{0} servers, {1} clients, {2} keys, {4} times the peak, a timeout of {5} ms")
     @CsvSource({"6,100,8,3000,10,100", "6,1000,8,6000,3,100", "30,100,10,4000,3,100", "6,100,8,3000,3,2000"})
@@ -105,33 +106,39 @@ return getsPerRead; }
     }
 
     @ParameterizedTest(name = "{0} clients, a timeout of {2} ms")
-@CsvSource({"100,4000,100", "1000,8000,100", "1000,4000,10000"})
-void aSuddenTenfoldOverloadIsUnderControlInHalfASecondAndStaysAtHome(int clientCount, int peak, int timeoutMs) {
-start(6, clientCount, 8);
-options = options.withTimeout(Duration.ofMillis(timeoutMs));
-limitServersTo(peak, 6);
-cluster.nodes("").forEach(node -> node.queuesProbes = true);
+    @CsvSource({"100,4000,100", "1000,8000,100", "1000,4000,10000"})
+    void aSuddenTenfoldOverloadIsUnderControlInHalfASecondAndStaysAtHome(int clientCount, int peak, int timeoutMs) {
+        start(6, clientCount, 8);
+        options = options.withTimeout(Duration.ofMillis(timeoutMs));
+        limitServersTo(peak, 6);
+        cluster.nodes("").forEach(node -> node.queuesProbes = true);
 
-Period onset = offer(10 * peak, 0.5);
-Period next = offer(10 * peak, 0.5);
-Period later = offer(10 * peak, 1.5);
+        Period onset = offer(10 * peak, 0.5);
+        Period next = offer(10 * peak, 0.5);
+        Period later = offer(10 * peak, 1.5);
 
-assertThat(onset.getsAbroad() + next.getsAbroad() + later.getsAbroad()).as("calls abroad").isZero();
-assertThat(next.answeredInMs().size() / 0.5).as("reads answered a second").isGreaterThan(0.6 * peak);
-}
+        assertThat(onset.getsAbroad() + next.getsAbroad() + later.getsAbroad())
+                .as("calls abroad")
+                .isZero();
+        assertThat(next.answeredInMs().size() / 0.5)
+                .as("reads answered a second")
+                .isGreaterThan(0.6 * peak);
+    }
 
-@Test
-void readsWithShortTimeoutsLeaveASilentSliceInTime() {
-start(30, 10, 1);
-options = options.withTimeout(Duration.ofMillis(250));
-offer(2000, 2);
-List.of("east-3", "east-4", "east-5").forEach(name -> cluster.node(name).silent = true);
-Period outage = offer(2000, 2);
-assertThat(outage.failed()).hasValue(0);
-assertThat(outage.getsAbroad() / 4000.0).isBetween(0.08, 0.12);
-}
+    @Test
+    void readsWithShortTimeoutsLeaveASilentSliceInTime() {
+        start(30, 10, 1);
+        options = options.withTimeout(Duration.ofMillis(250));
+        offer(2000, 2);
+        List.of("east-3", "east-4", "east-5").forEach(name -> cluster.node(name).silent = true);
+        Period outage = offer(2000, 2);
+        assertThat(outage.failed()).hasValue(0);
+        assertThat(outage.getsAbroad() / 4000.0).isBetween(0.08, 0.12);
+    }
 
-@ParameterizedTest @ValueSource(booleans = {false, true}) void onlyADeadSlicesKeysLeaveAndGoToTheNearestRegion(boolean silently) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyADeadSlicesKeysLeaveAndGoToTheNearestRegion(boolean silently) {
         start(30, 100, 1);
 
         options = ReadOptions.DEFAULT;

@@ -1,7 +1,5 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.get.ShedException;
-import dev.tarn.protocol.get.Priority;
 import static dev.tarn.client.FakeCluster.keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import dev.tarn.client.session.SessionToken;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.Priority;
+import dev.tarn.protocol.get.ShedException;
 import dev.tarn.protocol.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -252,23 +252,28 @@ class OverloadTest {
     }
 
     @Test
-void besideALimitedPrefixOthersWaitOutABriefCutoff() {
-placeByMember();
-cluster.nodes("").forEach(node -> node.limits = request -> {
-if (request.keys()[0][0] == '0') { throw new ShedException("The prefix is limited", Priority.CLOSED, true); }
-return false; });
-AtomicInteger reads = new AtomicInteger();
-nextKeys = () -> keysOf(reads.incrementAndGet() % 10 == 0 ? reads.get() : 0);
-offer(2000, 3);
-cluster.nodes("").forEach(node -> node.allowedGetsPerSecond = 20);
-offer(2000, 1);
-int answered = answeredInMs.size();
-cluster.nodes("").forEach(node -> node.allowedGetsPerSecond = Double.POSITIVE_INFINITY);
-offer(2000, 3);
-assertThat(answered + answeredInMs.size()).isEqualTo(800);
-}
+    void besideALimitedPrefixOthersWaitOutABriefCutoff() {
+        placeByMember();
+        cluster.nodes("")
+                .forEach(node -> node.limits = request -> {
+                    if (request.keys()[0][0] == '0') {
+                        throw new ShedException("The prefix is limited", Priority.CLOSED, true);
+                    }
+                    return false;
+                });
+        AtomicInteger reads = new AtomicInteger();
+        nextKeys = () -> keysOf(reads.incrementAndGet() % 10 == 0 ? reads.get() : 0);
+        offer(2000, 3);
+        cluster.nodes("").forEach(node -> node.allowedGetsPerSecond = 20);
+        offer(2000, 1);
+        int answered = answeredInMs.size();
+        cluster.nodes("").forEach(node -> node.allowedGetsPerSecond = Double.POSITIVE_INFINITY);
+        offer(2000, 3);
+        assertThat(answered + answeredInMs.size()).isEqualTo(800);
+    }
 
-@Test void aRouteThatHasGrownLongerIsTakenForAQueueOnlyForSeconds() {
+    @Test
+    void aRouteThatHasGrownLongerIsTakenForAQueueOnlyForSeconds() {
         cluster.await(clients.get(0).admin().setRegionDrained("east", true));
         limitServers();
         offer(100, 2);

@@ -1,6 +1,5 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.control.States;
 import static dev.tarn.client.FakeCluster.keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.control.Servers;
+import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,20 +183,24 @@ class ReadTest {
     }
 
     @Test
-void aServerThatHasWarmedUpGetsItsShareByDegrees() {
-int full = getsOfFirstServer(2000);
-setWarming("east-0", true);
-assertThat(getsOfFirstServer(2000)).isBetween(1, full / 50);
+    void aServerThatHasWarmedUpGetsItsShareByDegrees() {
+        int full = getsOfFirstServer(2000);
+        setWarming("east-0", true);
+        assertThat(getsOfFirstServer(2000)).isBetween(1, full / 50);
 
-setWarming("east-0", false);
-assertThat(getsOfFirstServer(100)).isLessThan(5);
-loop.runFor(States.EASING_IN_MS);
-assertThat(getsOfFirstServer(2000)).isGreaterThan(full * 9 / 10);
-}
+        setWarming("east-0", false);
+        assertThat(getsOfFirstServer(100)).isLessThan(5);
+        loop.runFor(States.EASING_IN_MS);
+        assertThat(getsOfFirstServer(2000)).isGreaterThan(full * 9 / 10);
+    }
 
-private int getsOfFirstServer(int reads) { cluster.node("east-0").gets = 0; latencies(reads); return cluster.gets("east-0"); }
+    private int getsOfFirstServer(int reads) {
+        cluster.node("east-0").gets = 0;
+        latencies(reads);
+        return cluster.gets("east-0");
+    }
 
-private void setWarming(String servers, boolean warming) {
+    private void setWarming(String servers, boolean warming) {
         cluster.change(state -> List.copyOf(Servers.of(state).values()).stream()
                 .filter(server -> server.getName().contains(servers))
                 .forEach(server -> Servers.put(

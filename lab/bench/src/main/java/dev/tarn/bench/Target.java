@@ -70,12 +70,14 @@ public interface Target {
         }
 
         /** A dependent stage would wrap each refusal in an exception with a stack trace, which costs more than the read. */
-public static CompletableFuture<Answer> when(CompletableFuture<ValueViews> read) {
-CompletableFuture<Answer> answer = new CompletableFuture<>();
-var _ = read.handle((views, failure) -> failure == null ? answer.complete(of(views)) : answer.completeExceptionally(failure));
-return answer; }
+        public static CompletableFuture<Answer> when(CompletableFuture<ValueViews> read) {
+            CompletableFuture<Answer> answer = new CompletableFuture<>();
+            var _ = read.handle((views, failure) ->
+                    failure == null ? answer.complete(of(views)) : answer.completeExceptionally(failure));
+            return answer;
+        }
 
-public static Answer of(ValueViews views) {
+        public static Answer of(ValueViews views) {
             return new Answer(List.of(), views.version(), views.lagMs(), views);
         }
 

@@ -60,7 +60,7 @@ class ChaosIT {
         }
     }
 
-    private static void judge(Outcome outcome) {
+    static void judge(Outcome outcome) {
         System.out.println(outcome.text());
         assertThat(outcome.status()).as(outcome::text).isNotEqualTo(Outcome.Status.FAILED);
         boolean whole = outcome.findings().stream().allMatch(finding -> finding.status() == Finding.Status.MET);

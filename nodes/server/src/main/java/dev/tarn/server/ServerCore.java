@@ -1,6 +1,5 @@
 package dev.tarn.server;
 
-import dev.tarn.protocol.control.States;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNote;
@@ -21,6 +20,7 @@ import dev.tarn.protocol.control.PurgeGoals;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.StateSources;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WitnessRules;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.CallHandler;
@@ -102,8 +102,9 @@ public final class ServerCore implements CallHandler {
     private volatile ServerReport lastReport = ServerReport.getDefaultInstance();
     private volatile boolean ready;
     private boolean warming;
-/** Until clients send it its full share, the next server must not be stopped. */
-private long easedInMs = Long.MIN_VALUE;
+    /** Until clients send it its full share, the next server must not be stopped. */
+    private long easedInMs = Long.MIN_VALUE;
+
     private long lastReadP99Micros;
     private boolean strained;
     private long nextSaveMs = Long.MIN_VALUE;
@@ -254,7 +255,7 @@ private long easedInMs = Long.MIN_VALUE;
 
     private void endWarming() {
         warming = false;
-easedInMs = resources.loop().nowMs() + States.EASING_IN_MS;
+        easedInMs = resources.loop().nowMs() + States.EASING_IN_MS;
         reporter.sendSoon();
     }
 
@@ -265,7 +266,8 @@ easedInMs = resources.loop().nowMs() + States.EASING_IN_MS;
 
     private void followControl() {
         replicas.follow(control.datasetsFreshness());
-        ready = !warming && resources.loop().nowMs() >= easedInMs
+        ready = !warming
+                && resources.loop().nowMs() >= easedInMs
                 && Servers.has(control.state(), node.name())
                 && !Servers.named(control.state(), node.name()).getWarming()
                 && reporter.refusal().isEmpty()

@@ -13,9 +13,11 @@ import java.util.List;
 public record NodeOptions(List<String> jvmFlags, List<String> wrapper, boolean ownSession) {
     public static final NodeOptions DEFAULT = new NodeOptions(List.of(), List.of());
 
-    public NodeOptions(List<String> jvmFlags, List<String> wrapper) { this(jvmFlags, wrapper, true); }
+    public NodeOptions(List<String> jvmFlags, List<String> wrapper) {
+        this(jvmFlags, wrapper, true);
+    }
 
-/** Pins the process to a list of CPUs such as {@code 0,4-5}. Linux only. */
+    /** Pins the process to a list of CPUs such as {@code 0,4-5}. Linux only. */
     public NodeOptions pinnedTo(String cpus) {
         List<String> pinned = new ArrayList<>(wrapper);
         pinned.addAll(List.of("taskset", "-c", cpus));

@@ -15,12 +15,14 @@ public final class CommonCutoff {
     private int lowest;
     private volatile Belief belief = Belief.NONE;
     private volatile long anyKnownUntilMs = Long.MIN_VALUE;
-volatile long ofPrefixUntilMs = Long.MIN_VALUE;
+    volatile long ofPrefixUntilMs = Long.MIN_VALUE;
 
     CommonCutoff() {}
 
-/** Whether some server has lately set a cutoff for one prefix alone. */
-public boolean anyOfPrefix(long nowMs) { return nowMs < ofPrefixUntilMs; }
+    /** Whether some server has lately set a cutoff for one prefix alone. */
+    public boolean anyOfPrefix(long nowMs) {
+        return nowMs < ofPrefixUntilMs;
+    }
 
     /** False, as nearly always, if no server of the dataset is believed to be busy or stalled. */
     public boolean anyKnown(long nowMs) {

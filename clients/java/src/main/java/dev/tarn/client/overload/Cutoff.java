@@ -42,11 +42,16 @@ public final class Cutoff {
                 hot.prefix == prefix ? hot.at(nowMs) : 0);
     }
 
-    public boolean singlesOut(long prefix, long nowMs) { Belief hot = ofPrefix; return hot.prefix == prefix && nowMs < hot.untilMs; }
+    public boolean singlesOut(long prefix, long nowMs) {
+        Belief hot = ofPrefix;
+        return hot.prefix == prefix && nowMs < hot.untilMs;
+    }
 
-public boolean isSet(long nowMs) { return general.at(nowMs) > 0 || ofPrefix.at(nowMs) > 0; }
+    public boolean isSet(long nowMs) {
+        return general.at(nowMs) > 0 || ofPrefix.at(nowMs) > 0;
+    }
 
-/** Whether the server's last word was that gets queue there, or are shed. */
+    /** Whether the server's last word was that gets queue there, or are shed. */
     public boolean isBusy(long nowMs) {
         return nowMs < general.untilMs || common.at(nowMs) > 0;
     }
@@ -60,7 +65,7 @@ public boolean isSet(long nowMs) { return general.at(nowMs) > 0 || ofPrefix.at(n
         common.knownUntil(heard.untilMs);
         if (load.ofPrefix()) {
             ofPrefix = heard;
-common.ofPrefixUntilMs = heard.untilMs;
+            common.ofPrefixUntilMs = heard.untilMs;
             return;
         }
         general = heard;

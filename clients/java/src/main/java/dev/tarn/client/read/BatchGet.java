@@ -140,8 +140,7 @@ final class BatchGet {
         }
         replicas.at(route, recovery.priority(nowMs), nowMs);
         boolean troubled = route.load().common.anyKnown(nowMs);
-        if (troubled
-                && read.dependsOn(route, replicas, replica -> replica.isStalled(nowMs))) {
+        if (troubled && read.dependsOn(route, replicas, replica -> replica.isStalled(nowMs))) {
             recovery.pauseWhole(nowMs);
             return List.of();
         }
@@ -159,9 +158,11 @@ final class BatchGet {
     }
 
     private boolean isBystander(long nowMs) {
-return route.load().common.anyOfPrefix(nowMs) && !read.dependsOn(route, replicas, replica -> replica.cutoff().singlesOut(batch.prefix, nowMs)); }
+        return route.load().common.anyOfPrefix(nowMs)
+                && !read.dependsOn(route, replicas, replica -> replica.cutoff().singlesOut(batch.prefix, nowMs));
+    }
 
-private void resume(long nowMs) {
+    private void resume(long nowMs) {
         sessionAhead |= read.isSessionAhead();
         recovery.resume();
         replicas.forgetUnreached();

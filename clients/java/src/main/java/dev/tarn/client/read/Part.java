@@ -11,9 +11,9 @@ final class Part {
     private static final long STALE_LAG_MS = 5000;
 
     /** A part's allowance for its size. */
-static final int KEYS_PER_MS = 100;
+    static final int KEYS_PER_MS = 100;
 
-final Replica replica;
+    final Replica replica;
     /** The {@link Rank#place} that the replica had as it was chosen. */
     final int place;
 
@@ -52,9 +52,11 @@ final Replica replica;
     }
 
     /** Whether its time tells about its server. */
-boolean isTypical() { return !large && waitMs == 0 && !connecting; }
+    boolean isTypical() {
+        return !large && waitMs == 0 && !connecting;
+    }
 
-Peer peer() {
+    Peer peer() {
         return replica.peer();
     }
 

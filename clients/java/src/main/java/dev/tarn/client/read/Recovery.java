@@ -103,11 +103,13 @@ final class Recovery {
     void onOverdue(VersionRead read, Part part, Route route, ReplicaSelector replicas, long nowMs) {
         Peer peer = part.peer();
         long ageMs = nowMs - part.sentMs;
-        if (part.isTypical()) { peer.onOverdue(part.sentMs); }
-if (peer.isLate()) {
-load.common.knownUntil(nowMs + STALL_MS);
-}
-if (ageMs < STALL_MS && peer.latency.isLikeLatest(ageMs)) {
+        if (part.isTypical()) {
+            peer.onOverdue(part.sentMs);
+        }
+        if (peer.isLate()) {
+            load.common.knownUntil(nowMs + STALL_MS);
+        }
+        if (ageMs < STALL_MS && peer.latency.isLikeLatest(ageMs)) {
             part.waitOn(nowMs);
             return;
         }
@@ -119,7 +121,7 @@ if (ageMs < STALL_MS && peer.latency.isLikeLatest(ageMs)) {
             if (dead || !part.large) {
                 peer.suspect(dead ? Health.DOWN : silent ? Health.SILENT : Health.SLOW, nowMs);
             }
-            
+
             if (silent && peer.remote) {
                 replicas.onUnreached(peer.latency);
             }
@@ -151,16 +153,17 @@ if (ageMs < STALL_MS && peer.latency.isLikeLatest(ageMs)) {
     }
 
     /**
- * Has the read wait since servers would refuse it. Throws once it has waited for long enough.
- *
- * @param bystander whether another prefix is the overload, which then needn't last for this read
- */
-void keepBack(boolean bystander, long nowMs) {
+     * Has the read wait since servers would refuse it. Throws once it has waited for long enough.
+     *
+     * @param bystander whether another prefix is the overload, which then needn't last for this read
+     */
+    void keepBack(boolean bystander, long nowMs) {
         if (keptBackSinceMs == NEVER) {
             keptBackSinceMs = nowMs;
             load.patience.count(1);
         }
-        long giveUpAtMs = keptBackSinceMs + (bystander ? request.patienceMs() : load.patience.limitMs(request.patienceMs(), nowMs));
+        long giveUpAtMs = keptBackSinceMs
+                + (bystander ? request.patienceMs() : load.patience.limitMs(request.patienceMs(), nowMs));
         if (nowMs >= giveUpAtMs) {
             TarnException refusal = load.patience.giveUp(request.dataset(), request.patienceMs(), nowMs);
             throw lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED ? lastFailure : refusal;

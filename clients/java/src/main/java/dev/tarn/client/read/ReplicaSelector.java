@@ -18,9 +18,9 @@ final class ReplicaSelector {
 
     private static final long SHORTEST_SILENCE_MS = 30;
 
-private final long prefix;
+    private final long prefix;
     private final long deadlineMs;
-private final long bearableSilenceMs;
+    private final long bearableSilenceMs;
     /** Regions abroad that have been silent to this read. */
     private List<Latency> unreached = List.of();
 
@@ -40,7 +40,7 @@ private final long bearableSilenceMs;
     private int expectedGroups;
 
     ReplicaSelector(long prefix, long startMs, long deadlineMs, int salt) {
-bearableSilenceMs = Math.max(SHORTEST_SILENCE_MS, (deadlineMs - startMs) / 5);
+        bearableSilenceMs = Math.max(SHORTEST_SILENCE_MS, (deadlineMs - startMs) / 5);
         this.prefix = prefix;
         this.deadlineMs = deadlineMs;
         this.salt = salt;
@@ -111,12 +111,12 @@ bearableSilenceMs = Math.max(SHORTEST_SILENCE_MS, (deadlineMs - startMs) / 5);
         return part;
     }
 
-    
+    /** A read with a short timeout can't wait until a silent server counts as down. */
+    boolean hasGivenUpOn(Peer peer) {
+        return anyCutoff && !peer.remote && peer.isSilentAlone(bearableSilenceMs, nowMs);
+    }
 
-/** A read with a short timeout can't wait until a silent server counts as down. */
-boolean hasGivenUpOn(Peer peer) { return anyCutoff && !peer.remote && peer.isSilentAlone(bearableSilenceMs, nowMs); }
-
-boolean wouldRefuse(Replica replica) {
+    boolean wouldRefuse(Replica replica) {
         return anyCutoff && priority < replica.cutoff().at(prefix, nowMs);
     }
 
@@ -124,7 +124,10 @@ boolean wouldRefuse(Replica replica) {
         int rank = replica.rank(partition, priority, nowMs);
         Latency way = replica.peer().latency;
         if (replica.remote() && (unreached.contains(way) || 2 * way.distanceMs() > deadlineMs - nowMs)) {
-            rank = Rank.outOfReach(rank); } else if (hasGivenUpOn(replica.peer())) { rank = Rank.avoided(rank); }
+            rank = Rank.outOfReach(rank);
+        } else if (hasGivenUpOn(replica.peer())) {
+            rank = Rank.avoided(rank);
+        }
         return wouldRefuse(replica) ? Rank.refusing(rank) : rank;
     }
 

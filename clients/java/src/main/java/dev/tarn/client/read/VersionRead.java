@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class VersionRead {
     /** On a retry after a replica was behind: long enough for the feed to arrive, and shorter than a trip abroad. */
     private static final int CATCH_UP_WAIT_MS = 20;
-    
 
     // A group goes from UNSENT to SENT, and from there back, or on to ANSWERED. It is STUCK, in place of SENT,
     // if it has tried all its replicas, until the read starts over. A late answer can end any state.
@@ -141,7 +140,8 @@ final class VersionRead {
         List<Part> sent = new ArrayList<>(parts.size());
         for (Part part : parts) {
             part.sentMs = nowMs;
-            part.dueMs = nowMs + graceMs + part.waitMs + part.peer().latency.patienceMs() + part.keys / Part.KEYS_PER_MS;
+            part.dueMs =
+                    nowMs + graceMs + part.waitMs + part.peer().latency.patienceMs() + part.keys / Part.KEYS_PER_MS;
             boolean paid = (part.afterFailure || !part.promising)
                     && route.load().retries.mayFailOver(nowMs);
             boolean send = paid || part.promising;
@@ -339,7 +339,8 @@ final class VersionRead {
                     return other != null
                             && (selector.chosenPlace() <= part.place
                                     || (part.replica.remote() && selector.chosenPlace() != Rank.FAILING))
-                            && !other.cutoff().isBusy(nowMs) && !other.peer().isLate()
+                            && !other.cutoff().isBusy(nowMs)
+                            && !other.peer().isLate()
                             && !selector.wouldRefuse(other)
                             && !(onlyIfConnected && (part.large || other.peer().health() == Health.NEW));
                 });

@@ -11,7 +11,7 @@ public final class Latency {
     private static final long HICCUP_MS = 10;
 
     private static final long BACKLOG_MS = 25;
-private static final long DEAD_AFTER_MS = 250;
+    private static final long DEAD_AFTER_MS = 250;
     /** If all of our region falls silent at once, a sudden overload is the likelier cause. */
     private static final long ALL_DEAD_AFTER_MS = 1000;
     /** An overload can begin with such a queue. The controller notices a dead server in about as long. */
@@ -24,7 +24,7 @@ private static final long DEAD_AFTER_MS = 250;
 
     private volatile long distanceMs = UNMEASURED;
     private volatile long latestMs;
-private volatile long unqueuedMs;
+    private volatile long unqueuedMs;
     private volatile long heardMs = Long.MIN_VALUE;
     private volatile long queuesUntilMs = Long.MIN_VALUE;
     /** Whether another region abroad is clearly nearer. */
@@ -34,12 +34,14 @@ private volatile long unqueuedMs;
 
     Latency(boolean local) {
         unqueuedMs = local ? 2 : 80;
-usualMs = (double) unqueuedMs;
+        usualMs = (double) unqueuedMs;
     }
 
     /** @param queued whether the server said that the call had queued there */
-public void record(long latencyMs, boolean queued) {
-if (!queued && latencyMs != unqueuedMs) { unqueuedMs = latencyMs; }
+    public void record(long latencyMs, boolean queued) {
+        if (!queued && latencyMs != unqueuedMs) {
+            unqueuedMs = latencyMs;
+        }
         if (latencyMs != latestMs) {
             latestMs = latencyMs;
         }
@@ -91,11 +93,15 @@ if (!queued && latencyMs != unqueuedMs) { unqueuedMs = latencyMs; }
     }
 
     /** A call that takes longer is behind a long queue. Unlike the other limits, this one doesn't grow with that queue. */
-public long backlogMs() { return BACKLOG_MS + 2 * unqueuedMs; }
+    public long backlogMs() {
+        return BACKLOG_MS + 2 * unqueuedMs;
+    }
 
-boolean isCalmSince(long sinceMs, long nowMs) { return heardMs > sinceMs && !hasQueues(nowMs); }
+    boolean isCalmSince(long sinceMs, long nowMs) {
+        return heardMs > sinceMs && !hasQueues(nowMs);
+    }
 
-void heard(long nowMs) {
+    void heard(long nowMs) {
         if (heardMs != nowMs) {
             heardMs = nowMs;
         }

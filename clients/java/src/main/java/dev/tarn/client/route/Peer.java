@@ -1,8 +1,8 @@
 package dev.tarn.client.route;
 
+import dev.tarn.proto.Server;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.Priority;
-import dev.tarn.proto.Server;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,11 +37,11 @@ public final class Peer {
     private volatile Health health;
     private volatile long heardMs = Long.MIN_VALUE;
     private volatile long silentSinceMs;
-// The times at which calls were sent.
-private volatile long answeredUpToMs = Long.MIN_VALUE;
-private volatile long overdueFromMs;
-private volatile long overdueUpToMs = Long.MIN_VALUE;
-private volatile long easedInMs = Long.MIN_VALUE;
+    // The times at which calls were sent.
+    private volatile long answeredUpToMs = Long.MIN_VALUE;
+    private volatile long overdueFromMs;
+    private volatile long overdueUpToMs = Long.MIN_VALUE;
+    private volatile long easedInMs = Long.MIN_VALUE;
     private long probeGapMs = MIN_PROBE_GAP_MS;
     private long nextProbeMs = Long.MIN_VALUE;
     private long relapseBeforeMs = Long.MIN_VALUE;
@@ -67,21 +67,21 @@ private volatile long easedInMs = Long.MIN_VALUE;
     }
 
     /**
- * Whether a read should leave it alone, as it is warming or has just started. The few reads that it gets meanwhile show its
- * compiler what real ones are like. See journal/warm-up.md.
- */
-boolean isSpared(int priority, long nowMs) {
-long leftMs = warming ? States.EASING_IN_MS : nowMs < easedInMs ? easedInMs - nowMs : 0;
-return priority * 1000L < leftMs * Priority.HALVING;
-}
+     * Whether a read should leave it alone, as it is warming or has just started. The few reads that it gets meanwhile show its
+     * compiler what real ones are like. See journal/warm-up.md.
+     */
+    boolean isSpared(int priority, long nowMs) {
+        long leftMs = warming ? States.EASING_IN_MS : nowMs < easedInMs ? easedInMs - nowMs : 0;
+        return priority * 1000L < leftMs * Priority.HALVING;
+    }
 
-/** Whatever answers next may be a new process, which the control state doesn't yet know to be warming. */
-public void onCallFailed(long nowMs) {
-easedInMs = nowMs + States.EASING_IN_MS;
-suspect(Health.DOWN, nowMs);
-}
+    /** Whatever answers next may be a new process, which the control state doesn't yet know to be warming. */
+    public void onCallFailed(long nowMs) {
+        easedInMs = nowMs + States.EASING_IN_MS;
+        suspect(Health.DOWN, nowMs);
+    }
 
-public boolean isDown() {
+    public boolean isDown() {
         return !up || health == Health.DOWN;
     }
 
@@ -95,7 +95,7 @@ public boolean isDown() {
         boolean enters = !remote && (!up || drained) && server.getUp() && !server.getDrained();
         up = server.getUp();
         easedInMs = warming ? nowMs + States.EASING_IN_MS : enters ? Long.MIN_VALUE : easedInMs;
-warming = server.getWarming();
+        warming = server.getWarming();
         drained = server.getDrained();
         address = server.getAddress().isEmpty() ? address : server.getAddress();
         if (enters) {
@@ -114,32 +114,42 @@ warming = server.getWarming();
     }
 
     /** Whether it has been silent for so long that more calls would only lengthen its queue. */
-boolean isStalled(long nowMs) { return silentForMs(nowMs) > STALLED_MS; }
+    boolean isStalled(long nowMs) {
+        return silentForMs(nowMs) > STALLED_MS;
+    }
 
-/** Whether a call is overdue, and no later one has been answered. */
-public boolean isLate() { return answeredUpToMs < overdueUpToMs; }
+    /** Whether a call is overdue, and no later one has been answered. */
+    public boolean isLate() {
+        return answeredUpToMs < overdueUpToMs;
+    }
 
-/** Whether its answers, if any come, are to calls of long ago. */
-boolean isBacklogged(long nowMs) { return isLate() && nowMs - Math.max(overdueFromMs, answeredUpToMs) > latency.backlogMs(); }
+    /** Whether its answers, if any come, are to calls of long ago. */
+    boolean isBacklogged(long nowMs) {
+        return isLate() && nowMs - Math.max(overdueFromMs, answeredUpToMs) > latency.backlogMs();
+    }
 
-/** Whether it has been silent for so long while others of its region answered, and none had a queue. */
-public boolean isSilentAlone(long forMs, long nowMs) {
-long silentMs = silentForMs(nowMs);
-return silentMs > forMs && latency.isCalmSince(nowMs - silentMs / 2, nowMs);
-}
+    /** Whether it has been silent for so long while others of its region answered, and none had a queue. */
+    public boolean isSilentAlone(long forMs, long nowMs) {
+        long silentMs = silentForMs(nowMs);
+        return silentMs > forMs && latency.isCalmSince(nowMs - silentMs / 2, nowMs);
+    }
 
-private long silentForMs(long nowMs) { return health == Health.SILENT ? nowMs - Math.max(heardMs, silentSinceMs) : 0; }
+    private long silentForMs(long nowMs) {
+        return health == Health.SILENT ? nowMs - Math.max(heardMs, silentSinceMs) : 0;
+    }
 
-public void onOverdue(long sentMs) {
-overdueFromMs = isLate() ? Math.min(overdueFromMs, sentMs) : sentMs;
-overdueUpToMs = Math.max(overdueUpToMs, sentMs);
-}
+    public void onOverdue(long sentMs) {
+        overdueFromMs = isLate() ? Math.min(overdueFromMs, sentMs) : sentMs;
+        overdueUpToMs = Math.max(overdueUpToMs, sentMs);
+    }
 
-/** For an answer or a refusal. */
-public void answered(long sentMs, long nowMs) {
-if (sentMs > answeredUpToMs) { answeredUpToMs = sentMs; }
-heard(nowMs);
-}
+    /** For an answer or a refusal. */
+    public void answered(long sentMs, long nowMs) {
+        if (sentMs > answeredUpToMs) {
+            answeredUpToMs = sentMs;
+        }
+        heard(nowMs);
+    }
 
     private void heard(long nowMs) {
         if (heardMs != nowMs) {
@@ -156,7 +166,7 @@ heard(nowMs);
 
     /** Its cutoff now shares out the load. If clients avoided it too, they would all swing from one replica to the next. */
     void onCutoff() {
-if (health == Health.SLOW) {
+        if (health == Health.SLOW) {
             health = Health.WELL;
         }
     }
@@ -200,8 +210,12 @@ if (health == Health.SLOW) {
 
     synchronized void probed(boolean answered, long sentMs, long nowMs) {
         probeSentMs = NOT_PROBING;
-answeredUpToMs = answered ? Math.max(answeredUpToMs, sentMs) : answeredUpToMs; if (!answered) {
-            if (heardMs <= sentMs) { health = Health.DOWN; easedInMs = nowMs + States.EASING_IN_MS; }
+        answeredUpToMs = answered ? Math.max(answeredUpToMs, sentMs) : answeredUpToMs;
+        if (!answered) {
+            if (heardMs <= sentMs) {
+                health = Health.DOWN;
+                easedInMs = nowMs + States.EASING_IN_MS;
+            }
             putOffProbe(nowMs);
         } else if (health == Health.NEW || health == Health.WELL || (health == Health.STALE && nowMs < nextProbeMs)) {
             // Its time says nothing, or reads have told more meanwhile.

@@ -29,7 +29,6 @@ final class Prober {
 
     private static final int MOST_CONNECTING = 48;
     private static final long TIMEOUT_MS = 1500;
-    
 
     private final Loop loop;
     private final List<Lane> lanes;

@@ -52,9 +52,11 @@ public final class Rank {
         return Math.max(rank, place(rank) + REFUSING);
     }
 
-    public static int avoided(int rank) { return Math.max(rank, HOME_AVOIDED + rank - place(rank)); }
+    public static int avoided(int rank) {
+        return Math.max(rank, HOME_AVOIDED + rank - place(rank));
+    }
 
-public static int outOfReach(int rank) {
+    public static int outOfReach(int rank) {
         return Math.max(rank, OUT_OF_REACH + rank - place(rank));
     }
 }

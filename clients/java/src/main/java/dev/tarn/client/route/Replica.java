@@ -40,13 +40,17 @@ public final class Replica {
     }
 
     /** Whether more calls would only lengthen a queue that is too long already. A cutoff, once it is known, sees to that. */
-public boolean isStalled(long nowMs) { return peer.isStalled(nowMs) || (peer.isBacklogged(nowMs) && !cutoff.isSet(nowMs)); }
+    public boolean isStalled(long nowMs) {
+        return peer.isStalled(nowMs) || (peer.isBacklogged(nowMs) && !cutoff.isSet(nowMs));
+    }
 
-/** See {@link Rank}. */
+    /** See {@link Rank}. */
     public int rank(int partition, int priority, long nowMs) {
         Health health = peer.health();
         int grade = Math.max(Rank.grade(health), isStalled(nowMs) ? Rank.SILENT : 0);
-if (peer.isSpared(priority, nowMs)) { grade = Math.max(grade, peer.warming ? Rank.WARMING : Rank.grade(Health.SLOW)); }
+        if (peer.isSpared(priority, nowMs)) {
+            grade = Math.max(grade, peer.warming ? Rank.WARMING : Rank.grade(Health.SLOW));
+        }
         Trouble trouble = troubleOf(partition);
         boolean troubled = trouble != null && nowMs < trouble.untilMs;
         if (!peer.up || health == Health.DOWN || (trouble != null && troubled && trouble.unserved)) {

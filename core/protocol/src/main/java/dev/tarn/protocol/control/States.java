@@ -33,8 +33,8 @@ public final class States {
 
     /** How often a server reports to its region's active controller, besides reporting each change at once. */
     public static final long REPORT_MS = 500;
-/** A server that has started gets its full share of reads after so long. The share doubles in each second. */
-public static final long EASING_IN_MS = 7_000;
+    /** A server that has started gets its full share of reads after so long. The share doubles in each second. */
+    public static final long EASING_IN_MS = 7_000;
     /** How long a rebuild's turn at the log outlasts the report that got it. */
     public static final long LOG_TURN_MS = 5_000;
 

@@ -45,9 +45,9 @@ public record GetRequest(
     public static final long[] NONE_HELD = {};
 
     /** A get of no keys from no dataset. It takes the same path as a real one, and any answer shows life. */
-public static final GetRequest PROBE = new GetRequest(0, 0, new byte[0][], new long[0], 0, null);
+    public static final GetRequest PROBE = new GetRequest(0, 0, new byte[0][], new long[0], 0, null);
 
-/** A request without a priority. */
+    /** A request without a priority. */
     public GetRequest(
             long datasetId,
             long version,

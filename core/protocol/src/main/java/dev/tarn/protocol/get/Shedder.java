@@ -66,10 +66,11 @@ public final class Shedder {
      * @param workedNanos all the time that the queue's worker has spent on gets so far
      */
     public boolean admit(int priority, int timeoutMs, long waitedNanos, long workedNanos, long nowNanos) {
-return admit(priority, 0, timeoutMs, waitedNanos, workedNanos, nowNanos); }
+        return admit(priority, 0, timeoutMs, waitedNanos, workedNanos, nowNanos);
+    }
 
-/** The same for a get whose own cutoff is lower by the relief. */
-public boolean admit(int priority, int relief, int timeoutMs, long waitedNanos, long workedNanos, long nowNanos) {
+    /** The same for a get whose own cutoff is lower by the relief. */
+    public boolean admit(int priority, int relief, int timeoutMs, long waitedNanos, long workedNanos, long nowNanos) {
         if (startNanos == NEVER) {
             startInterval(workedNanos, nowNanos);
         } else if (nowNanos - startNanos >= INTERVAL_NANOS) {
@@ -109,7 +110,7 @@ public boolean admit(int priority, int relief, int timeoutMs, long waitedNanos, 
         double waitNanos = (double) waitsNanos / arrived;
         double growth = (waitNanos - lastWaitNanos) / nanos;
         boolean backlog = lastWaitNanos > 6 * TARGET_NANOS;
-lastWaitNanos = waitNanos;
+        lastWaitNanos = waitNanos;
         if (admitted > 0) {
             // While gets queue, the time between turns is not idle: other threads or processes have the core.
             boolean neverIdle = waitNanos > TARGET_NANOS && 2 * waitNanos > nanos - workedNanos;
@@ -127,9 +128,9 @@ lastWaitNanos = waitNanos;
             halvings = log2(constrainToRange(load / Math.max(0.1, 1 - growth), 1, 16));
         } else {
             // Growth counts in proportion here, so that a hiccup's rise and fall cancel.
-double error = log2(constrainToRange(load / wanted, 0.1, 16)) + growth / Math.log(2);
-// Clients pause behind a backlog, which says nothing of what they want.
-error = backlog ? Math.max(0, error) : error;
+            double error = log2(constrainToRange(load / wanted, 0.1, 16)) + growth / Math.log(2);
+            // Clients pause behind a backlog, which says nothing of what they want.
+            error = backlog ? Math.max(0, error) : error;
             double pace = nanos / (halvings > NEARLY_CLOSED ? QUICK_RESPONSE_NANOS : RESPONSE_NANOS);
             // A long interval without work was idle, and one with work may have been a pause.
             double weight = error < 0 ? pace : Math.min(0.5, pace);

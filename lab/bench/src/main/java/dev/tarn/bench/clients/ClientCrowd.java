@@ -1,11 +1,11 @@
 package dev.tarn.bench.clients;
 
-import dev.tarn.client.ValueViews;
 import dev.tarn.bench.Target;
 import dev.tarn.client.ReadMetrics;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
+import dev.tarn.client.ValueViews;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -84,8 +84,8 @@ public final class ClientCrowd {
             TarnClient any = clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
             long sentNanos = System.nanoTime();
             CompletableFuture<ValueViews> read = any.raw(dataset).getViewsAsync(keys, options);
-var unused = read.handle((views, failure) -> moments.count(sentNanos, failure == null));
-return Target.Answer.when(read);
+            var unused = read.handle((views, failure) -> moments.count(sentNanos, failure == null));
+            return Target.Answer.when(read);
         }
 
         @Override

@@ -129,7 +129,10 @@ public final class ClientsBench {
                     100 * moments.answeredPerSecond(0, 1) / peak,
                     100 * moments.answeredPerSecond(1, 2) / peak,
                     100 * moments.answeredPerSecond(2, 3) / peak,
-windows.getFirst().serverNanosPerKey() * 1e-7 * windows.getFirst().keysPerSecond() / plan.serverCores(),
+                    windows.getFirst().serverNanosPerKey()
+                            * 1e-7
+                            * windows.getFirst().keysPerSecond()
+                            / plan.serverCores(),
                     calls.perRead(calls.repeated()),
                     calls.abroad(),
                     describe(windows.subList(1, 2)));

@@ -14,7 +14,7 @@ final class Admission {
     private final Shedder shedder = new Shedder();
     private final HotPrefix hotPrefix = new HotPrefix(() -> Turns.ofThisThread().waitedNanos());
     private final Shares shares = new Shares();
-private final Quotas quotas;
+    private final Quotas quotas;
     private final ReadMeters meters;
     private final Loop clock;
 
@@ -35,19 +35,25 @@ private final Quotas quotas;
         int priority = Math.max(0, request.priority());
         int quotaCutoff = quotas.cutoff(dataset, clock);
         boolean popular = hotPrefix.isPopular(prefix);
-int relief = shares.relief(popular ? prefix : dataset.getId(), request.count(), request.priority(), shedder.cutoff(), nowMs);
-String refusal = null;
+        int relief = shares.relief(
+                popular ? prefix : dataset.getId(), request.count(), request.priority(), shedder.cutoff(), nowMs);
+        String refusal = null;
         if (priority < quotaCutoff) {
             refusal = "The dataset is over its read quota";
         } else if (!hotPrefix.admit(prefix, request.count(), priority, nowMs)) {
             refusal = "These keys' prefix is read so often that it holds up other reads, so it is limited";
         } else if (!shedder.admit(
-                request.priority(), relief, request.timeoutMs(), turns.queuedNanos(), turns.workedNanos(), turns.nowNanos())) {
+                request.priority(),
+                relief,
+                request.timeoutMs(),
+                turns.queuedNanos(),
+                turns.workedNanos(),
+                turns.nowNanos())) {
             refusal = "The server has more reads than it can finish";
         }
         int queueCutoff = Math.max(0, shedder.cutoff() - relief);
-int generalCutoff = Math.max(quotaCutoff, popular ? 0 : queueCutoff);
-int cutoff = Math.max(Math.max(quotaCutoff, queueCutoff), hotPrefix.cutoff(prefix, nowMs));
+        int generalCutoff = Math.max(quotaCutoff, popular ? 0 : queueCutoff);
+        int cutoff = Math.max(Math.max(quotaCutoff, queueCutoff), hotPrefix.cutoff(prefix, nowMs));
         if (refusal != null) {
             meters.shed.increment();
             throw new ShedException(refusal, cutoff, cutoff > generalCutoff);

@@ -19,8 +19,8 @@ final class HotPrefix {
     private static final int WINDOWS_TOLERATED = 5;
     private static final long QUEUED_NANOS = 2_000_000;
     private static final double QUEUED_SHARE = 0.5;
-private static final double QUEUED_SHARE_ONCE_LIMITED = 0.05;
-private static final long MEMORY_MS = 5_000;
+    private static final double QUEUED_SHARE_ONCE_LIMITED = 0.05;
+    private static final long MEMORY_MS = 5_000;
     private static final double FIRST_CUT = 0.5;
     private static final double CUT = 0.8;
     private static final double GROWTH = 1.02;
@@ -44,7 +44,7 @@ private static final long MEMORY_MS = 5_000;
     private long queuedKeys;
     private long otherKeys;
     private int crowdedWindows;
-private boolean popular;
+    private boolean popular;
     private long othersUntilMs = Long.MIN_VALUE;
 
     private double keysPerMs = LIFTED;
@@ -87,9 +87,11 @@ private boolean popular;
     }
 
     /** Whether it has most of the keys, or would without its limit. */
-boolean isPopular(long prefix) { return popular && prefix == suspect; }
+    boolean isPopular(long prefix) {
+        return popular && prefix == suspect;
+    }
 
-private void vote(long prefix, int keys) {
+    private void vote(long prefix, int keys) {
         votes += prefix == candidate ? keys : -keys;
         if (votes < 0) {
             candidate = prefix;
@@ -110,7 +112,7 @@ private void vote(long prefix, int keys) {
         adjustRate(crowded, rate, nowMs);
         if (keysPerMs == LIFTED) {
             suspect = votes > 0 ? candidate : nextPrefix;
-popular = votes > FEWEST_KEYS_PER_MS * WINDOW_MS;
+            popular = votes > FEWEST_KEYS_PER_MS * WINDOW_MS;
             paidUntilMs = Double.NEGATIVE_INFINITY;
         }
         windowStartMs = nowMs;

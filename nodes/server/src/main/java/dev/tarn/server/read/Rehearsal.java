@@ -58,7 +58,7 @@ public final class Rehearsal {
     private static final int REQUESTS_PER_ROUND = 100;
     private static final int FLUSHES_PER_FRESH_START = 100;
     private static final int BURST = 2;
-private static final int ROUNDS_PER_ACT = 10;
+    private static final int ROUNDS_PER_ACT = 10;
     private static final int ROUNDS_PER_BACKLOG = 10;
     /** Their replies are more than a socket and its channel hold. */
     private static final int REQUESTS_PER_BACKLOG = 2000;
@@ -143,20 +143,26 @@ private static final int ROUNDS_PER_ACT = 10;
                     stage.wrapping.apply(startingAfresh(new ReadService(data.catalog, stage.loop, aside, meters)));
             RpcServer.Services services =
                     new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null, stage.lender);
-            for (int round = 0; goesOn.test(round); round += ROUNDS_PER_ACT) { act(services, data); }
-}
-return meters; }
+            for (int round = 0; goesOn.test(round); round += ROUNDS_PER_ACT) {
+                act(services, data);
+            }
+        }
+        return meters;
+    }
 
-/** Connections and threads come and go. If they ended only with the rehearsal, that would undo it just as traffic came. */
-private void act(RpcServer.Services services, RehearsalData data) {
-try (RpcServer server = RpcServer.start(stage.cluster, InetAddress.getLoopbackAddress().getHostAddress(), 0, services);
- NettyTransport caller = NettyTransport.overLoopback(stage.cluster)) {
-String address = HostAndPort.fromParts(stage.host, server.port()).toString();
-for (int round = 0; round < ROUNDS_PER_ACT; round++) {
-data.moveOn();
-read(caller, address, round % ROUNDS_PER_BACKLOG == 1);
-var _ = caller.get(address, GetRequest.PROBE, TIMEOUT_MS);
-} } }
+    /** Connections and threads come and go. If they ended only with the rehearsal, that would undo it just as traffic came. */
+    private void act(RpcServer.Services services, RehearsalData data) {
+        try (RpcServer server = RpcServer.start(
+                        stage.cluster, InetAddress.getLoopbackAddress().getHostAddress(), 0, services);
+                NettyTransport caller = NettyTransport.overLoopback(stage.cluster)) {
+            String address = HostAndPort.fromParts(stage.host, server.port()).toString();
+            for (int round = 0; round < ROUNDS_PER_ACT; round++) {
+                data.moveOn();
+                read(caller, address, round % ROUNDS_PER_BACKLOG == 1);
+                var _ = caller.get(address, GetRequest.PROBE, TIMEOUT_MS);
+            }
+        }
+    }
 
     /** A real thread's first reads make its buffers grow, so that must not be a branch that was never taken. */
     private static GetService startingAfresh(ReadService reads) {

@@ -32,7 +32,9 @@ final class Shares {
         int relief = Math.min(cutoff, Priority.cutoff(DoubleMath.log2((largest + cost) / (demand + cost))));
         if (priority == Priority.NONE || priority + relief >= cutoff) {
             // A client that sends no priority keeps nothing back.
-            demand += priority == Priority.NONE ? cost : cost * Math.pow(2, (double) (cutoff - relief) / Priority.HALVING);
+            demand += priority == Priority.NONE
+                    ? cost
+                    : cost * Math.pow(2, (double) (cutoff - relief) / Priority.HALVING);
             demands.put(tenant, demand);
             largest = Math.max(largest, demand);
         }

@@ -200,14 +200,16 @@ public final class Testbed implements AutoCloseable {
 
     /** From the node's next start. A log node that has no other wrapper gets the one that imitates disks. */
     public void wrap(LocalNode node, List<String> given) {
-List<String> wrapper = given.isEmpty() && node.config().role() == Role.LOG ? disks.wrapper(node) : given;
-configure(node, new NodeOptions(List.of(), wrapper)); }
+        List<String> wrapper = given.isEmpty() && node.config().role() == Role.LOG ? disks.wrapper(node) : given;
+        configure(node, new NodeOptions(List.of(), wrapper));
+    }
 
-/** For the node's next start. */
-public void configure(LocalNode node, NodeOptions options) {
-List<String> flags = new ArrayList<>(options.jvmFlags());
-flags.add("-Djdk.net.hosts.file=" + hostsFile(node.config().region()));
-node.setOptions(new NodeOptions(flags, options.wrapper(), options.ownSession())); }
+    /** For the node's next start. */
+    public void configure(LocalNode node, NodeOptions options) {
+        List<String> flags = new ArrayList<>(options.jvmFlags());
+        flags.add("-Djdk.net.hosts.file=" + hostsFile(node.config().region()));
+        node.setOptions(new NodeOptions(flags, options.wrapper(), options.ownSession()));
+    }
 
     private List<LocalNode> nodes(Predicate<NodeConfig> filter) {
         return cluster.nodes(filter);

@@ -64,7 +64,8 @@ final class Overload {
             CompletableFuture<List<WindowReport>> bystander = quiet.start(others);
             CompletableFuture<List<WindowReport>> otherMembers = placed.start(members);
             run.mark("The popular prefix");
-            placed.finish(placed.start(Workload.of(DATA, TWO_PREFIXES, "reads_per_second = " + run.fullOrShort(40_000, 10_000), "seconds = 25")));
+            placed.finish(placed.start(Workload.of(
+                    DATA, TWO_PREFIXES, "reads_per_second = " + run.fullOrShort(40_000, 10_000), "seconds = 25")));
             demandUnharmed(run, placed, "Other prefixes, through the same clients", placed.finish(otherMembers));
             demandUnharmed(run, quiet, "Another dataset", quiet.finish(bystander));
         }
@@ -151,12 +152,19 @@ final class Overload {
     }
 
     /** The short form's servers are slowed on purpose, so it can't hold them to 5 ms. */
-private static void demandUnharmed(Run run, Heavy reads, String when, List<WindowReport> windows) {
-if (run.fullOrShort(true, false)) { reads.demandUnharmed(when, windows); } else { reads.demandNone(when + ": no failed read", windows, WindowReport::failedReads); } }
+    private static void demandUnharmed(Run run, Heavy reads, String when, List<WindowReport> windows) {
+        if (run.fullOrShort(true, false)) {
+            reads.demandUnharmed(when, windows);
+        } else {
+            reads.demandNone(when + ": no failed read", windows, WindowReport::failedReads);
+        }
+    }
 
-private static Workload warmUp(Run run, Workload data) { return data.at(run.fullOrShort(5, 1) * FIRST_RATE, 10); }
+    private static Workload warmUp(Run run, Workload data) {
+        return data.at(run.fullOrShort(5, 1) * FIRST_RATE, 10);
+    }
 
-private static String rate(int times, WindowReport window) {
+    private static String rate(int times, WindowReport window) {
         return "reads_per_second = " + times * window.keysPerSecond() / BATCH_KEYS;
     }
 

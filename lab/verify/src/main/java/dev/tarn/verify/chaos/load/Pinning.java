@@ -1,9 +1,9 @@
 package dev.tarn.verify.chaos.load;
 
-import dev.tarn.local.NodeOptions;
 import dev.tarn.bench.Tools;
 import dev.tarn.bench.peers.Cores;
 import dev.tarn.local.LocalNode;
+import dev.tarn.local.NodeOptions;
 import dev.tarn.verify.chaos.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,9 +20,10 @@ final class Pinning implements AutoCloseable {
     private static final int GENERATORS_SHARE = 4;
 
     /** So that a generator with two or three cores overloads the servers. */
-private static final List<String> SLOW_READS = List.of("-XX:CompileCommand=quiet", "-XX:CompileCommand=exclude,dev.tarn.server.read.*::*");
+    private static final List<String> SLOW_READS =
+            List.of("-XX:CompileCommand=quiet", "-XX:CompileCommand=exclude,dev.tarn.server.read.*::*");
 
-private final Run run;
+    private final Run run;
     private final List<LocalNode> servers;
     private final List<Integer> all;
     private List<Integer> rest;
@@ -35,14 +36,21 @@ private final Run run;
     }
 
     /** They start again as servers of one core, or each would bring a thread for every core of the machine. */
-void serversShareOneCore(Runnable warmUp) {
-for (int i = 0; i < servers.size(); i++) {
-String core = "" + all.reversed().get(i % all.size());
-run.bed().configure(servers.get(i), new NodeOptions(run.fullOrShort(List.of(), SLOW_READS), List.of("env", "TARN_CROWDED=" + run.fullOrShort("", "1")), false).pinnedTo(core));
-}
-run.faults().stop(servers);
-run.recover();
-warmUp.run();
+    void serversShareOneCore(Runnable warmUp) {
+        for (int i = 0; i < servers.size(); i++) {
+            String core = "" + all.reversed().get(i % all.size());
+            run.bed()
+                    .configure(
+                            servers.get(i),
+                            new NodeOptions(
+                                            run.fullOrShort(List.of(), SLOW_READS),
+                                            List.of("env", "TARN_CROWDED=" + run.fullOrShort("", "1")),
+                                            false)
+                                    .pinnedTo(core));
+        }
+        run.faults().stop(servers);
+        run.recover();
+        warmUp.run();
         List<Integer> others = all.subList(0, Math.max(1, all.size() - 1));
         Cores.pin(ProcessHandle.current(), others);
         run.bed().nodes().forEach(node -> pin(node, servers.contains(node) ? List.of(all.getLast()) : others));
