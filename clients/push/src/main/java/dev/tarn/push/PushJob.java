@@ -175,7 +175,7 @@ public final class PushJob {
             throw new TarnException(
                     ErrorCode.INVALID, "A patch can't be compressed, since it may outlast the push beneath it");
         }
-        Coding coding = sample.train();
+        Coding coding = sample.train(target);
         byte[] block = coding.firstBlock().orElseThrow();
         CompletableFuture<?>[] saved = IntStream.range(0, target.partitions())
                 .mapToObj(partition -> sender.send(partition, block)

@@ -36,6 +36,10 @@ public record PushTarget(
         return placement.partitions();
     }
 
+    public boolean omits(byte[] key) {
+        return erased.contains(placement, key);
+    }
+
     Coding coding() {
         return dictionary == null ? Coding.PLAIN : Coding.zstd(dictionary);
     }

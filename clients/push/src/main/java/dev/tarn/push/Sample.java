@@ -7,6 +7,7 @@ import dev.tarn.protocol.batch.Coding;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Some of a push's values, from which {@link PushJob#compress} trains its dictionary. Any thread may add to it. */
 public final class Sample implements Serializable {
@@ -20,11 +21,21 @@ public final class Sample implements Serializable {
     private static final int BYTES_OF_A_VALUE = 128 << 10;
 
     private final ArrayList<byte[]> values = new ArrayList<>();
+
+    /** For each value, or null where none was given. */
+    private final ArrayList<byte @Nullable []> keys = new ArrayList<>();
+
     private int bytes;
 
+    /** In a dataset with erasures the value is not used, since it may be an erased key's. */
+    public boolean add(byte[] value) {
+        return add(null, value);
+    }
+
     /** Returns false once it wants no more. */
-    public synchronized boolean add(byte[] value) {
+    public synchronized boolean add(byte @Nullable [] key, byte[] value) {
         if (!isFull()) {
+            keys.add(key == null ? null : key.clone());
             byte[] start = Arrays.copyOf(value, Math.min(value.length, BYTES_OF_A_VALUE));
             values.add(start);
             bytes += start.length;
@@ -34,7 +45,9 @@ public final class Sample implements Serializable {
 
     /** Adds a sample that is no longer added to. Returns false once this one wants no more. */
     public synchronized boolean addAll(Sample other) {
-        other.values.forEach(this::add);
+        for (int i = 0; i < other.values.size(); i++) {
+            add(other.keys.get(i), other.values.get(i));
+        }
         return !isFull();
     }
 
@@ -42,10 +55,15 @@ public final class Sample implements Serializable {
         return bytes >= MAX_BYTES || values.size() >= MAX_VALUES;
     }
 
-    synchronized Coding train() {
+    synchronized Coding train(PushTarget target) {
         // Every partition stores the dictionary, so a small push gets a small one.
         ZstdDictTrainer trainer = new ZstdDictTrainer(bytes, Math.min(MAX_DICTIONARY_BYTES, bytes / 16));
-        values.forEach(trainer::addSample);
+        for (int i = 0; i < values.size(); i++) {
+            byte[] key = keys.get(i);
+            if (key == null ? target.erased().isEmpty() : !target.omits(key)) {
+                trainer.addSample(values.get(i));
+            }
+        }
         try {
             return Coding.zstd(ByteString.copyFrom(trainer.trainSamples()));
         } catch (ZstdException tooLittleToLearnFrom) {

@@ -136,7 +136,7 @@ public final class TaskWriter {
         if (allSaved.isCompletedExceptionally()) {
             return allSaved.copy();
         }
-        if (target.erased().contains(placement, key)) {
+        if (target.omits(key)) {
             erasedRows.increment();
             return ROOM;
         }

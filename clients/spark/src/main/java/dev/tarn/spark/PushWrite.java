@@ -141,7 +141,8 @@ record PushWrite(WriteOptions options) implements V1Write {
             Sample sample = new Sample();
             boolean wantsMore = true;
             while (wantsMore && task.hasNext()) {
-                wantsMore = sample.add(RowEncoder.value(task.next()));
+                Row entry = task.next();
+                wantsMore = sample.add(RowEncoder.key(entry), RowEncoder.value(entry));
             }
             return List.of(sample).iterator();
         });

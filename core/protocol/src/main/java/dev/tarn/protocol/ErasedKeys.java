@@ -71,8 +71,12 @@ public final class ErasedKeys implements Serializable {
         return Hashing.sha256().hashBytes(bytes, offset, length).asLong();
     }
 
+    public boolean isEmpty() {
+        return screens.length == 0;
+    }
+
     public boolean contains(KeyPlacement placement, byte[] key) {
-        return screens.length > 0 && find(new Sorted(), placement, key, 0, key.length, KeyHash.of(key)) >= 0;
+        return !isEmpty() && find(new Sorted(), placement, key, 0, key.length, KeyHash.of(key)) >= 0;
     }
 
     private final class Sorted implements Index {

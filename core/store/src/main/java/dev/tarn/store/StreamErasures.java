@@ -7,6 +7,8 @@ import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.store.StreamEntry.Kind;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The erasures in a stream store, which count whatever a version's cut is. They are found from the index alone, so no read waits
@@ -17,6 +19,25 @@ public record StreamErasures(StreamStore store, KeyPlacement placement) implemen
         ByteString key = ByteString.copyFrom(Longs.toByteArray(print.getScreen()));
         chunk.add(key, offset, Kind.ERASURE, StoredWrites.numbered(print.getDigest(), ByteString.EMPTY));
         chunk.add(key, offset, Kind.ERASURE, StoredWrites.numbered(0, ByteString.EMPTY));
+    }
+
+    /** Reads about so many bytes from an offset on, and gives the prints that no later record repeats. Returns where to go on. */
+    public long scan(long from, int maxBytes, Consumer<KeyPrint> action) {
+        FeedChunk chunk = store.readFeed(store.nextWith(Set.of(Kind.ERASURE), from), maxBytes);
+        if (chunk == null) {
+            return store.state().position();
+        }
+        for (StreamEntry entry : chunk.entries(Set.of(Kind.ERASURE))) {
+            long screen = Longs.fromByteArray(entry.key());
+            long digest = StoredWrites.number(entry);
+            if (digest != 0 && find(screen, digest) == entry.offset()) {
+                action.accept(KeyPrint.newBuilder()
+                        .setScreen(screen)
+                        .setDigest(digest)
+                        .build());
+            }
+        }
+        return chunk.to();
     }
 
     /** Ask after noting the stream's position. */

@@ -16,6 +16,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.States;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +33,7 @@ record Erasures(Controller.Environment world, ControlLog control) {
         }
         Limits.check("The number of an erasure's keys", call.getKeys().getPrintsCount(), Limits.KEYS_PER_REQUEST);
         return withLedger(call.getDatasetId())
-                .thenCompose(dataset -> Ledger.of(world.log(), dataset)
-                        .append(LedgerRecord.newBuilder().setErasure(call.getKeys()))
+                .thenCompose(dataset -> save(dataset, call.getKeys())
                         .thenCompose(number -> announce(dataset, call.getKeys().getPrintsList().stream())
                                 .thenApply(ends -> ErasureReport.newBuilder()
                                         .setNumber(number)
@@ -48,6 +48,25 @@ record Erasures(Controller.Environment world, ControlLog control) {
                                                             .getMessage(),
                                             failure);
                                 })));
+    }
+
+    /** A ledger that has lost its end gives a number again, which a push may already claim to omit. */
+    private CompletableFuture<Long> save(Dataset dataset, KeyPrints keys) {
+        Ledger ledger = Ledger.of(world.log(), dataset);
+        long used = ErasureRules.highestNumber(dataset);
+        return ledger.append(LedgerRecord.newBuilder().setErasure(keys))
+                .thenCompose(number -> number > used
+                        ? CompletableFuture.completedFuture(number)
+                        : skipTo(ledger, number, used).thenCompose(_ -> save(dataset, keys)));
+    }
+
+    private static CompletableFuture<Long> skipTo(Ledger ledger, long reached, long number) {
+        return reached >= number
+                ? CompletableFuture.completedFuture(reached)
+                : StreamMarks.all(Stream.generate(ledger::end)
+                                .limit(Math.min(number - reached, Limits.KEYS_PER_REQUEST))
+                                .toList())
+                        .thenCompose(ends -> skipTo(ledger, ends.getLast(), number));
     }
 
     /** Appends the keys to the stream, and completes with the position after them in each partition that has any. */

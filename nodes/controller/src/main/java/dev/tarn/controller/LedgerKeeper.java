@@ -15,7 +15,6 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.Rewrites;
-import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -50,6 +49,7 @@ final class LedgerKeeper {
     private static final class Progress {
         long nextReviewMs = Long.MIN_VALUE;
         long nextRewriteMs = Long.MIN_VALUE;
+        int losses;
 
         /** The ledger's records up to this number need no announcing. */
         long announced;
@@ -146,6 +146,12 @@ final class LedgerKeeper {
     }
 
     private CompletableFuture<?> review(Dataset dataset, Progress progress, long end) {
+        if (end < progress.announced || progress.losses != dataset.getLossesAccepted()) {
+            // The ledger may have lost its end.
+            progress.announced = 0;
+            progress.losses = dataset.getLossesAccepted();
+            progress.following.clear();
+        }
         return announceNew(dataset, progress, end)
                 .thenCompose(_ -> noteTrimmed(dataset, progress, end))
                 .thenCompose(_ -> rewriteIfDue(dataset, progress, end));
@@ -188,7 +194,7 @@ final class LedgerKeeper {
     private CompletableFuture<Long> rewriteIfDue(Dataset dataset, Progress progress, long end) {
         ToLongFunction<Push> stamp = push -> Rewrites.storage(dataset, push).getOmitsThrough();
         Optional<Push> oldest = Rewrites.layers(dataset).stream()
-                .filter(push -> !States.running(push))
+                .filter(push -> Rewrites.mayRewrite(dataset, push))
                 .min(Comparator.comparingLong(stamp));
         if (oldest.isEmpty()
                 || Rewrites.running(dataset).isPresent()

@@ -17,6 +17,8 @@ import dev.tarn.embedded.EmbeddedOptions;
 import dev.tarn.embedded.EmbeddedReader;
 import dev.tarn.embedded.Row;
 import dev.tarn.local.LocalNode;
+import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.LedgerState;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.TestCluster;
 import java.io.File;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,7 +37,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.generic.GenericDatumReader;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -140,6 +146,48 @@ class ErasureIT {
     }
 
     @Test
+    void aRestoreTakesTheErasuresOfEarlierRestores() throws Exception {
+        String avro = dir.resolve("twice.avro").toString();
+        cluster.tarn("dataset", "create", "twice", "--key=id", "--partitions=1");
+        cluster.tarn("push", "twice", file(row("a", 1), row("b", 1), row("c", 1)));
+        cluster.tarn("export", "twice", avro);
+        for (String key : List.of("a", "b")) {
+            cluster.tarn("erase", "twice", key);
+            cluster.tarn("dataset", "delete", "twice", "--confirm");
+            cluster.tarn("dataset", "create", "twice", "--key=id", "--partitions=1");
+            cluster.tarn("push", "twice", avro);
+        }
+        assertThat(call("twice/get", "{'keys':['a','b','c'],'fields':['n']}").get("values"))
+                .hasToString("[null,null,{\"n\":1}]");
+
+        // Another cluster has only what the backup says.
+        Path backup = dir.resolve("twice.backup");
+        cluster.tarn("export", "twice", backup.toString());
+        List<KeptKey> kept = new ArrayList<>();
+        try (var items = new DataFileReader<ByteBuffer>(backup.toFile(), new GenericDatumReader<>())) {
+            for (ByteBuffer item : items) {
+                kept.add(KeptKey.parseFrom(item));
+            }
+        }
+        assertThat(kept).filteredOn(KeptKey::hasErased).hasSize(2);
+    }
+
+    @Test
+    void aLedgerThatHasLostItsEndGivesNoPurgedNumberAgain() throws Exception {
+        cluster.tarn("dataset", "create", "shortened", "--bytes", "--partitions=1");
+        cluster.tarn("erase", "shortened", "a");
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            TarnClient.await(client.admin()
+                    .submit(dev.tarn.proto.Command.newBuilder()
+                            .setDataset("shortened")
+                            .setAdvanceLedger(LedgerState.newBuilder().setPurgedThrough(50))
+                            .build()));
+        }
+        assertThat(cluster.tarn("erase", "shortened", "b").get("erasure").asLong())
+                .isGreaterThan(50);
+    }
+
+    @Test
     void aPurgedKeyIsOnNoDiskAndNoReadFailsMeanwhile() throws Exception {
         cluster.tarn("dataset", "create", "people", "--key=id", "--order-by=t", "--partitions=2", "--purge-within=12s");
         cluster.tarn(
@@ -149,11 +197,24 @@ class ErasureIT {
         call(
                 "people/write",
                 "{'writes':[{'key':'gone-deleted','delete':true,'at':5},{'key':'deleted','delete':true,'at':5}]}");
-        cluster.tarn("push", "people", file(row("kept", 2), row("gone-pushed", 2)), "--as-of=now", "--compress");
-        cluster.tarn("push", "people", file(row("gone-patched", 3), row("patched", 3)), "--as-of=now", "--patch");
+        // A dictionary is made of text that recurs in the rows.
+        String wordy = file(Stream.concat(
+                        Stream.of("kept", "gone-pushed"),
+                        IntStream.range(0, 500).mapToObj(i -> "other-" + i))
+                .map(id -> "{'id':'%s','t':2,'n':2,'text':'%s'}".formatted(id, text(id)))
+                .toArray(String[]::new));
+        cluster.tarn("push", "people", wordy, "--as-of=now", "--compress", "--confirm");
+        cluster.tarn(
+                "push",
+                "people",
+                file(row("gone-patched", 3), row("patched", 3)),
+                "--as-of=now",
+                "--patch",
+                "--confirm");
         call(
                 "people/write",
                 "{'writes':[{'key':'gone-streamed','value':{'t':4,'n':4}},{'key':'gone-pushed','add':{'n':1}},{'key':'kept','add':{'n':10}}]}");
+        assertThat(filesWith("of gone-pushed is the usual street")).isNotEmpty();
         assertThat(filesWith("gone-"))
                 .anyMatch(file -> file.contains("kafka"))
                 .anyMatch(file -> file.contains("replicas"));
@@ -193,6 +254,9 @@ class ErasureIT {
             assertThat(filesWith("gone-")).isEmpty();
             done.set(true);
             reads.join();
+            // This client still holds the first dictionary.
+            assertThat(client.records("people").get("other-7").value().get("text"))
+                    .hasToString(text("other-7"));
             assertThat(cluster.run("erase", "people", "--status=" + number).stdout())
                     .contains("is purged");
         }
@@ -221,6 +285,14 @@ class ErasureIT {
                                 .min()
                                 .orElseThrow());
         assertThat(call("people/get", get).get("values")).hasToString("[{\"n\":11},null,null]");
+
+        cluster.tarn("push", "people", wordy, "--as-of=now", "--compress", "--confirm");
+        assertThat(filesWith("of gone-")).isEmpty();
+    }
+
+    private static String text(String id) {
+        return ("The address of " + id + " is the usual street in the usual town. ")
+                .repeat(id.startsWith("gone") ? 30 : 4);
     }
 
     private static String row(String id, int n) {

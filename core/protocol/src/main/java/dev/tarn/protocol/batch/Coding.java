@@ -98,6 +98,16 @@ public final class Coding {
                 : PackedValues.escape(value);
     }
 
+    /** A dictionary is made of pieces of rows, erased ones too. What the result encodes, this coding decodes as well. */
+    public Coding withoutDictionary() {
+        return dictionary == null ? this : zstd(ByteString.EMPTY);
+    }
+
+    /** A stored value as another coding stores it. */
+    public byte[] recode(byte[] stored, Coding other) {
+        return !equals(other) && isCompressed(stored) ? other.encode(decode(stored)) : stored;
+    }
+
     /** The same from a value's stream form, which a plain base takes as it is. */
     public byte[] encodeStreamed(byte[] streamed) {
         return dictionary == null ? streamed : encode(PackedValues.unpack(streamed));

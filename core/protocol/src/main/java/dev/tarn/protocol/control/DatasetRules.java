@@ -136,7 +136,7 @@ final class DatasetRules {
             Groups.requireAlone(state.getDatasetsOrThrow(command.getDataset()), "Run `tarn group delete GROUP` first");
             Dataset deleted = state.getDatasetsOrThrow(command.getDataset());
             if (deleted.hasLedger()) {
-                state.addLeftLedgers(deleted.getId());
+                state.putLeftLedgers(deleted.getId(), deleted.getSpec());
             }
             state.removeDatasets(command.getDataset());
             Revisions.noteDeletion(state, command.getDataset(), offset);

@@ -37,6 +37,14 @@ public final class ErasureRules {
         return dataset.hasLedger() && dataset.getLedger().getLossesMended() < dataset.getLossesAccepted();
     }
 
+    /** The highest number of an erasure that the state says anything of. */
+    public static long highestNumber(DatasetOrBuilder dataset) {
+        LedgerState ledger = dataset.getLedger();
+        return dataset.getPushesList().stream()
+                .mapToLong(Push::getOmitsThrough)
+                .reduce(Math.max(ledger.getTrimmedThrough(), ledger.getPurgedThrough()), Math::max);
+    }
+
     static void advance(ClusterState.Builder state, Dataset.Builder dataset, LedgerState given) {
         States.requireFormat(state, 4, "An erasure");
         if (!dataset.hasLedger()) {

@@ -87,6 +87,7 @@ final class PushRules {
             Pins.checkCheckpoint(state, dataset, cut);
             push.setCheckpointOf(begin.getCheckpointOf())
                     .setSnapshot(States.inFormat(state, 3))
+                    .setWithoutDictionary(dataset.hasLedger())
                     .addAllCovers(Patches.coveredBy(dataset, before, cut, asOfMs));
         } else {
             if (States.inFormat(state, 4) && !cut.equals(begin.getCutList())) {

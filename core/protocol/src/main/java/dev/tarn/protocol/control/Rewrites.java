@@ -37,6 +37,15 @@ public final class Rewrites {
                 .reduce((earlier, later) -> later);
     }
 
+    /** Whether no checkpoint needs the push's dictionary. Those that do are replaced within the time for a purge. */
+    public static boolean mayRewrite(DatasetOrBuilder dataset, Push push) {
+        return push.getStage() == Push.Stage.ACTIVATED
+                && States.neededPushes(dataset).stream()
+                        .noneMatch(checkpoint -> checkpoint.getOver() == push.getId()
+                                && !checkpoint.getWithoutDictionary()
+                                && (!checkpoint.hasManifest() || States.keys(checkpoint.getManifest()) > 0));
+    }
+
     public static Optional<Push> running(DatasetOrBuilder dataset) {
         return dataset.getPushesList().stream()
                 .filter(push -> push.getRewrites() != 0 && States.running(push))
@@ -69,7 +78,7 @@ public final class Rewrites {
 
     private static Optional<Push> original(DatasetOrBuilder dataset, long id) {
         return layers(dataset).stream()
-                .filter(push -> push.getId() == id && push.getStage() == Push.Stage.ACTIVATED)
+                .filter(push -> push.getId() == id && mayRewrite(dataset, push))
                 .findFirst();
     }
 }

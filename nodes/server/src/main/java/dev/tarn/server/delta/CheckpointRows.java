@@ -6,12 +6,14 @@ import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
+import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
+import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.OrderColumn;
 import dev.tarn.server.work.Resources.Sizes;
@@ -40,6 +42,7 @@ public final class CheckpointRows implements LayerRows {
     private final Layers snapshot;
     private final long mark;
     private final long cut;
+    private final boolean withoutDictionary;
     private final int inlineBytes;
     private final @Nullable OrderColumn order;
     private final RowReader reader;
@@ -54,6 +57,8 @@ public final class CheckpointRows implements LayerRows {
     /** Nothing may be applied to the version's stores during this call. Throws UNAVAILABLE unless they have it whole. */
     public CheckpointRows(Layers live, Dataset dataset, long pushId, long cut, Sizes sizes) {
         this.cut = cut;
+        withoutDictionary =
+                States.push(dataset, pushId).filter(Push::getWithoutDictionary).isPresent();
         mark = pushId;
         inlineBytes = DeltaStore.inlineBytes(sizes);
         DatasetCodec codec = DatasetCodec.of(dataset);
@@ -113,8 +118,7 @@ public final class CheckpointRows implements LayerRows {
                 && entry.offset() < cut
                 && !(owner.patch() && Coding.mayBeCompressed(entry.value()))) {
             addedKeys += pushed || owner.patch() ? 0 : 1;
-            output.accept(
-                    key, entry.offset() < 0 ? entry.value() : owner.coding().encodeStreamed(entry.value()));
+            output.accept(key, coded(entry, owner));
             return;
         }
         Delta found = reader.delta(entry);
@@ -179,6 +183,12 @@ public final class CheckpointRows implements LayerRows {
         int number = parts.size();
         parts.add(new PendingPart(key, number, part));
         return part.toBuilder().setNumber(number).setOffset(-1).build();
+    }
+
+    private byte[] coded(StreamEntry put, Layers.Beneath owner) {
+        Coding from = (put.offset() < 0 ? snapshot.beneath() : owner).coding();
+        Coding to = withoutDictionary ? from.withoutDictionary() : from;
+        return put.offset() < 0 ? from.recode(put.value(), to) : to.encodeStreamed(put.value());
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.Part;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.PackedValues;
@@ -13,6 +14,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.StreamErasures;
 import dev.tarn.store.StreamState;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -33,6 +35,8 @@ public final class KeptKeys {
     /** What is left of the key's changes, with one set, total or part of a list in each. */
     private final Queue<FieldChange> rest = new ArrayDeque<>();
 
+    private final Queue<KeyPrint> erased = new ArrayDeque<>();
+    private long erasuresFrom;
     private byte[] key = new byte[0];
 
     KeptKeys(Layers snapshot, RowReader reader, DatasetCodec codec, Supplier<@Nullable StreamEntry> entries) {
@@ -54,7 +58,17 @@ public final class KeptKeys {
                 return first;
             }
         }
-        return null;
+        return nextErasure();
+    }
+
+    private @Nullable KeptKey nextErasure() {
+        while (erased.isEmpty() && erasuresFrom < snapshot.stream().state().position()) {
+            erasuresFrom = new StreamErasures(snapshot.stream(), codec.placement())
+                    .scan(erasuresFrom, PIECE_BYTES, erased::add);
+        }
+        return erased.isEmpty()
+                ? null
+                : KeptKey.newBuilder().setErased(erased.remove()).build();
     }
 
     private @Nullable KeptKey first(StreamEntry entry) {

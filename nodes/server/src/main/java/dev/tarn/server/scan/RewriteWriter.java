@@ -5,6 +5,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.delta.CarriedDeletes;
@@ -82,7 +83,7 @@ public final class RewriteWriter {
     }
 
     public CompletableFuture<PartitionManifest> run() {
-        work(() -> base.coding().firstBlock())
+        work(() -> base.coding().withoutDictionary().firstBlock())
                 .thenCompose(
                         dictionary -> dictionary.map(batchLog::append).orElse(CompletableFuture.completedFuture(0L)))
                 .thenApply(_ -> new Step(0, false, PartitionManifest.getDefaultInstance()))
@@ -118,12 +119,13 @@ public final class RewriteWriter {
 
     private CompletableFuture<Step> copySome() {
         long[] bytes = {0};
+        Coding coding = base.coding().withoutDictionary();
         boolean more = scan.step(resources.sizes().bulkChunk(), (key, stored) -> {
             bytes[0] += (long) key.length + stored.length;
             boolean carried = isCarried.test(key);
             byte[] named = carried ? CarriedDeletes.deletedKey(stored) : key;
             if (isOwn.test(named) && !erasures.contains(named)) {
-                blocks.add(key, stored);
+                blocks.add(key, base.coding().recode(stored, coding));
                 deletes += carried ? 1 : 0;
             }
         });

@@ -8,17 +8,14 @@ import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.Ledger;
 import dev.tarn.log.Topic;
-import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Exported;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.SavedLedger;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.States;
 import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -50,35 +47,6 @@ public record LedgerCopy(SavedLedger saved) {
             return CompletableFuture.completedFuture(true);
         }));
         return new LedgerCopy(saved.build());
-    }
-
-    /** Gives a dataset the erasures of the one that a backup was made of, and returns how many were new. */
-    public static long inherit(TarnClient client, String name, DatasetSpec source, Exported backup) {
-        Dataset target = await(client.admin().describe(name));
-        ClusterState state = client.admin().state();
-        long id = backup.getWrites().getDatasetId();
-        boolean left = state.getLeftLedgersList().contains(id);
-        if (id != target.getId()
-                && (left || States.dataset(state, id).filter(Dataset::hasLedger).isPresent())) {
-            try {
-                return fromLog(client, id, source).applyTo(client, name);
-            } catch (TarnException e) {
-                throw new TarnException(
-                        e.code(),
-                        "The backup's dataset has erased keys, which " + name
-                                + " must take over. That needs the admin right, and the read right on "
-                                + (left ? "all datasets" : source.getName()) + ". " + e.getMessage(),
-                        e);
-            }
-        }
-        if (backup.getHasErasures() && !target.hasLedger()) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "The backup's dataset erases keys, and this cluster doesn't know which. Save them with `tarn erase "
-                            + source.getName() + " --save-ledger FILE`, and first run `tarn erase " + name
-                            + " --ledger FILE` here");
-        }
-        return 0;
     }
 
     /** Gzip's checksum shows a file that is damaged or cut short. */
@@ -117,8 +85,11 @@ public record LedgerCopy(SavedLedger saved) {
 
     /** Erases those keys that the dataset hasn't erased yet, and returns their number. */
     public long applyTo(TarnClient client, String name) {
+        if (size() == 0) {
+            return 0;
+        }
         Dataset dataset = await(client.admin().describe(name));
-        if (size() > 0 && !spelling(dataset.getSpec()).equals(spelling(saved.getSpec()))) {
+        if (!spelling(dataset.getSpec()).equals(spelling(saved.getSpec()))) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The erasures of " + saved.getSpec().getName() + " don't fit " + name
@@ -135,7 +106,7 @@ public record LedgerCopy(SavedLedger saved) {
         return missing.size();
     }
 
-    private static List<Object> spelling(DatasetSpec spec) {
+    static List<Object> spelling(DatasetSpec spec) {
         return List.of(spec.getKeyColumnsList(), spec.getPlacingColumns(), spec.getCountsDurations());
     }
 }

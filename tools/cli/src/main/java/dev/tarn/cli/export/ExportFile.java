@@ -116,7 +116,7 @@ public final class ExportFile implements Closeable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        rows += key.getContinues() ? 0 : 1;
+        rows += key.getContinues() || key.hasErased() ? 0 : 1;
     }
 
     /** Whether the partition's rows belong in this file. */

@@ -2,10 +2,13 @@ package dev.tarn.cli.load;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.cli.erase.LedgerCopy;
 import dev.tarn.input.BackupFile;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
+import dev.tarn.proto.KeyPrint;
+import dev.tarn.proto.SavedLedger;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -17,12 +20,15 @@ import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Gives a push what a backup has, as it was stored. */
 final class BackupRows {
     private final BackupFile file;
     private final PushJob job;
+    private final Set<KeyPrint> erased = new LinkedHashSet<>();
     private long keys;
 
     /** Refuses a dataset in which the stored bytes would mean something else. */
@@ -50,7 +56,8 @@ final class BackupRows {
 
     Sample sample() {
         Sample sample = new Sample();
-        file.readWhile(key -> !key.hasRow() || sample.add(key.getRow().toByteArray()));
+        file.readWhile(key -> !key.hasRow()
+                || sample.add(key.getKey().toByteArray(), key.getRow().toByteArray()));
         return sample;
     }
 
@@ -59,6 +66,10 @@ final class BackupRows {
         boolean hasDurations = DurationKeys.speltAsText(job.dataset());
         KeyCodec codec = DatasetCodec.of(job.dataset()).keys();
         file.readWhile(key -> {
+            if (key.hasErased()) {
+                erased.add(key.getErased());
+                return true;
+            }
             if (hasDurations && !codec.isSpeltAsRead(key.getKey().toByteArray())) {
                 job.doubtKeys();
             }
@@ -74,6 +85,14 @@ final class BackupRows {
             return true;
         });
         return await(task.finish());
+    }
+
+    /** Ask once it has written the rows. */
+    LedgerCopy erasures() {
+        return new LedgerCopy(SavedLedger.newBuilder()
+                .setSpec(file.definition().getSpec())
+                .addAllPrints(erased)
+                .build());
     }
 
     /** Those that it has written, as rows or otherwise. */

@@ -53,6 +53,7 @@ public final class FilePush {
     private static final long NOTE_EVERY_S = 10;
     private static final long ABORT_WAIT_S = 5;
 
+    private final TarnClient client;
     private final Admin admin;
     private final PushJob job;
     private final @Nullable String latestBy;
@@ -64,14 +65,15 @@ public final class FilePush {
     private @Nullable String deleteIf;
 
     public FilePush(
-            Admin admin,
+            TarnClient client,
             PushJob job,
             @Nullable String latestBy,
             boolean compress,
             ExpectedRows expected,
             Consumer<String> notes) {
         this.expected = expected;
-        this.admin = admin;
+        this.client = client;
+        admin = client.admin();
         this.job = job;
         this.latestBy = latestBy;
         this.compress = compress;
@@ -193,6 +195,7 @@ public final class FilePush {
         PushJob.Option[] sealWith =
                 rows.replacesNothing() ? ObjectArrays.concat(options, PushJob.Option.CONFIRM) : options;
         job.checkKeyCount(results, sealWith);
+        rows.erasures().applyTo(client, job.dataset().getSpec().getName());
         sealing = true;
         PushResult done = awaitDone(job.commit(results, sealWith));
         return new PushResult(done.pushId(), done.version(), rows.keys(), done.bytes());
@@ -206,7 +209,7 @@ public final class FilePush {
 
     private Sample sample(Input input, DatasetCodec codec) {
         Sample sample = new Sample();
-        input.readWhile(row -> sample.add(row.value(codec)));
+        input.readWhile(row -> sample.add(row.key(codec), row.value(codec)));
         return sample;
     }
 

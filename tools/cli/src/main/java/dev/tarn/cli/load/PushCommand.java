@@ -7,7 +7,7 @@ import com.google.common.base.Strings;
 import dev.tarn.cli.DurationConverter;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.erase.LedgerCopy;
+import dev.tarn.cli.erase.InheritedErasures;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
@@ -234,14 +234,14 @@ public final class PushCommand extends Subcommand {
                 .orElse(job);
     }
 
-    /** A backup may be older than an erasure of its dataset. */
     private long inheritErasures(TarnClient client, InputFiles files) throws IOException {
         Exported export = files.open(false).exported().orElse(Exported.getDefaultInstance());
-        return files.open(false)
-                .backup()
-                .map(backup ->
-                        LedgerCopy.inherit(client, name, backup.definition().getSpec(), export))
-                .orElse(0L);
+        return InheritedErasures.apply(
+                client,
+                name,
+                export,
+                files.open(false).backup().map(backup -> backup.definition().getSpec()),
+                confirm);
     }
 
     /** Empty if the export adds nothing to what was given, as a batch in JSON Lines doesn't. */
@@ -259,7 +259,7 @@ public final class PushCommand extends Subcommand {
     }
 
     private FilePush newPush(TarnClient client, PushJob job) {
-        return new FilePush(client.admin(), job, latestBy, compress, expected(), this::note);
+        return new FilePush(client, job, latestBy, compress, expected(), this::note);
     }
 
     private ExpectedRows expected() {
