@@ -53,9 +53,7 @@ final class FirstRun {
 
     /** Before the feed joins its group. */
     void check() {
-        if (options.replayFrom() != null) {
-            return;
-        }
+        
         Map<TopicPartition, OffsetAndMetadata> offsets = offsets();
         if (!offsets.isEmpty()) {
             refuseRestoredMessages(dataset, offsets);

@@ -133,10 +133,13 @@ public final class Ingest {
         long endsMs = sink.nowMs();
         Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
         FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends);
-        first.check();
+        Rounds rounds = new Rounds(sink, options.replayFrom != null);
+if (!rounds.needsNoOffsets()) {
+first.check();
+}
         Growth growth = new Growth(options.topic, options.grownAt, options.confirm);
         growth.requireWithin(ends);
-        TopicFeed feed = newFeed(topic, consumer, sink, first, growth);
+        TopicFeed feed = newFeed(topic, consumer, sink, first, growth, rounds);
         try {
             while (!stop.getAsBoolean()) {
                 try {
@@ -189,13 +192,13 @@ public final class Ingest {
     }
 
     private TopicFeed newFeed(
-            SourceTopic topic, Consumer<byte[], byte[]> consumer, DatasetSink sink, FirstRun first, Growth growth) {
+            SourceTopic topic, Consumer<byte[], byte[]> consumer, DatasetSink sink, FirstRun first, Growth growth, Rounds rounds) {
         Note.Ends ends = new Note.Ends(dataset.getSpec().getName(), dataset.getId(), topic.id());
         Group.Checks checks =
                 new Group.Checks(topic::currentPartitions, first::admits, options.confirm, Restore.of(dataset));
         return new TopicFeed(
                 consumer,
-                new Group(consumer, options.topic, ends, growth, new Rounds(sink, options.replayFrom != null), checks),
+                new Group(consumer, options.topic, ends, growth, rounds, checks),
                 growth,
                 new TopicFeed.Settings(
                         options.topic,
