@@ -205,7 +205,7 @@ def test_late_copies_of_definitions_and_deletions_change_nothing(gateway: str, m
 
 def test_the_best_keys_come_with_their_fields(client: tarn.Client, create: Create) -> None:
     rows = client.records(create(id="long", v="bytes", title="string")).session()
-    rows.write(tarn.Put(key, {"v": np.int8([key, -1]).tobytes(), "title": f"t{key}"}) for key in range(4))
+    rows.write(tarn.Put(key, {"v": np.array([key, -1], np.int8).tobytes(), "title": f"t{key}"}) for key in range(4))
     best = rows.top(2, [0, 3, 9, 2], "v", [2, 1], fields=["title"]).top
     assert best == [tarn.Ranked(3, 5, {"title": "t3"}), tarn.Ranked(2, 3, {"title": "t2"})]
     assert rows.top(2, [9], "v", [2, 1], fields=["title"]).top == []
@@ -260,7 +260,7 @@ def test_a_held_push_is_read_by_its_id_and_a_canary_in_its_region(client: tarn.C
     assert rows.abort(if_version=listed["version"]) == listed["pushes"][0]["push"]
     second = rows.activate(run("push", name, "-", "--hold", rows='{"id": 1, "v": [3]}')["push"])
     assert rows.rollback(if_version=second) == second + 1
-    doubled = 2 * rows.describe()["partitions"]
+    doubled = 2 * next(dataset["partitions"] for dataset in client.datasets() if dataset["name"] == name)
     assert rows.grow(doubled) == doubled
     with pytest.raises(tarn.TarnError, match="is at version"):
         rows.rollback(if_version=second)
