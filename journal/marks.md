@@ -64,3 +64,5 @@ So the code has grown: the old batches' part can go only with the support for 0.
 
 `TopicFeedTest` crashes a feed between any two actions, lets old writes land at any time, loses a partition's end, and replays. `UserSchedulesTest` has a feed with crashes, gaps, replays and replaced senders among pushes, patches, checkpoints and faults,
 judged by an oracle that knows no marks. `MarksTest` rebuilds every replica from a trimmed log, and loses a note. `MergingFeedsIT` freezes and kills real processes and nodes.
+
+Three bugs were planted, one at a time: ignoring `previous`, counting an old epoch's writes, and leaving the note unread. The oracle failed on each within twelve schedules.

@@ -53,7 +53,7 @@ final class FirstRun {
 
     /** Before the feed joins its group. */
     void check() {
-        
+
         Map<TopicPartition, OffsetAndMetadata> offsets = offsets();
         if (!offsets.isEmpty()) {
             refuseRestoredMessages(dataset, offsets);

@@ -134,9 +134,9 @@ public final class Ingest {
         Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
         FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends);
         Rounds rounds = new Rounds(sink, options.replayFrom != null);
-if (!rounds.needsNoOffsets()) {
-first.check();
-}
+        if (!rounds.needsNoOffsets()) {
+            first.check();
+        }
         Growth growth = new Growth(options.topic, options.grownAt, options.confirm);
         growth.requireWithin(ends);
         TopicFeed feed = newFeed(topic, consumer, sink, first, growth, rounds);
@@ -192,7 +192,12 @@ first.check();
     }
 
     private TopicFeed newFeed(
-            SourceTopic topic, Consumer<byte[], byte[]> consumer, DatasetSink sink, FirstRun first, Growth growth, Rounds rounds) {
+            SourceTopic topic,
+            Consumer<byte[], byte[]> consumer,
+            DatasetSink sink,
+            FirstRun first,
+            Growth growth,
+            Rounds rounds) {
         Note.Ends ends = new Note.Ends(dataset.getSpec().getName(), dataset.getId(), topic.id());
         Group.Checks checks =
                 new Group.Checks(topic::currentPartitions, first::admits, options.confirm, Restore.of(dataset));

@@ -54,20 +54,19 @@ final class Rounds {
     }
 
     /** Whether a partition without a note starts where the replay does. Once a source has taken a round, that could be below its marks. */
-boolean needsNoOffsets() {
-return replayAsked && epoch.feed().getRounds() == 0;
-}
+    boolean needsNoOffsets() {
+        return replayAsked && epoch.feed().getRounds() == 0;
+    }
 
-/** Where a replay starts the partition, unless the group has got there already. */
+    /** Where a replay starts the partition, unless the group has got there already. */
     Optional<Start> replayed(TopicPartition source, Note note, Note.Ends ends) {
         Note.Origin origin = note.origin();
         Round round = origin != null && origin.ends().equals(ends) ? note.round() : null;
         List<Long> from = epoch.feed().getReplayFromList();
-        
+
         boolean replays = round != null
                 ? !round.isOf(epoch)
-                : needsNoOffsets()
-                        && (origin == null || origin.ends().dataset().equals(ends.dataset()));
+                : needsNoOffsets() && (origin == null || origin.ends().dataset().equals(ends.dataset()));
         if (!replays || source.partition() >= from.size()) {
             return Optional.empty();
         }
