@@ -10,6 +10,7 @@ import dev.tarn.server.delta.Expiries;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.work.Activity;
+import dev.tarn.store.Checkpoint;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamEntry;
@@ -148,7 +149,7 @@ final class ChangeFeed implements Runnable {
         long[] now = new long[serving.view().partitions()];
         for (int partition : serving.partitions()) {
             if (ttlMs > 0) {
-                unexpired.put(partition, serving.read(partition, layers -> pastExpired(layers, ttlMs)));
+                unexpired.put(partition, serving.read(partition, layers -> pastExpired(serving, layers, ttlMs)));
             }
             now[partition] = announce(serving, partition, 0);
         }
@@ -159,8 +160,14 @@ final class ChangeFeed implements Runnable {
         erasuresUntold = false;
     }
 
-    private static Expiries pastExpired(Layers layers, long ttlMs) {
+    private static Expiries pastExpired(Serving serving, Layers layers, long ttlMs) {
         Expiries expiries = new Expiries(layers.lowestCut(), ttlMs);
+        Checkpoint over = layers.beneath().checkpoint();
+        if (over != null
+                && serving.view().dataset().getPushesList().stream()
+                        .anyMatch(push -> push.getRestoredDeltas() == over.mark())) {
+            expiries.addRestored(layers, new RowReader(layers, serving.view().codec(), ColdPagePolicy.MAP));
+        }
         while (!expiries.peek(layers.stream()).isEmpty()) {
             expiries.drop();
         }

@@ -10,12 +10,15 @@ import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.OldPushes;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -81,7 +84,7 @@ public final class AsOf {
     public static boolean namesWrites(Exported exported, Dataset dataset) {
         return exported.getWrites().getDatasetId() == dataset.getId()
                 && exported.getLossesAccepted() == dataset.getLossesAccepted()
-                && exported.getEndsCount() == dataset.getSpec().getPartitions()
+                && exported.getEndsCount() >= dataset.getSpec().getPartitions()
                 && exported.getEndsList().stream().allMatch(end -> end >= 0);
     }
 
@@ -90,15 +93,23 @@ public final class AsOf {
         if (!namesWrites(exported, dataset) || !dataset.getStreamed() || !begin.hasTimeMs()) {
             return begin;
         }
+        int partitions = dataset.getSpec().getPartitions();
         BeginPush.Builder past = begin.toBuilder();
-        if (begin.getTaken()) {
-            for (int partition = 0; partition < Math.min(begin.getCutCount(), exported.getEndsCount()); partition++) {
-                past.setCut(partition, Math.max(begin.getCut(partition), exported.getEnds(partition)));
-            }
-        } else if (begin.getTimeMs() <= exported.getAsOfMs()) {
-            past.setTaken(true).setLossesAccepted(exported.getLossesAccepted()).addAllCut(exported.getEndsList());
+        if (!begin.getTaken() && begin.getTimeMs() <= exported.getAsOfMs()) {
+            past.setTaken(true)
+                    .setLossesAccepted(exported.getLossesAccepted())
+                    .addAllCut(Collections.nCopies(partitions, 0L));
         }
-        return past.build();
+        if (!past.getTaken() || past.getCutCount() != partitions) {
+            return begin;
+        }
+        List<Long> given = List.copyOf(past.getCutList());
+        for (int partition = 0; partition < exported.getEndsCount(); partition++) {
+            int inStream = Partitions.inStream(dataset, partition);
+            past.addRowCuts(Math.max(given.get(inStream), exported.getEnds(partition)));
+            past.setCut(inStream, Math.max(past.getCut(inStream), exported.getEnds(partition)));
+        }
+        return (exported.getEndsCount() == partitions ? past.clearRowCuts() : past).build();
     }
 
     /** JSON Lines of a version don't say which events they have, and any guess could drop a late one or count it twice. */

@@ -2,21 +2,20 @@ package dev.tarn.push;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.ByteString;
 import dev.tarn.client.Admin;
+import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.Ledger;
-import dev.tarn.log.Topic;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Delta;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Groups;
@@ -59,7 +58,7 @@ public final class PushJob {
     private final Admin admin;
     private final Dataset dataset;
     private final BlockSender sender;
-    private final RestoredWriter restored;
+    private volatile @Nullable PushJob deltas;
     private volatile boolean doubtfulKeys;
     /** By the seal that was asked for. A repeat must not carry them again, which would make another manifest. */
     private final Map<SealPush, SealPush> withDeletes = new ConcurrentHashMap<>();
@@ -85,11 +84,6 @@ public final class PushJob {
                 erased);
         long windowBytes = Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
         this.sender = new BlockSender(client.log(), target.topic(), windowBytes);
-        this.restored = new RestoredWriter(
-                new BlockSender(
-                        client.log(), Topic.stream(dataset.getId()), Math.min(windowBytes, Limits.REQUEST_BYTES)),
-                dataset,
-                pushId);
     }
 
     /**
@@ -198,14 +192,25 @@ public final class PushJob {
         return new TaskWriter(sender, target, admin.newId(), bufferBytes);
     }
 
-    /**
-     * Adds what a backup has of a key beyond its pushed row, and waits while the log is behind. One thread may call, with
-     * a key's pieces in order.
-     */
-    public void restore(ByteString key, Delta piece) {
-        States.requireFormat(admin.state(), 3, "Restoring a backup's streamed writes");
-        States.requireNotStreamed(States.requireDataset(admin.state(), name(), target.datasetId()));
-        TarnClient.await(restored.add(key, piece));
+    /** Begins the layer with what a backup has beyond rows. It needs the admin right. Seal it before this push. */
+    @Internal
+    public CompletableFuture<PushJob> beginDeltas() {
+        // An earlier release's controller would take it for a full push.
+        States.requireFormat(admin.state(), 4, "Restoring a backup's streamed writes");
+        long id = admin.newId();
+        return admin.beginPush(
+                        name(),
+                        BeginPush.newBuilder()
+                                .setPushId(id)
+                                .setRegion(client.region())
+                                .setDeltasOf(target.pushId())
+                                .build())
+                .thenApply(begun -> {
+                    PushJob job = new PushJob(client, begun, id, target.erased());
+                    deltas = job;
+                    job.keepAlive();
+                    return job;
+                });
     }
 
     /** For a backup that has keys which no read finds. The version then calls no key absent. */
@@ -289,13 +294,7 @@ public final class PushJob {
                 .thenCompose(unused -> seal.getConfirmed()
                         ? CompletableFuture.completedFuture(null)
                         : checkStreamedKeys(seal.getManifest()));
-        return counted.thenCompose(unused -> restored.finish())
-                .thenCompose(ends -> ends.isEmpty()
-                        ? carryDeletes(seal)
-                        : CompletableFuture.completedFuture(seal.toBuilder()
-                                .addAllMinPosition(ends)
-                                .setRestored(true)
-                                .build()))
+        return counted.thenCompose(unused -> deltas == null ? carryDeletes(seal) : pastAHeartbeat(seal))
                 .thenCompose(whole -> admin.sealPush(name(), whole))
                 .handle((updated, failure) -> failure == null
                         ? CompletableFuture.<Void>completedFuture(null)
@@ -304,8 +303,19 @@ public final class PushJob {
                 .whenComplete((unused, failure) -> writing = false);
     }
 
+    /** No answer from a delta names position 0, so the stream can't be empty. */
+    private CompletableFuture<SealPush> pastAHeartbeat(SealPush seal) {
+        return StreamMarks.all(StreamMarks.append(
+                        client.log(), dataset, dataset.getSpec().getPartitions()))
+                .thenApply(marks -> seal.toBuilder()
+                        .addAllMinPosition(
+                                marks.stream().map(mark -> mark.offset() + 1).toList())
+                        .build());
+    }
+
     private CompletableFuture<SealPush> carryDeletes(SealPush seal) {
-        if (target.patch()) {
+        if (target.patch()
+                || States.push(dataset, target.pushId()).filter(Push::hasOver).isPresent()) {
             // The layers beneath keep their own.
             return CompletableFuture.completedFuture(seal);
         }
@@ -371,7 +381,11 @@ public final class PushJob {
     public CompletableFuture<Void> abort(String reason) {
         writing = false;
         stop(aborted(reason));
-        return admin.abortPush(name(), target.pushId(), reason).thenAccept(unused -> {});
+        PushJob layer = deltas;
+        CompletableFuture<?> layerEnded = layer == null
+                ? CompletableFuture.completedFuture(null)
+                : layer.abort(reason).exceptionally(sealedAlready -> null);
+        return admin.abortPush(name(), target.pushId(), reason).runAfterBoth(layerEnded, () -> {});
     }
 
     /** Completes with the reason if the push ends while its tasks write. Tasks in other processes must then be stopped. */

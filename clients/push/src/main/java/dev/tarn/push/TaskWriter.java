@@ -2,6 +2,7 @@ package dev.tarn.push;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.Log;
 import dev.tarn.protocol.ErrorCode;
@@ -148,6 +149,19 @@ public final class TaskWriter {
         synchronized (locks[partition]) {
             return add(partition, key, stored);
         }
+    }
+
+    /** For a backup's deltas: adds an entry as it is to be stored, in the partition of the key that it belongs to. Blocks. */
+    @Internal
+    public void putStored(byte[] owner, byte[] key, byte[] stored) {
+        int partition = placement.partition(owner);
+        CompletableFuture<Void> room = allSaved.isCompletedExceptionally() ? allSaved : ROOM;
+        if (!room.isCompletedExceptionally() && !target.omits(owner)) {
+            synchronized (locks[partition]) {
+                room = add(partition, key, stored);
+            }
+        }
+        TarnClient.await(room);
     }
 
     private CompletableFuture<Void> add(int partition, byte[] key, byte[] stored) {

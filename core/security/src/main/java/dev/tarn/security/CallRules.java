@@ -78,7 +78,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                 || command.hasLossMarked()) {
             caller.requireNode();
         }
-        if (command.hasRestoredAsShown()) {
+        if (command.hasRestoredAsShown() || command.getBeginPush().getDeltasOf() != 0) {
             caller.require(Right.ADMIN, command.getDataset());
         }
         switch (command.getActionCase()) {

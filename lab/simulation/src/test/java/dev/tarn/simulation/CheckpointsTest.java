@@ -121,6 +121,24 @@ class CheckpointsTest {
         });
     }
 
+    @Test
+    void theStreamIsTrimmedThoughKeptVersionsHaveDifferentPatches() {
+        Quiet.play(spec(), quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            for (int key = 1; key <= 3; key++) {
+                release(quiet, patch(quiet, AsOf.NOW, key));
+            }
+            quiet.put(0, 77);
+            long written = quiet.logEnd();
+            quiet.runFor(60_000);
+            assertThat(quiet.dataset().getTrim(0)).isGreaterThanOrEqualTo(written);
+            quiet.await(quiet.admin().rollBack(Rows.DATASET));
+            assertThat(List.of(0, 2, 3))
+                    .map(key -> quiet.read(key, ReadOptions.DEFAULT))
+                    .containsExactly(77L, 1_002L, 1L);
+        });
+    }
+
     private static Version current(Quiet quiet) {
         return States.currentVersion(quiet.dataset());
     }

@@ -83,6 +83,42 @@ class GrowthTest {
         });
     }
 
+    @Test
+    void aSmallerOneCanFollowOneThatWasCalledOff() {
+        Quiet.play(spec(1_000), quiet -> {
+            quiet.put(0, 1);
+            List<SimServer> away = quiet.world.servers.stream()
+                    .filter(server -> !server.config.region().equals("east"))
+                    .toList();
+            away.forEach(SimNode::crash);
+            var _ = quiet.admin().grow(Rows.DATASET, 8, Duration.ofMinutes(1));
+            quiet.runFor(3_000);
+            grow(quiet, 1);
+            away.forEach(SimNode::start);
+            grow(quiet, 2);
+            quiet.runFor(5_000);
+            assertThat(KEYS)
+                    .map(key -> quiet.ask(quiet.world.line("east", 1).getFirst(), key)
+                            .stamp())
+                    .doesNotContain(Quiet.REFUSED);
+        });
+    }
+
+    @Test
+    void anEmbeddedReaderServesOnUntilItHasLoadedARewrite() {
+        Quiet.play(spec(5_000), quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            SimApplication application = new SimApplication(quiet.world, "app", "east", List.of(0));
+            application.start();
+            grow(quiet, 2);
+            quiet.runFor(3_000);
+            quiet.world.network.deafToBases.add(application.machine().name());
+            quiet.runFor(20_000);
+            assertThat(Rewrites.unsplit(quiet.dataset())).isEmpty();
+            assertThat(application.behind()).isEmpty();
+        });
+    }
+
     private static void grow(Quiet quiet, int partitions) {
         quiet.await(quiet.admin().grow(Rows.DATASET, partitions, Duration.ofMinutes(1)));
     }

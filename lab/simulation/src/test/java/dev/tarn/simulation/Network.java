@@ -48,6 +48,8 @@ final class Network {
     /** The names of machines whose polls for the control state are lost. */
     final Set<String> deafToControlState = new HashSet<>();
 
+    final Set<String> deafToBases = new HashSet<>();
+
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final StreamAudit streams;
@@ -67,7 +69,8 @@ final class Network {
         return new Transport() {
             @Override
             public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
-                boolean lost = call.hasSyncState() && deafToControlState.contains(caller.machine.name());
+                boolean lost = (call.hasSyncState() && deafToControlState.contains(caller.machine.name()))
+                        || (call.hasFetchBase() && deafToBases.contains(caller.machine.name()));
                 CompletableFuture<Reply> reply = exchange(
                         caller,
                         address,

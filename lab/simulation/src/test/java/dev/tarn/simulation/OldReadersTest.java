@@ -8,6 +8,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.Priority;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.store.FeedChunk;
 import java.util.List;
@@ -41,7 +42,7 @@ class OldReadersTest {
                                     .build(),
                             null));
             quiet.await(quiet.admin().group("both").create(List.of("other", Rows.DATASET)));
-            assertThatThrownBy(() -> quiet.ask(quiet.world.servers("east").getFirst(), 1))
+            assertThatThrownBy(() -> quiet.ask(quiet.world.servers("east").getFirst(), 1, Priority.NONE))
                     .hasStackTraceContaining("has a group");
             assertThat(fetch(quiet, 3)).contains("Upgrade");
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);

@@ -43,8 +43,21 @@ final class Oracle {
     /** @param rank rises with each cut that is taken */
     record Cut(int writes, int rank) {}
 
+    /** A version after so many writes. */
+    record Backup(Version of, int writes) {}
+
     /** A patch's row deletes its key if it has nothing but an order. */
-    record Push(String name, boolean patch, String label, Cut cut, Map<Integer, Map<String, Object>> rows) {
+    record Push(
+            String name,
+            boolean patch,
+            String label,
+            Cut cut,
+            Map<Integer, Map<String, Object>> rows,
+            Backup restores) {
+        Push(String name, boolean patch, String label, Cut cut, Map<Integer, Map<String, Object>> rows) {
+            this(name, patch, label, cut, rows, null);
+        }
+
         /** Of two with the same cut, the one that began later. Its name ends with a higher number. */
         boolean isNewerThan(Push other) {
             return cut.rank != other.cut.rank ? cut.rank > other.cut.rank : number() > other.number();
@@ -145,6 +158,9 @@ final class Oracle {
     /** An ordered delete is remembered until a push has the key. */
     private State pushed(Version version, int key) {
         Push owner = version.owner(key);
+        if (owner.restores != null) {
+            return state(owner.restores.of, key, owner.restores.writes);
+        }
         Map<String, Object> row = owner.rows.get(key);
         if (row != null) {
             long order = (long) row.get("order");

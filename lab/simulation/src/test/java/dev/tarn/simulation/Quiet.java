@@ -12,6 +12,7 @@ import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.Priority;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.TaskResult;
@@ -99,13 +100,24 @@ final class Quiet {
     record Answer(long stamp, long lagMs) {}
 
     Answer ask(SimServer server, long key) {
+        return ask(server, key, Priority.CLOSED - 1);
+    }
+
+    Answer ask(SimServer server, long key, int priority) {
         GetReply reply = await(server.get(new GetRequest(
                 dataset().getId(),
                 States.currentVersion(dataset()).getNumber(),
                 new byte[][] {Keys.bytes(key)},
                 new long[] {0},
                 0,
-                null)));
+                null,
+                false,
+                GetRequest.NO_TIMEOUT,
+                0,
+                false,
+                GetRequest.NONE_HELD,
+                priority,
+                false)));
         GetReply.Outcome outcome = reply.outcomes()[0];
         boolean answered = outcome == GetReply.Outcome.FOUND || outcome == GetReply.Outcome.ABSENT;
         return new Answer(answered ? stamp(reply.values()[0]) : REFUSED, reply.lagMs());

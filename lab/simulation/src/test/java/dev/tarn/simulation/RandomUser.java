@@ -55,7 +55,7 @@ final class RandomUser {
         reads = new UserReads(simulation, judge);
     }
 
-    RandomUser growing() {
+    RandomUser growingAndRestoring() {
         grows = true;
         return this;
     }
@@ -126,6 +126,8 @@ final class RandomUser {
             choices.add(writes::replay);
             if (grows) {
                 choices.add(this::grow);
+                choices.add(versions::backUpOrRestore);
+                choices.add(versions::backUpOrRestore);
             }
             if (erases) {
                 choices.add(writes::erase);

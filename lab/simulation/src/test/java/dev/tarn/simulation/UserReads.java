@@ -10,6 +10,7 @@ import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.Priority;
 import dev.tarn.records.DatasetCodec;
 import java.util.Arrays;
 import java.util.List;
@@ -86,7 +87,20 @@ final class UserReads {
         long version = world.pick(dataset().getVersionsList()).getNumber();
         byte[][] keys = ALL.stream().map(key -> key.toString().getBytes(UTF_8)).toArray(byte[][]::new);
         scheduler.when(
-                server.get(new GetRequest(dataset().getId(), version, keys, new long[keys.length], 0, null)),
+                server.get(new GetRequest(
+                        dataset().getId(),
+                        version,
+                        keys,
+                        new long[keys.length],
+                        0,
+                        null,
+                        false,
+                        GetRequest.NO_TIMEOUT,
+                        0,
+                        false,
+                        GetRequest.NONE_HELD,
+                        Priority.CLOSED - 1,
+                        false)),
                 reply -> {
                     if (List.of(GetReply.Outcome.FOUND, GetReply.Outcome.ABSENT)
                             .containsAll(List.of(reply.outcomes()))) {

@@ -32,7 +32,7 @@ class UserSchedulesTest {
                     RandomUser user = new RandomUser(
                                     simulation, ConcurrentHashMultiset.create(), simulation.world.oneIn(3))
                             .asFeed();
-                    (simulation.world.oneIn(3) ? user.growing() : user).run();
+                    (simulation.world.oneIn(3) ? user.growingAndRestoring() : user).run();
                 });
     }
 
@@ -54,7 +54,7 @@ class UserSchedulesTest {
     }
 
     @Test
-    void morePartitionsChangeNoAnswer() {
+    void everyAnswerIsTheOraclesThroughGrowthAndRestores() {
         long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 100);
         Multiset<String> done = ConcurrentHashMultiset.create();
         Schedules.check(
@@ -62,11 +62,11 @@ class UserSchedulesTest {
                 count,
                 _ -> Shape.of(3, 1),
                 simulation -> new RandomUser(simulation, done, simulation.world.oneIn(3))
-                        .growing()
+                        .growingAndRestoring()
                         .run());
         System.out.println(count + " schedules passed, with " + done);
         if (count >= 10) {
-            assertThat(done).contains("answer", "patch", "rollback", "rewrite", "doubling");
+            assertThat(done).contains("answer", "patch", "rollback", "rewrite", "doubling", "restore of deltas");
         }
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import dev.tarn.client.Cut;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -71,6 +72,7 @@ final class UserVersions {
     private int highestRankOfFullPush;
     private int rowsPushed;
     private boolean inDoubt;
+    private SimBackup backup;
 
     UserVersions(World world, DatasetSpec spec, Oracle oracle, Judge judge, UserWrites writes, Multiset<String> done) {
         this.world = world;
@@ -101,6 +103,39 @@ final class UserVersions {
             }
         }
         return choices;
+    }
+
+    /** A restore then goes on as any push does. */
+    void backUpOrRestore() {
+        Dataset dataset = client.admin().state().getDatasetsMap().get(RandomUser.DATASET);
+        if (inDoubt || dataset == null) {
+            return;
+        }
+        if (backup == null || world.oneIn(3)) {
+            SimBackup next =
+                    new SimBackup(new Oracle.Backup(current, oracle.writes().size()));
+            attempt("backup", next.take(world, client, dataset, told.lastKey(), writes.session), false)
+                    .ifPresent(_ -> backup = next);
+            return;
+        }
+        String label = backup.meaning.of().label();
+        var data = new Oracle.Push(
+                "restore " + ranks, false, label, moment(AsOf.NOW).cut(), Map.of(), backup.meaning);
+        attempt(
+                        "begin",
+                        PushJob.begin(
+                                client.tarn(), RandomUser.DATASET, AsOf.NOW, 0, PushOptions.DEFAULT.withLabel(label)),
+                        true)
+                .map(push -> new Job(push, data))
+                .ifPresent(job -> attempt(
+                                backup.hasDeltas() ? "restore of deltas" : "restore", backup.writeTo(job.push), false)
+                        .ifPresent(written -> {
+                            job.written = written;
+                            jobs.add(job);
+                            if (world.oneIn(2)) {
+                                activate(job);
+                            }
+                        }));
     }
 
     /** Chance alone seldom serves a push over a version that came after its seal. */

@@ -78,8 +78,8 @@ final class Cuts {
 
     /** Completes with the request, its cut and its time filled in. Call it on the loop. */
     CompletableFuture<BeginPush> resolve(Dataset dataset, BeginPush begin) {
-        if (begin.getMergesCount() > 0) {
-            // A merge takes the cut of its version.
+        if (begin.getMergesCount() > 0 || begin.getDeltasOf() != 0) {
+            // These take the cut of what they belong to.
             return CompletableFuture.completedFuture(begin);
         }
         if (resolving.size() >= AT_ONCE || resolving.count(dataset.getId()) >= AT_ONCE_FOR_A_DATASET) {

@@ -22,6 +22,7 @@ import dev.tarn.cli.load.CutCommand;
 import dev.tarn.cli.load.FeedsCommand;
 import dev.tarn.cli.load.IngestCommand;
 import dev.tarn.cli.load.PushCommand;
+import dev.tarn.cli.load.RestoreCommand;
 import dev.tarn.cli.load.RunningPushCommand;
 import dev.tarn.cli.load.WriteCommand;
 import dev.tarn.cli.node.NodeCommand;
@@ -56,6 +57,7 @@ import picocli.CommandLine.ScopeType;
             SizeCommand.class,
             CutCommand.class,
             PushCommand.class,
+            RestoreCommand.class,
             WriteCommand.class,
             IngestCommand.class,
             ExportCommand.class,

@@ -116,10 +116,10 @@ class BackupIT {
                         item -> item.asText().charAt(0) + "x" + item.asText().length())
                 .containsExactly("0x6291456", "1x6291456", "2x6291456");
         assertThat(cluster.tarn("explain", "whole", "unfinished").findValuesAsText("kind"))
-                .containsExactly("restored", "set");
-        assertThat(cluster.run("push", "whole", path("whole.backup"), "--as-of", "now")
-                        .stderr())
-                .contains("has taken others");
+                .containsExactly("set");
+        cluster.tarn("push", "whole", path("whole.backup"), "--as-of", "now");
+        write("whole", RecordWrite.set("unfinished", Map.of("b", 3)));
+        assertThat(rows("whole").get("unfinished").toString()).contains("\"a\":1,\"b\":3");
     }
 
     @ParameterizedTest

@@ -52,6 +52,10 @@ class GrowthIT {
                     () -> count(client.records(NAME), embedded.records()), Thread.ofPlatform()::start);
             try {
                 growWhileKilling(Role.SERVER, 4, client);
+                String cut = cluster.tarn("cut", NAME).get("cut").asText();
+                String backup = dir.resolve("grown.backup").toString();
+                cluster.tarn("export", NAME, backup);
+                cluster.tarn("push", NAME, backup, "--as-of", cut);
                 cluster.tarn("dataset", "set", NAME, "--checkpoint=6s");
                 cluster.tarn("push", NAME, rows(190, 210), "--patch", "--as-of=now");
                 cluster.tarn("push", NAME, rows(205, 220), "--patch", "--as-of=now");

@@ -28,6 +28,12 @@ public record FeedEpoch(int index, Feed feed, long generation) {
                     ? Feed.newBuilder().setName(name).setEpoch(before.getEpoch() + 1)
                     : before.toBuilder();
             change.accept(after);
+            if (after.getPaused() && after.getEpoch() == before.getEpoch()) {
+                throw new TarnException(
+                        ErrorCode.UNAVAILABLE,
+                        "The feed waits for a restore of " + dataset.getSpec().getName()
+                                + ". If that has failed, run `tarn restore` again");
+            }
             try {
                 if (!after.build().equals(before)) {
                     await(admin.submit(Command.newBuilder()
@@ -52,7 +58,11 @@ public record FeedEpoch(int index, Feed feed, long generation) {
 
     /** Makes all of the feed's messages count again, and ends the epoch of its running senders. */
     public static Feed.Builder nextEpoch(Feed.Builder feed) {
-        return feed.setEpoch(feed.getEpoch() + 1).clearRounds().clearReplayFrom();
+        return feed.setEpoch(feed.getEpoch() + 1)
+                .clearRounds()
+                .clearReplayFrom()
+                .clearRestored()
+                .clearPaused();
     }
 
     /** By the controllers' word. Blocks. */

@@ -53,7 +53,8 @@ public final class Checkpoints {
                 .orElse(0L);
         return beneath == push.getOver()
                 && Patches.reaches(push.getCutList(), version.getCutList())
-                && startsWith(version.getPatchesList(), push.getCoversList())
+                && Patches.coveredBy(dataset, version, push.getCutList(), push.getAsOfMs())
+                        .equals(push.getCoversList())
                 && push.getCoversCount() >= mergeable(dataset, version).size();
     }
 

@@ -62,7 +62,7 @@ public final class Patches {
         }
         switch (PushKind.of(push)) {
             case PATCH -> version.addAllPatches(current.getPatchesList()).addPatches(push.getId());
-            case CHECKPOINT, MERGE, REWRITE -> {}
+            case CHECKPOINT, MERGE, REWRITE, DELTAS -> {}
             case FULL ->
                 of(dataset, current).stream()
                         .filter(patch ->

@@ -10,6 +10,8 @@ public enum PushKind {
     PATCH,
     /** Several patches as one. Servers make it, so that patches don't pile up. */
     MERGE,
+    /** What a backup has beyond rows, in the form of a checkpoint. See {@link Restores}. */
+    DELTAS,
     /** What a version's stream has come to. Servers make it, so that the log can be trimmed. */
     CHECKPOINT,
     /** Another push's rows without the erased ones. See {@link Rewrites}. */
@@ -19,13 +21,15 @@ public enum PushKind {
         if (push.getRewrites() != 0) {
             return REWRITE;
         }
+        if (push.hasOver() && !push.hasCheckpointOf()) {
+            return DELTAS;
+        }
         if (push.getMergesCount() > 0) {
             return MERGE;
         }
         return push.hasCheckpointOf() ? CHECKPOINT : push.getPatch() ? PATCH : FULL;
     }
 
-    /** Whether it is a user's. The servers' own change no answer. */
     public boolean makesVersion() {
         return this == FULL || this == PATCH;
     }

@@ -34,6 +34,10 @@ final class PushRules {
             return;
         }
         DatasetRules.checkNewId(state, begin.getPushId());
+        if (begin.getDeltasOf() != 0) {
+            Restores.beginDeltas(state, dataset, offset, begin);
+            return;
+        }
         if (begin.getMergesCount() > 0) {
             Checkpoints.beginMerge(dataset, offset, begin);
             return;
@@ -100,6 +104,9 @@ final class PushRules {
         }
         if (States.upgraded(state)) {
             describeStream(push, dataset, before, begin, cut);
+        }
+        if (begin.getRowCutsCount() > 0) {
+            Restores.takeRowCuts(dataset, push, begin, cut);
         }
         if (exported) {
             // The rewind and the as-of time say nothing of which events an export holds.
@@ -257,6 +264,10 @@ final class PushRules {
         if (seal.getManifest().getPartitionsCount() != Partitions.count(dataset)) {
             throw Rejections.invalid("The push's manifest doesn't cover the dataset's partitions");
         }
+        if (PushKind.of(push) == PushKind.DELTAS) {
+            Restores.sealDeltas(dataset, push, seal);
+            return;
+        }
         boolean positioned = push.hasCheckpointOf() || (States.inFormat(state, 3) && seal.getMinPositionCount() > 0);
         if (seal.getMinPositionCount() != (positioned ? push.getCutCount() : 0)) {
             throw Rejections.invalid("A checkpoint, and no other push, needs a position for each partition");
@@ -285,7 +296,7 @@ final class PushRules {
                 .clearMinPosition()
                 .addAllMinPosition(minPosition)
                 .setAddedKeys(push.hasOver() ? seal.getAddedKeys() : 0)
-                .setRestored(restored)
+                .setRestored(restored || push.getRestored())
                 .setHeld(seal.getHold()
                         || (PushKind.of(push) == PushKind.FULL
                                 && !dataset.getGroup().isEmpty()));

@@ -46,7 +46,11 @@ public enum PushState {
     static void checkSteps(Dataset before, Dataset after) {
         for (Push push : after.getPushesList()) {
             PushState was = States.push(before, push.getId()).map(PushState::of).orElse(WRITING);
-            Verify.verify(was.mayBecome(of(push)), "A push can't go from %s to %s", was, of(push));
+            Verify.verify(
+                    was.mayBecome(of(push)) || PushKind.of(push) == PushKind.DELTAS,
+                    "A push can't go from %s to %s",
+                    was,
+                    of(push));
         }
     }
 }

@@ -331,7 +331,7 @@ public final class States {
         dataset.getPushesList().stream()
                 .filter(push -> running(push) || ids.contains(push.getId()))
                 .toList()
-                .forEach(push -> ids.addAll(List.of(push.getId(), push.getOver())));
+                .forEach(push -> ids.addAll(List.of(push.getId(), push.getOver(), push.getRestoredDeltas())));
         dataset.getPushesList().stream()
                 .filter(push -> push.getStoredAs() != 0 && ids.contains(push.getId()))
                 .forEach(push -> ids.add(push.getStoredAs()));
@@ -409,8 +409,8 @@ public final class States {
         return !dataset.getStreamed() && neededPushes(dataset).isEmpty();
     }
 
-    /** For a backup that has more than rows. */
-    public static void requireNotStreamed(DatasetOrBuilder dataset) {
+    /** Release 0.3.0 restores what a backup has beyond rows through the stream. */
+    static void requireNotStreamed(DatasetOrBuilder dataset) {
         if (dataset.getStreamed()) {
             throw Rejections.conflict("The backup has streamed writes, and "
                     + dataset.getSpec().getName() + " has taken others. Restore it into a new dataset, and start"

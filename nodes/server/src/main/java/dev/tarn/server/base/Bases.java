@@ -7,7 +7,9 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.ErasureRules;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
+import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.delta.Layers;
@@ -46,6 +48,11 @@ public final class Bases {
             byPush.computeIfAbsent(push.getId(), _ -> new HostedBase(replica, push))
                     .update(push);
         }
+        for (Push push : States.neededPushes(dataset)) {
+            if (push.getStoredAs() != 0) {
+                storage(push).ifPresent(inUse -> unneeded.remove(inUse.push().getId()));
+            }
+        }
         byPush.keySet().removeAll(unneeded.keySet());
         replica.basesChanged();
         retiring.putAll(unneeded);
@@ -70,6 +77,15 @@ public final class Bases {
         });
     }
 
+    /** Whether it keeps a base whose rewrite has been loaded since the last update. */
+    public boolean keepsReplaced() {
+        return byPush.values().stream()
+                        .anyMatch(rewrite -> rewrite.push().getRewrites() != 0
+                                && rewrite.whole().isPresent())
+                && byPush.size() > States.storedPushes(replica.dataset()).size()
+                && byPush.values().stream().allMatch(base -> base.whole().isPresent() || States.running(base.push()));
+    }
+
     /** Their files stay on disk. */
     public void close() {
         byPush.values().forEach(HostedBase::close);
@@ -86,7 +102,7 @@ public final class Bases {
         Dataset dataset = replica.dataset();
         Map<Long, Optional<Beneath>> layers = new LinkedHashMap<>(layersOf(States.currentVersion(dataset)));
         dataset.getPushesList().stream()
-                .filter(push -> States.running(push) && push.getRewrites() == 0)
+                .filter(push -> States.running(push) && push.getRewrites() == 0 && PushKind.of(push) != PushKind.DELTAS)
                 .forEach(push -> layers.putAll(layersOf(Patches.prospect(dataset, push))));
         States.withFormer(dataset).reversed().forEach(version -> layers.putAll(layersOf(version)));
         ImmutableMap.Builder<Long, Beneath> wanted = ImmutableMap.builder();
@@ -97,7 +113,11 @@ public final class Bases {
     /** By the id of its deltas: what lies beneath the version's base, and then each patch. Versions share the layers that they have in common. */
     private Map<Long, Optional<Beneath>> layersOf(Version version) {
         int partition = replica.streamPartition();
-        Optional<Beneath> bottom = beneath(version.getPushId(), version.getCut(partition));
+        long cut = States.push(replica.dataset(), version.getPushId())
+                .filter(push -> push.getRowCutsCount() > 0)
+                .map(push -> Partitions.at(push.getRowCutsList(), replica.id().partition()))
+                .orElse(version.getCut(partition));
+        Optional<Beneath> bottom = beneath(version.getPushId(), cut).flatMap(this::withRestoredDeltas);
         Map<Long, Optional<Beneath>> layers = new LinkedHashMap<>(Map.of(sealId(version.getPushId()), bottom));
         for (Push patch : Patches.of(replica.dataset(), version)) {
             Optional<Beneath> own = beneath(patch.getId(), patch.getCut(partition));
@@ -110,6 +130,16 @@ public final class Bases {
                                     rows -> rows.under(covering.checkpoint(), covering.cut(), rows.eventsFromMs()))));
         }
         return layers;
+    }
+
+    private Optional<Beneath> withRestoredDeltas(Beneath rows) {
+        long id = States.push(replica.dataset(), rows.pushId())
+                .map(Push::getRestoredDeltas)
+                .orElse(0L);
+        return id == 0 || rows.checkpoint() != null
+                ? Optional.of(rows)
+                : get(id).flatMap(HostedBase::whole)
+                        .map(base -> rows.under(new Checkpoint(base, id), rows.cut(), rows.eventsFromMs()));
     }
 
     /** A patch's deltas start anew at a checkpoint that covers it. */
@@ -163,7 +193,7 @@ public final class Bases {
         // After a restart the saved control state may be older than a sealed base.
         return States.push(replica.dataset(), pushId)
                 .filter(Push::hasManifest)
-                .flatMap(push -> rowsOf(push).flatMap(base -> beneath(push, base, cut)));
+                .flatMap(push -> storage(push).flatMap(hosted -> beneath(push, hosted, cut)));
     }
 
     /** Empty until the push's base, or that of its rewrite, is whole here. */
@@ -171,14 +201,22 @@ public final class Bases {
         return get(Rewrites.storage(replica.dataset(), push).getId()).flatMap(HostedBase::whole);
     }
 
-    private Optional<Beneath> beneath(Push push, Base base, long cut) {
+    /** Nothing waits for an embedded reader or a straggler to load a rewrite. Until it has, the files before that one serve. */
+    private Optional<HostedBase> storage(Push push) {
+        return get(Rewrites.storage(replica.dataset(), push).getId())
+                .filter(base -> base.whole().isPresent())
+                .or(() -> whole().stream()
+                        .filter(base -> base.push().getId() == push.getId()
+                                || base.push().getRewrites() == push.getId())
+                        .findFirst());
+    }
+
+    private Optional<Beneath> beneath(Push push, HostedBase hosted, long cut) {
+        Base base = hosted.whole().orElseThrow();
         if (!push.hasOver()) {
             Push stored = push.getStoredAs() == 0
                     ? push
-                    : push.toBuilder()
-                            .setManifest(
-                                    Rewrites.storage(replica.dataset(), push).getManifest())
-                            .build();
+                    : push.toBuilder().setManifest(hosted.push().getManifest()).build();
             return Optional.of(Beneath.of(stored, replica.id().partition(), base, cut));
         }
         long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;

@@ -1,15 +1,10 @@
 package dev.tarn.server.delta;
 
-import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
-import dev.tarn.proto.FieldChange;
-import dev.tarn.proto.FieldValue;
-import dev.tarn.proto.Part;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyShare;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
@@ -24,7 +19,6 @@ import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,34 +31,32 @@ import org.jspecify.annotations.Nullable;
  * <p>A replica must have passed that position to serve it. It blocks, and is for one thread at a time.
  */
 public final class CheckpointRows implements LayerRows {
-    private static final int PIECE_BYTES = Limits.VALUE_BYTES / 2;
 
     private final Layers snapshot;
-    private final long mark;
+
     private final long cut;
     private final boolean withoutDictionary;
-    private final int inlineBytes;
+
+    private final CheckpointDeltas deltas;
     private final @Nullable OrderColumn order;
     private final RowReader reader;
     private final StreamedKeys keys;
     private final Queue<StreamEntry> entries = new ArrayDeque<>();
-    private final Queue<PendingPart> parts = new ArrayDeque<>();
+
     private long addedKeys;
     private KeyShare share = KeyShare.ALL;
-
-    private record PendingPart(byte[] key, int number, Part source) {}
 
     /** Nothing may be applied to the version's stores during this call. Throws UNAVAILABLE unless they have it whole. */
     public CheckpointRows(Layers live, Dataset dataset, long pushId, long cut, Sizes sizes) {
         this.cut = cut;
         withoutDictionary =
                 States.push(dataset, pushId).filter(Push::getWithoutDictionary).isPresent();
-        mark = pushId;
-        inlineBytes = DeltaStore.inlineBytes(sizes);
+
         DatasetCodec codec = DatasetCodec.of(dataset);
         order = dataset.getSpec().getOrderBy().isEmpty() ? null : codec.orderColumn();
         snapshot = live.snapshot();
         reader = new RowReader(snapshot, codec, ColdPagePolicy.MAP);
+        deltas = new CheckpointDeltas(pushId, DeltaStore.inlineBytes(sizes), reader::load);
         keys = new StreamedKeys(snapshot, reader, sizes.bulkChunk());
     }
 
@@ -80,11 +72,8 @@ public final class CheckpointRows implements LayerRows {
 
     @Override
     public boolean step(BiConsumer<byte[], byte[]> output) {
-        if (!parts.isEmpty()) {
-            PendingPart part = parts.remove();
-            output.accept(
-                    Checkpoint.partKey(mark, part.key(), part.number()),
-                    reader.load(part.key(), part.source()).toByteArray());
+        if (deltas.hasParts()) {
+            deltas.writePart(output);
         } else if (!entries.isEmpty()) {
             StreamEntry entry = entries.remove();
             if (share.has(entry.key())) {
@@ -98,7 +87,7 @@ public final class CheckpointRows implements LayerRows {
 
     @Override
     public boolean readsNext() {
-        return parts.isEmpty() && entries.isEmpty();
+        return !deltas.hasParts() && entries.isEmpty();
     }
 
     @Override
@@ -140,49 +129,8 @@ public final class CheckpointRows implements LayerRows {
         addedKeys += owner.patch() ? 0 : holdsData ? (pushed ? 0 : 1) : (hidesRow ? -1 : 0);
         // Even an empty delta must stay if the stream has writes of the key from the cut on, be they only late ones.
         if (holdsData || hidesRow || found.hasOrder() || found.getOffset() >= cut) {
-            output.accept(
-                    key,
-                    Checkpoint.deltaValue(mark, fitted(key, stamped.build()).toByteString()));
+            output.accept(key, deltas.value(key, stamped.build()));
         }
-    }
-
-    private Delta fitted(byte[] key, Delta delta) {
-        Delta plain = renumber(key, withPlainRuns(key, delta));
-        if (plain.getSerializedSize() <= Limits.VALUE_BYTES - Long.BYTES) {
-            return plain;
-        }
-        // The runs stay joined, or the key's next update might not fit an entry of the deltas.
-        parts.clear();
-        ByteString whole = renumber(key, delta).toByteString();
-        // Readers of release 0.2.0 know no pieces. For this row they refuse the key as too large, until it is replaced.
-        Delta.Builder standIn =
-                delta.toBuilder().clearChanges().setRow(Part.newBuilder().setSize(Integer.MAX_VALUE));
-        for (int from = 0; from < whole.size(); from += PIECE_BYTES) {
-            ByteString piece = whole.substring(from, Math.min(whole.size(), from + PIECE_BYTES));
-            standIn.addPieces(setApart(key, StoredWrites.inline(piece)));
-        }
-        return standIn.build();
-    }
-
-    /** Readers of release 0.2.0 know no part of several runs. */
-    private Delta withPlainRuns(byte[] key, Delta delta) {
-        Delta.Builder plain = delta.toBuilder();
-        for (FieldChange.Builder change : plain.getChangesBuilderList()) {
-            List<FieldValue> runs = ItemRuns.expand(change.getItemsList(), part -> reader.load(key, part));
-            change.clearItems().addAllItems(runs);
-        }
-        return plain.build();
-    }
-
-    private Delta renumber(byte[] key, Delta delta) {
-        InlineRoom room = new InlineRoom(inlineBytes);
-        return Deltas.mapParts(delta, part -> part.hasInline() && room.take(part) ? part : setApart(key, part));
-    }
-
-    private Part setApart(byte[] key, Part part) {
-        int number = parts.size();
-        parts.add(new PendingPart(key, number, part));
-        return part.toBuilder().setNumber(number).setOffset(-1).build();
     }
 
     private byte[] coded(StreamEntry put, Layers.Beneath owner) {

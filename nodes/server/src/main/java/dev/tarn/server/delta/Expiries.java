@@ -2,6 +2,8 @@ package dev.tarn.server.delta;
 
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.StoredWrite;
+import dev.tarn.store.BaseScan;
+import dev.tarn.store.Checkpoint;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.LogClock;
 import dev.tarn.store.StoredWrites;
@@ -13,9 +15,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** Follows a stream store a time to live behind its end, and names the keys of the writes that expire. */
 public final class Expiries {
@@ -38,6 +42,28 @@ public final class Expiries {
     public Expiries(long from, long ttlMs) {
         position = from;
         this.ttlMs = ttlMs;
+    }
+
+    /** Adds what a restored backup has of expiring writes. */
+    public void addRestored(Layers layers, RowReader reader) {
+        Checkpoint restored = Objects.requireNonNull(layers.beneath().checkpoint());
+        BaseScan scan = new BaseScan(restored.rows());
+        BiConsumer<byte[], byte[]> add = (key, stored) -> {
+            Delta delta = Checkpoint.isPartKey(restored.mark(), key)
+                    ? Delta.getDefaultInstance()
+                    : reader.delta(restored.entry(key, stored));
+            if (delta.hasExpiresAtMs()) {
+                postdated.add(new Due(
+                        key,
+                        Delta.newBuilder()
+                                .setOffset(delta.getOffset())
+                                .setExpiresAtMs(delta.getExpiresAtMs())
+                                .build()));
+            }
+        };
+        for (boolean more = true; more; ) {
+            more = scan.step(CHUNK_BYTES, add);
+        }
     }
 
     /** The keys of the next writes that have expired, if any. Later writes may have renewed them. */

@@ -105,7 +105,7 @@ public final class WriteEncoder {
     }
 
     /** It has no clock, so that the key can't expire between its pieces. What a schema tells isn't taken on trust. */
-    private StoredWrite restoring(Restored restored, long offset) {
+    StoredWrite restoring(Restored restored, long offset) {
         Delta.Builder delta = restored.getDelta().toBuilder().setOffset(offset);
         for (FieldChange.Builder change : delta.getChangesBuilderList()) {
             if (change.getTotalsCount() > 0) {

@@ -164,6 +164,13 @@ public final class HostedReplica {
                             latest.getLossesAccepted(), latest.getLogFault().getMessage()));
                 }
                 stream.view.setPredatesLoss(predatesLoss());
+                if (id.partition() >= Partitions.count(latest)
+                        && doublings > Partitions.placedDoublings(latest)
+                        && !halted()) {
+                    // It is left from a larger growth that was called off.
+                    rebuildStream(stream);
+                    return;
+                }
                 narrow(stream);
                 bases.update(latest);
                 stream.trim(this);
@@ -290,6 +297,9 @@ public final class HostedReplica {
     }
 
     public void basesChanged() {
+        if (bases.keepsReplaced()) {
+            life.after(RETRY_MS, () -> update(dataset));
+        }
         hostedStream().ifPresent(stream -> {
             stream.deltas.aimAt(bases.deltasGoal());
             stream.view.hold(bases.heldVersions(stream.deltas));

@@ -48,9 +48,10 @@ final class PartitionReads {
     Held find(DatasetView dataset, int partition, long version, long nowMs) {
         int parent = dataset.parent(partition);
         Held found = findExactly(dataset, parent, version, nowMs);
-        return found == null && parent != partition && dataset.replica(partition) != null
+        Held child = parent != partition && dataset.replica(partition) != null
                 ? findExactly(dataset, partition, version, nowMs)
-                : found;
+                : null;
+        return found == null || (child != null && child.state.position() >= found.state.position()) ? child : found;
     }
 
     private @Nullable Held findExactly(DatasetView dataset, int partition, long version, long nowMs) {

@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.LaterRecord;
+import dev.tarn.proto.Marks;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.ErrorCode;
@@ -26,9 +28,11 @@ import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
 import dev.tarn.store.StreamState;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -205,9 +209,24 @@ public final class RowScans {
             }
             if (call.getBackup()) {
                 KeptKeys keys = cursor.keptKeys();
-                return page -> completedFuture(fill(page, keys));
+                Queue<Long> unmarked = new ArrayDeque<>(List.of(cursor.position()));
+                return page -> completedFuture(
+                        fill(unmarked.isEmpty() ? page : page.addKept(marksBelow(unmarked.remove(), call)), keys));
             }
             return page -> completedFuture(fill(page, cursor));
+        }
+
+        private KeptKey marksBelow(long position, ScanRows call) {
+            KeptMarks.Builder kept = KeptMarks.newBuilder()
+                    .setPartition(id.partition())
+                    .addAllFeeds(replica.dataset().getFeedsList());
+            if (kept.getFeedsCount() == 0) {
+                kept.setMarks(Marks.getDefaultInstance());
+            } else if (call.getLaterCount() == 0) {
+                LiveSteps.call(() -> replica.writer().marksBelow(position, replica.streamPartition()))
+                        .ifPresent(kept::setMarks);
+            }
+            return KeptKey.newBuilder().setContinues(true).setMarks(kept).build();
         }
 
         private CompletableFuture<RowPage> page() {

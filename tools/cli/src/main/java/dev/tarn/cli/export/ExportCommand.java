@@ -105,7 +105,7 @@ public final class ExportCommand extends Subcommand {
         if (States.pushBeneath(served, push.getId()).filter(Push::getRestored).isPresent()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    "That batch restored a backup, part of which lies in the stream. Export it while it is served,"
+                    "That batch restored a backup, part of which lies in another layer. Export it while it is served,"
                             + " without --batch");
         }
         Dataset dataset = PushSchemas.preview(served, push.getId());

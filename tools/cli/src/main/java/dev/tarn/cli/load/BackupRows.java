@@ -8,6 +8,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.KeyPrint;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.SavedLedger;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -20,9 +21,11 @@ import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
+import dev.tarn.server.delta.RestoredKeys;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a push what a backup has, as it was stored. */
 final class BackupRows {
@@ -30,18 +33,28 @@ final class BackupRows {
     private final PushJob job;
     private final Set<KeyPrint> erased = new LinkedHashSet<>();
     private long keys;
+    private @Nullable Deltas deltas;
 
-    /** Refuses a dataset in which the stored bytes would mean something else. */
+    private record Deltas(PushJob job, TaskWriter task, RestoredKeys keys) {}
+
     BackupRows(BackupFile file, PushJob job) {
         this.file = file;
         this.job = job;
+        requireFit(file, job.dataset());
+    }
+
+    /** Refuses a dataset in which the stored bytes would mean something else. */
+    static void requireFit(BackupFile file, Dataset dataset) {
         Definition saved = file.definition();
-        Dataset dataset = job.dataset();
         int schemas = saved.getSchemasCount();
         require(
+                file,
+                dataset,
                 meaning(dataset.getSpec()).equals(meaning(saved.getSpec())),
                 "key, spelling of keys, order column or time to live");
         require(
+                file,
+                dataset,
                 dataset.getSchemasList().stream().limit(schemas).toList().equals(saved.getSchemasList())
                         && dataset.getUnshownSchemasList().stream()
                                 .allMatch(id -> id > schemas
@@ -61,7 +74,8 @@ final class BackupRows {
         return sample;
     }
 
-    TaskResult write(FilledColumns columns) {
+    /** @param exact whether the served version's ordered deletes are to be forgotten, as they are anyway if the backup has deltas */
+    TaskResult write(FilledColumns columns, boolean exact) {
         TaskWriter task = job.newTask(Runtime.getRuntime().maxMemory() / 8);
         boolean hasDurations = DurationKeys.speltAsText(job.dataset());
         KeyCodec codec = DatasetCodec.of(job.dataset()).keys();
@@ -80,10 +94,16 @@ final class BackupRows {
             }
             if (key.hasDelta()) {
                 columns.note(key.getDelta());
-                job.restore(key.getKey(), key.getDelta());
+                deltas().keys().add(key);
             }
             return true;
         });
+        if (deltas != null
+                || (exact && (job.dataset().getStreamed() || job.dataset().getFeedsCount() > 0))) {
+            Deltas layer = deltas();
+            layer.keys().finish();
+            await(layer.job().seal(List.of(await(layer.task().finish())), PushJob.Option.CONFIRM));
+        }
         return await(task.finish());
     }
 
@@ -95,6 +115,16 @@ final class BackupRows {
                 .build());
     }
 
+    private Deltas deltas() {
+        if (deltas == null) {
+            PushJob layer = await(job.beginDeltas());
+            TaskWriter task = layer.newTask(Runtime.getRuntime().maxMemory() / 16);
+            Push push = States.push(layer.dataset(), layer.target().pushId()).orElseThrow();
+            deltas = new Deltas(layer, task, new RestoredKeys(layer.dataset(), push, task::putStored));
+        }
+        return deltas;
+    }
+
     /** Those that it has written, as rows or otherwise. */
     long keys() {
         return keys;
@@ -104,11 +134,11 @@ final class BackupRows {
         return List.of(spec.getKeyColumnsList(), spec.getOrderBy(), spec.getTtlMs(), spec.getCountsDurations());
     }
 
-    private void require(boolean same, String what) {
+    private static void require(BackupFile file, Dataset dataset, boolean same, String what) {
         if (!same) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    "Dataset " + job.dataset().getSpec().getName() + " has another " + what + " than the backup in "
+                    "Dataset " + dataset.getSpec().getName() + " has another " + what + " than the backup in "
                             + file.name() + ". `tarn dataset restore` of the backup creates one that fits");
         }
     }

@@ -62,6 +62,7 @@ public final class FilePush {
     private final Consumer<String> notes;
     private final int threads = Input.threads();
     private volatile boolean sealing;
+    private boolean exact;
     private @Nullable String deleteIf;
 
     public FilePush(
@@ -78,6 +79,11 @@ public final class FilePush {
         this.latestBy = latestBy;
         this.compress = compress;
         this.notes = notes;
+    }
+
+    /** For a backup: nothing of the served version carries over. */
+    void restoreExactly() {
+        exact = true;
     }
 
     /** For a patch: see {@link DeleteFlag}. */
@@ -187,7 +193,7 @@ public final class FilePush {
         if (compress) {
             await(job.compress(rows.sample()));
         }
-        List<TaskResult> results = List.of(rows.write(unserved));
+        List<TaskResult> results = List.of(rows.write(unserved, exact));
         files.requireUnchanged();
         expected.check(rows.keys());
         columns.leaveUnserved(unserved.empty());

@@ -75,14 +75,14 @@ public final class Explanation {
         DatasetCodec codec = DatasetCodec.of(await(client.admin().describe(name)));
         Explanation explanation =
                 new Explanation(dataset, codec, page.getOrigin().getPatchId());
-        KeyHistory history = explanation.replay(
-                client, Partitions.inStream(dataset, partition), ByteString.copyFrom(key), page, listed, progress);
+        KeyHistory history = explanation.replay(client, partition, ByteString.copyFrom(key), page, listed, progress);
         return explanation.describe(key, partition, page, history);
     }
 
     private KeyHistory replay(
-            TarnClient client, int partition, ByteString key, RowPage page, int listed, Consumer<String> progress) {
-        long cut = version.getCut(partition);
+            TarnClient client, int ofRows, ByteString key, RowPage page, int listed, Consumer<String> progress) {
+        int partition = Partitions.inStream(dataset, ofRows);
+        long cut = Partitions.at(base.getRowCutsCount() > 0 ? base.getRowCutsList() : version.getCutList(), ofRows);
         boolean hasFeeds = dataset.getFeedsCount() > 0;
         long from =
                 hasFeeds ? dataset.getTrim(partition) : base.getKeepFromCount() > 0 ? base.getKeepFrom(partition) : cut;
@@ -153,7 +153,7 @@ public final class Explanation {
                     .put("replaced", origin.hasPushedRow() && history.hidesPush())
                     .set("row", origin.hasPushedRow() ? row(origin.getPushedRow()) : null);
         }
-        if (base.hasOver()) {
+        if (base.hasOver() || base.getRestoredDeltas() != 0) {
             json.putObject("checkpoint")
                     .put("as_of", time(base.getAsOfMs()))
                     .put("has_writes", origin.hasCheckpointed());

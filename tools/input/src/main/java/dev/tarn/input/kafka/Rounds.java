@@ -3,11 +3,14 @@ package dev.tarn.input.kafka;
 import com.google.common.base.Suppliers;
 import dev.tarn.input.kafka.Group.Start;
 import dev.tarn.input.kafka.Note.Round;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.MarkTable;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.push.feed.FeedEpoch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -58,12 +61,20 @@ final class Rounds {
         return replayAsked && epoch.feed().getRounds() == 0;
     }
 
-    /** Where a replay starts the partition, unless the group has got there already. */
+    /** Where a replay or a restore starts the partition, unless the group has got there already. */
     Optional<Start> replayed(TopicPartition source, Note note, Note.Ends ends) {
         Note.Origin origin = note.origin();
         Round round = origin != null && origin.ends().equals(ends) ? note.round() : null;
+        Round noted = note.round();
+        if (epoch.feed().getRestored()
+                && noted != null
+                && (round == null || !round.isOf(epoch))
+                && origin != null
+                && origin.ends().dataset().equals(ends.dataset())
+                && origin.ends().topicId().equals(ends.topicId())) {
+            return Optional.of(restored(source, noted));
+        }
         List<Long> from = epoch.feed().getReplayFromList();
-
         boolean replays = round != null
                 ? !round.isOf(epoch)
                 : needsNoOffsets() && (origin == null || origin.ends().dataset().equals(ends.dataset()));
@@ -74,6 +85,29 @@ final class Rounds {
         long offset = from.get(source.partition());
         return Optional.of(new Start(
                 new OffsetAndMetadata(offset), true, new Note(null, 0, null, new Round(epoch, 0, offset, offset))));
+    }
+
+    /** A source without any mark had sent nothing when the backup was made. */
+    private Start restored(TopicPartition source, Round noted) {
+        List<MarkTable> marks = control.marks();
+        control.requireCurrent();
+        OptionalLong number = marks.stream()
+                .map(table -> table.position(epoch.index(), epoch.epoch(), source.partition()))
+                .filter(mark -> !mark.isEmpty())
+                .mapToLong(mark -> mark.get(ROUND_AT))
+                .max();
+        long start = number.orElse(noted.number()) == noted.number() ? noted.start() : -1;
+        long offset = lowestMark(marks, source, new Round(epoch, number.orElse(0), start, start));
+        if (offset < 0) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The restored backup doesn't say how far every partition had come in " + source
+                            + ". Choose where to go on with --replay-from");
+        }
+        return new Start(
+                new OffsetAndMetadata(offset),
+                true,
+                new Note(null, 0, null, new Round(epoch, number.orElse(0), start < 0 ? offset : start, offset)));
     }
 
     /** Gives each start a round of this epoch and generation. */

@@ -1,0 +1,87 @@
+package dev.tarn.simulation;
+
+import dev.tarn.client.Session;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.ScanRows;
+import dev.tarn.protocol.control.Partitions;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.TaskResult;
+import dev.tarn.push.TaskWriter;
+import dev.tarn.server.delta.RestoredKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes and restores a backup by the steps of the commands, which can't run here because they block. */
+final class SimBackup {
+    final Oracle.Backup meaning;
+    private final List<KeptKey> keys = new ArrayList<>();
+
+    SimBackup(Oracle.Backup meaning) {
+        this.meaning = meaning;
+    }
+
+    CompletableFuture<Boolean> take(World world, SimClient client, Dataset dataset, long version, Session writes) {
+        CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
+        for (int partition = 0; partition < Partitions.count(dataset); partition++) {
+            ScanRows.Builder scan = ScanRows.newBuilder()
+                    .setDatasetId(dataset.getId())
+                    .setPartition(partition)
+                    .setDoublings(dataset.getSpec().getDoublings())
+                    .setVersion(version)
+                    .setScanId(client.admin().newId())
+                    .setBackup(true)
+                    .setMinPosition(writes.position(Partitions.inStream(dataset, partition)));
+            all = all.thenCompose(
+                    _ -> pages(world, client, world.pick(world.servers).config.address(), scan));
+        }
+        return all;
+    }
+
+    private CompletableFuture<Boolean> pages(World world, SimClient client, String server, ScanRows.Builder scan) {
+        return world.network
+                .transport(client.process())
+                .call(server, Call.newBuilder().setScanRows(scan).build(), 10_000)
+                .thenCompose(reply -> {
+                    keys.addAll(reply.getRowPage().getKeptList());
+                    return reply.getRowPage().getLast()
+                            ? CompletableFuture.completedFuture(true)
+                            : pages(world, client, server, scan.setPage(scan.getPage() + 1));
+                });
+    }
+
+    boolean hasDeltas() {
+        return keys.stream().anyMatch(KeptKey::hasDelta);
+    }
+
+    CompletableFuture<TaskResult> writeTo(PushJob push) {
+        return push.beginDeltas()
+                .thenCompose(layer -> {
+                    TaskWriter task = layer.newTask(1 << 20);
+                    RestoredKeys deltas = new RestoredKeys(
+                            layer.dataset(),
+                            States.push(layer.dataset(), layer.target().pushId())
+                                    .orElseThrow(),
+                            task::putStored);
+                    keys.stream().filter(KeptKey::hasDelta).forEach(deltas::add);
+                    deltas.finish();
+                    return task.finish().thenCompose(written -> layer.seal(List.of(written), PushJob.Option.CONFIRM));
+                })
+                .thenCompose(_ -> {
+                    TaskWriter rows = push.newTask(1 << 20);
+                    keys.stream()
+                            .filter(KeptKey::hasRow)
+                            .forEach(key -> rows.put(
+                                    key.getKey().toByteArray(), key.getRow().toByteArray()));
+                    return rows.finish();
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        var _ = push.abort("Its backup could not be written");
+                    }
+                });
+    }
+}
