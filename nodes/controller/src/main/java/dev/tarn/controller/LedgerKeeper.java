@@ -24,8 +24,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Sees each dataset's erasures through. It copies new ones into the stream, and all of them for each push that must
@@ -33,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * for too long. All of that may be done twice, so a second keeper does no harm.
  */
 final class LedgerKeeper {
-    private static final Logger LOG = LoggerFactory.getLogger(LedgerKeeper.class);
+
     private static final long REVIEW_MS = 5_000;
     private static final long LONGEST_RETRY_MS = Duration.ofMinutes(10).toMillis();
 

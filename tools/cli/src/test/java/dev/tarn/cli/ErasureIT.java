@@ -200,7 +200,7 @@ class ErasureIT {
         // A dictionary is made of text that recurs in the rows.
         String wordy = file(Stream.concat(
                         Stream.of("kept", "gone-pushed"),
-                        IntStream.range(0, 500).mapToObj(i -> "other-" + i))
+                        IntStream.range(0, 500).mapToObj(i -> (i % 2 == 0 ? "gone-" : "other-") + i))
                 .map(id -> "{'id':'%s','t':2,'n':2,'text':'%s'}".formatted(id, text(id)))
                 .toArray(String[]::new));
         cluster.tarn("push", "people", wordy, "--as-of=now", "--compress", "--confirm");
@@ -214,7 +214,7 @@ class ErasureIT {
         call(
                 "people/write",
                 "{'writes':[{'key':'gone-streamed','value':{'t':4,'n':4}},{'key':'gone-pushed','add':{'n':1}},{'key':'kept','add':{'n':10}}]}");
-        assertThat(filesWith("of gone-pushed is the usual street")).isNotEmpty();
+        assertThat(filesWith("of gone-away people, who lived by the old mill")).isNotEmpty();
         assertThat(filesWith("gone-"))
                 .anyMatch(file -> file.contains("kafka"))
                 .anyMatch(file -> file.contains("replicas"));
@@ -223,8 +223,13 @@ class ErasureIT {
         try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             Session session = new Session();
             ErasureAdmin erasures = client.admin().erasures("people");
-            long number = TarnClient.await(
-                    erasures.erase(List.of("gone-pushed", "gone-deleted", "gone-patched", "gone-streamed"), session));
+            long number = TarnClient.await(erasures.erase(
+                    Stream.concat(
+                                    Stream.of("pushed", "deleted", "patched", "streamed"),
+                                    IntStream.range(0, 500).boxed())
+                            .map(end -> "gone-" + end)
+                            .toList(),
+                    session));
             CompletableFuture<Void> reads = CompletableFuture.runAsync(() -> {
                 while (!done.get()) {
                     assertThat(client.records("people")
@@ -291,8 +296,11 @@ class ErasureIT {
     }
 
     private static String text(String id) {
-        return ("The address of " + id + " is the usual street in the usual town. ")
-                .repeat(id.startsWith("gone") ? 30 : 4);
+        return id.hashCode()
+                + (id.startsWith("gone")
+                                ? " is one of gone-away people, who lived by the old mill. "
+                                : " lives in the usual street of the usual town. ")
+                        .repeat(4);
     }
 
     private static String row(String id, int n) {
