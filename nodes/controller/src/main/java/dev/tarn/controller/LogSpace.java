@@ -1,5 +1,6 @@
 package dev.tarn.controller;
 
+import dev.tarn.proto.ClusterState;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.summingLong;
@@ -32,6 +33,11 @@ import java.util.function.Predicate;
  */
 final class LogSpace {
     private static final long PERIOD_MS = 1_000;
+
+/** A measurement lists every copy of every partition. */
+private static final long PARTITIONS_PER_MS = 3;
+
+private static final long LONGEST_PERIOD_MS = 5_000;
 
     /** From a disk's measurement until an aborted push's topic is gone. */
     private static final long REACTION_MS = 4_000;
@@ -124,18 +130,27 @@ final class LogSpace {
     }
 
     void tick() {
-        if (loop.nowMs() - measuredMs >= PERIOD_MS) {
+        if (loop.nowMs() - measuredMs >= periodMs()) {
             term.once("measure the log", () -> admin.disks().thenAcceptAsync(this::judge, loop));
         }
     }
 
-    private void judge(List<BrokerDisk> disks) {
+    private long periodMs() {
+return Math.clamp(partitions(log.state()) / PARTITIONS_PER_MS, PERIOD_MS, LONGEST_PERIOD_MS);
+}
+
+/** About how many the log has. */
+static long partitions(ClusterState state) {
+return state.getDatasetsMap().values().stream().mapToLong(dataset -> dataset.getSpec().getPartitions() * (1L + dataset.getPushesCount())).sum();
+}
+
+private void judge(List<BrokerDisk> disks) {
         long elapsedMs = loop.nowMs() - measuredMs;
         Map<String, Long> freeBytes = new HashMap<>();
         for (BrokerDisk disk : disks) {
             freeBytes.put(disk.name(), disk.freeBytes());
             long takenBytes = Math.max(0, lastFreeBytes.getOrDefault(disk.name(), 0L) - disk.freeBytes());
-            if (roomBytes(disk) < takenBytes * REACTION_MS / elapsedMs) {
+            if (roomBytes(disk) < takenBytes * (REACTION_MS + periodMs() - PERIOD_MS) / elapsedMs) {
                 log.state()
                         .getDatasetsMap()
                         .values()

@@ -1,5 +1,7 @@
 package dev.tarn.client.control;
 
+import com.google.common.primitives.Ints;
+import dev.tarn.protocol.Limits;
 import dev.tarn.client.Lifetime;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
@@ -26,7 +28,10 @@ public final class Commands {
     /** Short at first, so that a paused controller costs little. It doubles each time all have been tried. */
     private static final long FIRST_CALL_TIMEOUT_MS = 4000;
 
-    private static final long PAUSE_MS = 250;
+    /** For a command that works on every partition. A second controller that was asked meanwhile would do it all again. */
+private static final long MS_PER_PARTITION = 4;
+
+private static final long PAUSE_MS = 250;
 
     private final ControlView control;
     private final Loop loop;
@@ -58,8 +63,8 @@ public final class Commands {
         Call call = Call.newBuilder()
                 .setCommand(command.toBuilder().setId(newId()).setSeen(Lineage.position(control.state())))
                 .build();
-        return call(call, timeoutMs)
-                .thenApply(Reply::getCommandOffset)
+        long workMs = MS_PER_PARTITION * partitionsWorkedOn(command);
+return call(call, FIRST_CALL_TIMEOUT_MS + workMs, timeoutMs + 2 * workMs) .thenApply(Reply::getCommandOffset)
                 .thenCompose(next -> control.await(state -> state.getNextOffset() >= next, TIMEOUT_MS)
                         .exceptionally(failure -> {
                             throw new TarnException(
@@ -71,8 +76,18 @@ public final class Commands {
 
     /** For a call that any controller answers, and that may be carried out twice. */
     public CompletableFuture<Reply> call(Call call, long timeoutMs) {
+return call(call, FIRST_CALL_TIMEOUT_MS, timeoutMs);
+}
+
+private int partitionsWorkedOn(Command command) {
+return command.hasBeginPush()
+? States.dataset(control.state(), command.getDataset()).map(dataset -> dataset.getSpec().getPartitions()).orElse(0)
+: Ints.constrainToRange(command.getCreateDataset().getSpec().getPartitions(), 0, Limits.PARTITIONS);
+}
+
+private CompletableFuture<Reply> call(Call call, long firstCallMs, long timeoutMs) {
         CompletableFuture<Reply> reply = lifetime.bound(new CompletableFuture<>());
-        new Submission(call, control.controllers(), loop.nowMs() + timeoutMs, reply).send();
+        new Submission(call, control.controllers(), firstCallMs, loop.nowMs() + timeoutMs, reply).send();
         return reply;
     }
 
@@ -90,9 +105,10 @@ public final class Commands {
         private final CompletableFuture<Reply> answer;
         private int attempts;
         private int passed;
-        private long callTimeoutMs = FIRST_CALL_TIMEOUT_MS;
+        private long callTimeoutMs;
 
-        Submission(Call call, List<String> controllers, long deadlineMs, CompletableFuture<Reply> answer) {
+        Submission(Call call, List<String> controllers, long firstCallMs, long deadlineMs, CompletableFuture<Reply> answer) {
+callTimeoutMs = firstCallMs;
             this.call = call;
             this.controllers = controllers;
             this.deadlineMs = deadlineMs;

@@ -1,5 +1,6 @@
 package dev.tarn.bench.control;
 
+import java.util.concurrent.TimeUnit;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
@@ -30,7 +31,8 @@ final class Plane implements AutoCloseable {
 
     private static final int ZONES = 3;
     private static final int HOSTS_PER_SUBNET = 250;
-    private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+    private static final int CREATE_ATTEMPTS = 30;
+private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
     private final LocalCluster cluster;
     private final List<LocalNode> real;
@@ -86,6 +88,10 @@ final class Plane implements AutoCloseable {
 
     /** Has the active controller create a dataset with the defaults, and its topic. Gives the offset after its record. */
     CompletableFuture<Long> createDataset(String name, long id) {
+return createDataset(name, id, CREATE_ATTEMPTS);
+}
+
+private CompletableFuture<Long> createDataset(String name, long id, int attempts) {
         Command.Builder create = Command.newBuilder()
                 .setDataset(name)
                 .setDatasetId(id)
@@ -94,7 +100,11 @@ final class Plane implements AutoCloseable {
                         activeController().config().address(),
                         Call.newBuilder().setCommand(create).build(),
                         READY_TIMEOUT.toMillis())
-                .thenApply(Reply::getCommandOffset);
+                .thenApply(Reply::getCommandOffset)
+// As a client does. A busy broker may not yet know a topic that has just been made.
+.exceptionallyCompose(failure -> attempts > 1 && TarnException.from(failure).code() == ErrorCode.UNAVAILABLE
+? CompletableFuture.supplyAsync(() -> attempts - 1, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)).thenCompose(left -> createDataset(name, id, left))
+: CompletableFuture.failedFuture(failure));
     }
 
     ClusterConfig config() {
