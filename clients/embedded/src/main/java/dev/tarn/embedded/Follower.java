@@ -120,7 +120,7 @@ final class Follower {
                 new Room(disk, resources.machine().indexBytes(), resources.loop()::nowMs),
                 new Budget(resources.loop(), false, resources.sizes().bulkChunk()),
                 new LogTurn(resources.loop(), () -> 0, () -> {}),
-                new LogEnds(resources, List.of()),
+                new LogEnds(resources, "", List.of()),
                 () -> {},
                 () -> {});
     }

@@ -48,7 +48,11 @@ final class CursorMetadata extends Metadata {
         return lacking;
     }
 
-    /** How long it takes at most until it may ask again. */
+    boolean isLarge() {
+return gapMs() > 0;
+}
+
+/** How long it takes at most until it may ask again. */
     long gapMs() {
         return pace.urgentGapMs();
     }

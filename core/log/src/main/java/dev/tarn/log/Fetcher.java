@@ -59,7 +59,10 @@ final class Fetcher implements AutoCloseable {
     /** A cursor that isn't in a fetch waits for its end, so while one is about to join, only a bulk fetch is longer than this. */
     private static final int UNSETTLED_WAIT_MS = 100;
 
-    private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
+    /** The copy and the metadata disagree about a new partition or leader. It may still be the right copy. */
+private static final Set<Errors> PASSING = Set.of(Errors.FENCED_LEADER_EPOCH, Errors.UNKNOWN_LEADER_EPOCH, Errors.UNKNOWN_TOPIC_ID);
+
+private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final ConsumerConfig settings;
@@ -115,7 +118,8 @@ final class Fetcher implements AutoCloseable {
                                 .add(cursor));
             }
         }
-        boolean settled = countSettled(byBroker) >= open.size();
+        // Of a large topic's cursors, some are always on their way. They wait their turn, and don't hurry all the others.
+boolean settled = metadata.isLarge() || countSettled(byBroker) >= open.size();
         byBroker.forEach((broker, cursors) -> fetch(cluster, broker, cursors, settled));
         askedForAll = askedFor.keySet().containsAll(open);
         long nowMs = Time.SYSTEM.milliseconds();
@@ -152,7 +156,7 @@ final class Fetcher implements AutoCloseable {
     private long untilTimeoutMs(long nowMs) {
         long firstMs =
                 running.values().stream().mapToLong(Fetch::timeoutAtMs).min().orElse(nowMs + IDLE_WAIT_MS);
-        return Longs.constrainToRange(firstMs - nowMs, 0, IDLE_WAIT_MS) + AFTER_ERROR.toMillis();
+        return Longs.constrainToRange(firstMs - nowMs, 0, bulk ? IDLE_WAIT_MS : idleWaitMs()) + AFTER_ERROR.toMillis();
     }
 
     /** If so, a cursor that wants more need not wake it. Any thread may call. */
@@ -186,7 +190,10 @@ final class Fetcher implements AutoCloseable {
 
     private Optional<Node> choose(Cluster cluster, KafkaCursor cursor, long nowNanos) {
         PartitionInfo partition = cluster.partition(cursor.partition);
-        Optional<Node> broker = partition == null ? Optional.empty() : cursor.route.choose(partition, nowNanos);
+        if (partition != null && metadata.isLarge()) {
+cursor.route.preferRack(partition, settings.getString(ConsumerConfig.CLIENT_RACK_CONFIG), bulk, nowNanos);
+}
+Optional<Node> broker = partition == null ? Optional.empty() : cursor.route.choose(partition, nowNanos);
         if (broker.isEmpty()) {
             metadata.requestUpdate(false);
         } else if (!cursor.position.belongsTo(cluster.topicId(cursor.partition.topic()))) {
@@ -197,7 +204,8 @@ final class Fetcher implements AutoCloseable {
     }
 
     private void fetch(Cluster cluster, Node broker, List<KafkaCursor> cursors, boolean settled) {
-        endIfIdle(broker);
+if (!metadata.isLarge() || cursors.stream().anyMatch(cursor -> cursor.servedBy == broker.id())) { endIfIdle(broker);
+}
         if (running.containsKey(broker.id())) {
             return;
         }
@@ -219,9 +227,7 @@ final class Fetcher implements AutoCloseable {
         int gatherMs = settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
         FetchRequest.Builder request = FetchRequest.Builder.forConsumer(
                         ApiKeys.FETCH.latestVersion(),
-                        idle
-                                ? IDLE_WAIT_MS
-                                : Math.max(
+                        idle ? idleWaitMs() : Math.max(
                                         shortestWaitMs(),
                                         settled || bulk ? gatherMs : Math.min(gatherMs, UNSETTLED_WAIT_MS)),
                         idle ? 1 : settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
@@ -231,7 +237,7 @@ final class Fetcher implements AutoCloseable {
                 .removed(changes.toForget())
                 .replaced(changes.toReplace())
                 .rackId(detour ? "" : settings.getString(ConsumerConfig.CLIENT_RACK_CONFIG));
-        int timeoutMs = timeoutMs() + (idle ? IDLE_WAIT_MS / 2 : 0);
+        int timeoutMs = timeoutMs() + (idle ? idleWaitMs() - IDLE_WAIT_MS / 2 : 0);
         Fetch fetch = new Fetch(broker, cursors, idle, Time.SYSTEM.milliseconds() + timeoutMs);
         running.put(broker.id(), fetch);
         cursors.forEach(cursor -> askedFor.put(cursor, broker));
@@ -264,7 +270,11 @@ final class Fetcher implements AutoCloseable {
         return Math.min(openCursors * WAIT_MS_PER_CURSOR_OF_A_CORE / CORES, IDLE_WAIT_MS / 2);
     }
 
-    private int timeoutMs() {
+    private int idleWaitMs() {
+return metadata.isLarge() ? 2 * IDLE_WAIT_MS : IDLE_WAIT_MS;
+}
+
+private int timeoutMs() {
         return settings.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
     }
 
@@ -325,7 +335,9 @@ final class Fetcher implements AutoCloseable {
             failAsLost(cursor);
         } else if (error != Errors.NONE || FetchResponse.isDivergingEpoch(part)) {
             metadata.requestUpdate(false);
-            cursor.route.askLeader(broker.id());
+            if (!metadata.isLarge() || !PASSING.contains(error)) {
+cursor.route.askLeader(broker.id());
+}
             cursor.route.rest(afterError());
         } else if (FetchResponse.isPreferredReplica(part)) {
             cursor.route.follow(part.preferredReadReplica());
@@ -333,10 +345,9 @@ final class Fetcher implements AutoCloseable {
                 metadata.requestUpdate(false);
                 cursor.route.rest(afterError());
             }
-        } else {
-            return true;
-        }
-        return false;
+        } else { return true; }
+cursor.servedBy = -1;
+return false;
     }
 
     private boolean leads(Node broker, KafkaCursor cursor) {

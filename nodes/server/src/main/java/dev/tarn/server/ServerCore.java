@@ -65,10 +65,7 @@ public final class ServerCore implements CallHandler {
     private static final long SAVE_RETRY_MS = 10_000;
 
     /** A large cluster's state is megabytes, and changes all through a rebuild. */
-    private static final int SAVED_STATE_BYTES_PER_MS = 256;
-
-    /** For changes that nobody waits for, such as servers that come and go. An overload brings many. */
-    private static final int ROUTINE_STATE_BYTES_PER_MS = 8;
+    private static final int SAVED_STATE_BYTES_PER_MS = 32;
 
     private static final long LONGEST_UNSAVED_MS = 20_000;
     private static final long IDLE_MEASURE_MS = 1_900;
@@ -108,7 +105,7 @@ public final class ServerCore implements CallHandler {
     private long lastReadP99Micros;
     private boolean strained;
     private long nextSaveMs = Long.MIN_VALUE;
-    private long nextRoutineSaveMs = Long.MIN_VALUE;
+    
     private long nextMeasureMs = Long.MIN_VALUE;
     private long measuredChanges;
     private boolean stateUnsaved;
@@ -150,7 +147,7 @@ public final class ServerCore implements CallHandler {
                 resources.sizes().bulkChunk());
         relay = StateSources.isRelay(cluster, node);
         logNodes = new LogNodes(cluster);
-        logEnds = new LogEnds(resources, logNodes.get());
+        logEnds = new LogEnds(resources, node.region(), logNodes.get());
         Host host = new Host(
                 new Holder.Server(node.name(), node.region()),
                 resources,
@@ -299,13 +296,7 @@ public final class ServerCore implements CallHandler {
         boolean becomesWitness = disk.logNote().isEmpty() && control.freshness().asOfMs() > startedMs;
         ClusterState state = control.state();
         long nowMs = resources.loop().nowMs();
-        boolean awaited = becomesWitness
-                || Math.max(
-                                control.awaitedOffset(),
-                                WitnessRules.of(state, node.region()).getOffset() + 1)
-                        > savedOffset;
-        boolean save =
-                (stateUnsaved || becomesWitness) && nowMs >= nextSaveMs && (awaited || nowMs >= nextRoutineSaveMs);
+        boolean save = (stateUnsaved || becomesWitness) && nowMs >= nextSaveMs;
         if (!save && replicas.changes() == measuredChanges && nowMs < nextMeasureMs) {
             return;
         }
@@ -314,9 +305,7 @@ public final class ServerCore implements CallHandler {
         nextMeasureMs = nowMs + IDLE_MEASURE_MS;
         if (save) {
             stateUnsaved = false;
-            nextSaveMs = nowMs + state.getSerializedSize() / SAVED_STATE_BYTES_PER_MS;
-            nextRoutineSaveMs =
-                    nowMs + Math.min(state.getSerializedSize() / ROUTINE_STATE_BYTES_PER_MS, LONGEST_UNSAVED_MS);
+            nextSaveMs = nowMs + Math.min(state.getSerializedSize() / SAVED_STATE_BYTES_PER_MS, LONGEST_UNSAVED_MS);
         }
         Runnable job = () -> {
             room.measure();

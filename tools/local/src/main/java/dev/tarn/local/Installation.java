@@ -7,7 +7,14 @@ import java.nio.file.Path;
 
 /** Where the running Tarn is installed: a checkout's build/ folder, or an unpacked archive. */
 public final class Installation {
-    private Installation() {}
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+private Installation() {}
+
+/** Runs a command out of the terminal's reach. Linux also shares the cores between such sessions, and only then within each. */
+public static String detacher() {
+return Files.isExecutable(SETSID) ? SETSID.toString() : "nohup";
+}
 
     public static Path home() {
         return Path.of(System.getProperty("tarn.home", "build")).toAbsolutePath();

@@ -1,5 +1,6 @@
 package dev.tarn.local;
 
+import dev.tarn.broker.kafka.WaitingFetches.Fetch;
 import dev.tarn.protocol.config.Role;
 import java.io.File;
 import java.io.IOException;
@@ -29,12 +30,11 @@ record Launcher(int processes, boolean large, boolean lean, boolean tied) {
     private static final int PROCESS_YOUNG_MIB = 24;
 
     private static final int SERVER_YOUNG_MIB = 6;
-    private static final Path SETSID = Path.of("/usr/bin/setsid");
+    
 
     Process launch(List<String> arguments, int nodes, NodeOptions options, Path logFile) throws IOException {
         List<String> command = new ArrayList<>();
-        // Out of the terminal's reach, so that neither Ctrl-C nor a hang-up stops the node.
-        command.add(options.ownSession() && Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+        command.add(options.ownSession() ? Installation.detacher() : "nohup");
         command.addAll(options.wrapper());
         command.add(Installation.launcher().toString());
         command.addAll(arguments);

@@ -140,7 +140,7 @@ public final class LocalDrill implements AutoCloseable {
     private synchronized Process tarn(String name, List<String> arguments) throws IOException {
         Files.createDirectories(dir.resolve("logs"));
         ProcessBuilder tarn = new ProcessBuilder(concat(
-                        List.of("" + Installation.launcher(), "--cluster", "" + dir.resolve(LocalCluster.FILE_NAME)),
+                        List.of(Installation.detacher(), "" + Installation.launcher(), "--cluster", "" + dir.resolve(LocalCluster.FILE_NAME)),
                         arguments))
                 .redirectError(Redirect.appendTo(logOf(name).toFile()));
         tarn.environment().putIfAbsent("TARN_CROWDED", "1");

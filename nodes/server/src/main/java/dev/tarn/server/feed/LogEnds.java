@@ -31,6 +31,7 @@ public final class LogEnds {
     private static final long GATHER_MS = 2;
     private static final long TIMEOUT_MS = 2_000;
     private static final long ASK_OTHERS_MS = 150;
+private static final long ASK_OTHERS_IN_A_STALL_MS = 900;
 
     /** A node that is cut off from the voters goes on answering, with a proof that ages. */
     private static final long CURRENT_PROOF_MS = 600;
@@ -39,7 +40,8 @@ public final class LogEnds {
     private static final long PATIENCE_MS = 5_000;
 
     private final Resources resources;
-    final HeartbeatWindow heartbeats;
+    private final String region;
+final HeartbeatWindow heartbeats;
     final LogStall stall = new LogStall();
     private final Multimap<NodeConfig, Watch> waiting = LinkedHashMultimap.create();
     private Map<Integer, NodeConfig> logNodes = Map.of();
@@ -55,7 +57,8 @@ public final class LogEnds {
     }
 
     /** @param logNodes none for an existing Kafka, which proves nothing */
-    public LogEnds(Resources resources, List<NodeConfig> logNodes) {
+    public LogEnds(Resources resources, String region, List<NodeConfig> logNodes) {
+this.region = region;
         this.resources = resources;
         heartbeats = new HeartbeatWindow(resources.loop()::nowMs);
         use(logNodes);
@@ -81,7 +84,7 @@ public final class LogEnds {
         /** The last proof's time, or else the first question's. */
         private long provenMs = Freshness.NEVER;
 
-        /** The copy that was first with a current proof when all were asked. */
+        /** The copy that was first with a current proof when all were asked, or this region's if it had one too. */
         private @Nullable NodeConfig quickest;
 
         private boolean asked;
@@ -107,7 +110,7 @@ public final class LogEnds {
             boolean expected = provenMs > nowMs - PATIENCE_MS;
             if (expected && quickest != null) {
                 if (awaitingQuickest.isEmpty()) {
-                    askingOthers = resources.loop().schedule(ASK_OTHERS_MS, LogEnds.this::askOthers);
+                    askingOthers = resources.loop().schedule(stall.lasts(nowMs) ? ASK_OTHERS_IN_A_STALL_MS : ASK_OTHERS_MS, LogEnds.this::askOthers);
                 }
                 awaitingQuickest.add(this);
                 send(quickest, this);
@@ -146,7 +149,7 @@ public final class LogEnds {
                 }
             }
             if (answer.hasEnd() && asOfMs > sentMs - CURRENT_PROOF_MS) {
-                quickest = quickest == null ? node : quickest;
+                quickest = quickest == null || node.region().equals(region) ? node : quickest;
                 if (awaitingQuickest.remove(this) && awaitingQuickest.isEmpty()) {
                     askingOthers.cancel();
                 }

@@ -1,5 +1,6 @@
 package dev.tarn.server.host;
 
+import dev.tarn.broker.kafka.WaitingFetches.Fetch;
 import com.google.common.base.Preconditions;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
@@ -300,6 +301,7 @@ public final class HostedReplica {
         if (bases.keepsReplaced()) {
             life.after(RETRY_MS, () -> update(dataset));
         }
+owner.changed();
         hostedStream().ifPresent(stream -> {
             stream.deltas.aimAt(bases.deltasGoal());
             stream.view.hold(bases.heldVersions(stream.deltas));
@@ -376,7 +378,6 @@ public final class HostedReplica {
 
     /** Tells all who wait for it that its stores may have moved on. */
     void advanced() {
-        owner.changed();
         wakeWaiters();
         List<Object> news = List.of(servesCurrentVersion(), halted(), bases.readyPushes());
         if (!news.equals(lastNews)) {

@@ -22,18 +22,18 @@ public record ReplicaJobs(HostedReplica replica) {
 
     /** For a job that may change a store. An unexpected exception leaves that in doubt, and crashes the activity. */
     public <T> CompletableFuture<T> change(Activity by, Executor executor, Supplier<T> job) {
-        return changing(by, use(by, executor, job));
+        return changing(by, use(by, executor, job), replica.owner()::changed);
     }
 
     /** The same for a job of the live feed, on about so many bytes. */
     public <T> CompletableFuture<T> changeLive(Activity by, long bytes, Supplier<T> job) {
-        return changing(by, useLive(by, bytes, job));
+        return changing(by, useLive(by, bytes, job), () -> replica.owner().streamed(bytes));
     }
 
-    private <T> CompletableFuture<T> changing(Activity by, CompletableFuture<T> job) {
+    private <T> CompletableFuture<T> changing(Activity by, CompletableFuture<T> job, Runnable note) {
         return job.whenComplete((result, failure) -> {
             replica.hostedStream().ifPresent(HostedStream::forgetSizes);
-            replica.owner().changed();
+            note.run();
             if (failure == null) {
                 replica.life().guard(replica::advanced);
             } else if (TarnException.from(failure).code() == ErrorCode.INTERNAL) {

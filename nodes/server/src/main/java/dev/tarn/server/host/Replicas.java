@@ -46,7 +46,9 @@ public final class Replicas {
     private static final long DESCRIPTION_MS_PER_REPLICA = 40;
     private static final long OLDEST_DESCRIPTION_MS = 2_900;
 
-    private static final int HEAP_SHARES = 8;
+    private static final long NOTED_BYTES = 256 << 10;
+private static final int NOTES_PER_SEGMENT = 16;
+private static final int HEAP_SHARES = 8;
     private static final int SMALLEST_CHUNK_BYTES = 32 << 10;
 
     private final Host host;
@@ -70,7 +72,8 @@ public final class Replicas {
     private @Nullable ServerReport description;
     private long describedUntilMs;
     private Map<Long, Room.Use> uses = Map.of();
-    private long usesAtChanges = -1;
+    private boolean usesStale;
+private long unnotedBytes;
     private boolean publishDue;
     private boolean controlKnown;
     private OptionalInt firstFormat = OptionalInt.empty();
@@ -135,8 +138,7 @@ public final class Replicas {
     /** Looks only at the datasets that have changed. */
     private void reconcile(Map<String, Dataset> latest) {
         Map<String, Dataset> before = datasets;
-        datasets = latest;
-        changes++;
+        datasets = latest; changed();
         description = null;
         before.forEach((name, dataset) -> {
             if (!dataset.equals(latest.get(name))) {
@@ -228,18 +230,27 @@ public final class Replicas {
         return replyArrays;
     }
 
-    /** Rises whenever a replica's files may have changed. */
+    /** Rises whenever a replica's files may have changed by more than a few streamed records. */
     public long changes() {
         return changes;
     }
 
     void changed() {
-        changes++;
-    }
+changes++;
+usesStale = true;
+}
+
+void streamed(long bytes) {
+usesStale = true;
+unnotedBytes += bytes;
+if (unnotedBytes >= Math.min(NOTED_BYTES, host.resources().sizes().segment() / NOTES_PER_SEGMENT)) {
+unnotedBytes = 0;
+changes++;
+}
+}
 
     /** Something has changed that the controller waits for. */
-    public void tellNews() {
-        changes++;
+    public void tellNews() { changed();
         description = null;
         host.onNews().run();
     }
@@ -334,8 +345,7 @@ public final class Replicas {
 
     /** Judges which datasets have outgrown the server. */
     public void shareRoom() {
-        if (usesAtChanges != changes) {
-            usesAtChanges = changes;
+        if (usesStale) { usesStale = false;
             uses = new HashMap<>();
             hosted.forEach((id, replica) -> replica.hostedStream()
                     .ifPresent(stream -> uses.merge(

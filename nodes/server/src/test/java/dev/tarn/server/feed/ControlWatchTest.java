@@ -63,7 +63,7 @@ class ControlWatchTest implements Transport {
                 Resources.Sizes.DEFAULT,
                 Resources.Machine.roomy(1));
         NodeConfig logNode = new NodeConfig("east-log-1", Role.LOG, "east", "z", "log", "", 1, "");
-        new ControlWatch(resources, control, new LogEnds(resources, List.of(logNode)), new Activity(loop)).start();
+        new ControlWatch(resources, control, new LogEnds(resources, "", List.of(logNode)), new Activity(loop)).start();
         loop.runFor(30_000);
         assertThat(lagMs(control)).isLessThan(1000);
     }
