@@ -49,10 +49,10 @@ final class CursorMetadata extends Metadata {
     }
 
     boolean isLarge() {
-return gapMs() > 0;
-}
+        return gapMs() > 0;
+    }
 
-/** How long it takes at most until it may ask again. */
+    /** How long it takes at most until it may ask again. */
     long gapMs() {
         return pace.urgentGapMs();
     }

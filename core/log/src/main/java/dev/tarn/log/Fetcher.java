@@ -60,9 +60,10 @@ final class Fetcher implements AutoCloseable {
     private static final int UNSETTLED_WAIT_MS = 100;
 
     /** The copy and the metadata disagree about a new partition or leader. It may still be the right copy. */
-private static final Set<Errors> PASSING = Set.of(Errors.FENCED_LEADER_EPOCH, Errors.UNKNOWN_LEADER_EPOCH, Errors.UNKNOWN_TOPIC_ID);
+    private static final Set<Errors> PASSING =
+            Set.of(Errors.FENCED_LEADER_EPOCH, Errors.UNKNOWN_LEADER_EPOCH, Errors.UNKNOWN_TOPIC_ID);
 
-private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
+    private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final ConsumerConfig settings;
@@ -118,8 +119,9 @@ private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
                                 .add(cursor));
             }
         }
-        // Of a large topic's cursors, some are always on their way. They wait their turn, and don't hurry all the others.
-boolean settled = metadata.isLarge() || countSettled(byBroker) >= open.size();
+        // Of a large topic's cursors, some are always on their way. They wait their turn, and don't hurry all the
+        // others.
+        boolean settled = metadata.isLarge() || countSettled(byBroker) >= open.size();
         byBroker.forEach((broker, cursors) -> fetch(cluster, broker, cursors, settled));
         askedForAll = askedFor.keySet().containsAll(open);
         long nowMs = Time.SYSTEM.milliseconds();
@@ -191,9 +193,9 @@ boolean settled = metadata.isLarge() || countSettled(byBroker) >= open.size();
     private Optional<Node> choose(Cluster cluster, KafkaCursor cursor, long nowNanos) {
         PartitionInfo partition = cluster.partition(cursor.partition);
         if (partition != null && metadata.isLarge()) {
-cursor.route.preferRack(partition, settings.getString(ConsumerConfig.CLIENT_RACK_CONFIG), bulk, nowNanos);
-}
-Optional<Node> broker = partition == null ? Optional.empty() : cursor.route.choose(partition, nowNanos);
+            cursor.route.preferRack(partition, settings.getString(ConsumerConfig.CLIENT_RACK_CONFIG), bulk, nowNanos);
+        }
+        Optional<Node> broker = partition == null ? Optional.empty() : cursor.route.choose(partition, nowNanos);
         if (broker.isEmpty()) {
             metadata.requestUpdate(false);
         } else if (!cursor.position.belongsTo(cluster.topicId(cursor.partition.topic()))) {
@@ -204,8 +206,9 @@ Optional<Node> broker = partition == null ? Optional.empty() : cursor.route.choo
     }
 
     private void fetch(Cluster cluster, Node broker, List<KafkaCursor> cursors, boolean settled) {
-if (!metadata.isLarge() || cursors.stream().anyMatch(cursor -> cursor.servedBy == broker.id())) { endIfIdle(broker);
-}
+        if (!metadata.isLarge() || cursors.stream().anyMatch(cursor -> cursor.servedBy == broker.id())) {
+            endIfIdle(broker);
+        }
         if (running.containsKey(broker.id())) {
             return;
         }
@@ -227,7 +230,9 @@ if (!metadata.isLarge() || cursors.stream().anyMatch(cursor -> cursor.servedBy =
         int gatherMs = settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
         FetchRequest.Builder request = FetchRequest.Builder.forConsumer(
                         ApiKeys.FETCH.latestVersion(),
-                        idle ? idleWaitMs() : Math.max(
+                        idle
+                                ? idleWaitMs()
+                                : Math.max(
                                         shortestWaitMs(),
                                         settled || bulk ? gatherMs : Math.min(gatherMs, UNSETTLED_WAIT_MS)),
                         idle ? 1 : settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
@@ -271,10 +276,10 @@ if (!metadata.isLarge() || cursors.stream().anyMatch(cursor -> cursor.servedBy =
     }
 
     private int idleWaitMs() {
-return metadata.isLarge() ? 2 * IDLE_WAIT_MS : IDLE_WAIT_MS;
-}
+        return metadata.isLarge() ? 2 * IDLE_WAIT_MS : IDLE_WAIT_MS;
+    }
 
-private int timeoutMs() {
+    private int timeoutMs() {
         return settings.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
     }
 
@@ -336,8 +341,8 @@ private int timeoutMs() {
         } else if (error != Errors.NONE || FetchResponse.isDivergingEpoch(part)) {
             metadata.requestUpdate(false);
             if (!metadata.isLarge() || !PASSING.contains(error)) {
-cursor.route.askLeader(broker.id());
-}
+                cursor.route.askLeader(broker.id());
+            }
             cursor.route.rest(afterError());
         } else if (FetchResponse.isPreferredReplica(part)) {
             cursor.route.follow(part.preferredReadReplica());
@@ -345,9 +350,11 @@ cursor.route.askLeader(broker.id());
                 metadata.requestUpdate(false);
                 cursor.route.rest(afterError());
             }
-        } else { return true; }
-cursor.servedBy = -1;
-return false;
+        } else {
+            return true;
+        }
+        cursor.servedBy = -1;
+        return false;
     }
 
     private boolean leads(Node broker, KafkaCursor cursor) {

@@ -18,7 +18,7 @@ final class Route {
     private static final long LAPSE_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long CONFIRMED_NANOS = Duration.ofSeconds(3).toNanos();
     private static final int NONE = -1;
-private static final int UNDECIDED = -2;
+    private static final int UNDECIDED = -2;
 
     private final Set<Integer> avoided = new HashSet<>();
     private int named = UNDECIDED;
@@ -29,9 +29,9 @@ private static final int UNDECIDED = -2;
 
     /** Empty while there is none to ask. */
     Optional<Node> choose(PartitionInfo partition, long nowNanos) {
-if (named == UNDECIDED) {
-named = NONE;
-}
+        if (named == UNDECIDED) {
+            named = NONE;
+        }
         if (nowNanos - lapseNanos >= 0 && (isDetour() || nowNanos - confirmedUntilNanos >= 0)) {
             reset();
         }
@@ -54,25 +54,25 @@ named = NONE;
     }
 
     /**
- * Spares the first question to the leader, if the metadata shows a copy in sync in this rack. Otherwise each server of a large
- * cluster would connect to the brokers of all regions.
- *
- * @param forGood whether the metadata alone, which is seldom renewed, may also keep it there
- */
-void preferRack(PartitionInfo partition, String rack, boolean forGood, long nowNanos) {
-if (named == UNDECIDED || forGood) {
-for (Node copy : partition.inSyncReplicas()) {
-if (rack.equals(copy.rack()) && (named == UNDECIDED || named == copy.id())) {
-named = copy.id();
-if (!isDetour()) {
-lapseNanos = nowNanos + LAPSE_NANOS;
-}
-}
-}
-}
-}
+     * Spares the first question to the leader, if the metadata shows a copy in sync in this rack. Otherwise each server of a large
+     * cluster would connect to the brokers of all regions.
+     *
+     * @param forGood whether the metadata alone, which is seldom renewed, may also keep it there
+     */
+    void preferRack(PartitionInfo partition, String rack, boolean forGood, long nowNanos) {
+        if (named == UNDECIDED || forGood) {
+            for (Node copy : partition.inSyncReplicas()) {
+                if (rack.equals(copy.rack()) && (named == UNDECIDED || named == copy.id())) {
+                    named = copy.id();
+                    if (!isDetour()) {
+                        lapseNanos = nowNanos + LAPSE_NANOS;
+                    }
+                }
+            }
+        }
+    }
 
-/** While it is, a leader must answer for itself. */
+    /** While it is, a leader must answer for itself. */
     boolean isDetour() {
         return !avoided.isEmpty();
     }

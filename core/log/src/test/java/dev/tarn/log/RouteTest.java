@@ -1,8 +1,8 @@
 package dev.tarn.log;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
@@ -10,22 +10,22 @@ import org.junit.jupiter.api.Test;
 
 class RouteTest {
     @Test
-void aCursorOnALargeTopicStartsInItsOwnRackOnlyIfThatCopyIsInSync() {
-Node[] copies = {new Node(1, "leader", 1, "west"), new Node(2, "near", 1, "east")};
-for (int inSync = 1; inSync <= 2; inSync++) {
-PartitionInfo partition = new PartitionInfo("t", 0, copies[0], copies, Arrays.copyOf(copies, inSync));
-Route route = new Route();
+    void aCursorOnALargeTopicStartsInItsOwnRackOnlyIfThatCopyIsInSync() {
+        Node[] copies = {new Node(1, "leader", 1, "west"), new Node(2, "near", 1, "east")};
+        for (int inSync = 1; inSync <= 2; inSync++) {
+            PartitionInfo partition = new PartitionInfo("t", 0, copies[0], copies, Arrays.copyOf(copies, inSync));
+            Route route = new Route();
 
-route.preferRack(partition, "east", false, System.nanoTime());
-assertThat(route.choose(partition, System.nanoTime())).contains(copies[inSync - 1]);
+            route.preferRack(partition, "east", false, System.nanoTime());
+            assertThat(route.choose(partition, System.nanoTime())).contains(copies[inSync - 1]);
 
-route.askLeader(2);
-route.preferRack(partition, "east", true, System.nanoTime());
-assertThat(route.choose(partition, System.nanoTime())).contains(copies[0]);
-}
-}
+            route.askLeader(2);
+            route.preferRack(partition, "east", true, System.nanoTime());
+            assertThat(route.choose(partition, System.nanoTime())).contains(copies[0]);
+        }
+    }
 
-@Test
+    @Test
     void aCursorStaysWithItsCopyOnlyWhileThatKeepsUp() {
         Node[] copies = {new Node(1, "leader", 1), new Node(2, "near", 1)};
         PartitionInfo partition = new PartitionInfo("t", 0, copies[0], copies, copies);

@@ -43,12 +43,12 @@ import org.slf4j.LoggerFactory;
 final class Auditor {
     private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
     private static final long SHORTEST_ROUND_MS = 2_000;
-    
-/** While all is well. A round asks the brokers about every partition, several times. */
-private static final long ROUND_MS_PER_PARTITION = 2;
 
-private static final long LONGEST_ROUND_MS = 60_000;
-private static final int AUDITS_AT_ONCE = 16;
+    /** While all is well. A round asks the brokers about every partition, several times. */
+    private static final long ROUND_MS_PER_PARTITION = 2;
+
+    private static final long LONGEST_ROUND_MS = 60_000;
+    private static final int AUDITS_AT_ONCE = 16;
 
     private final Term term;
     private final Loop loop;
@@ -69,7 +69,7 @@ private static final int AUDITS_AT_ONCE = 16;
 
     private long nextLookMs;
     private long nextRoundMs;
-private long nextRoutineRoundMs = Long.MIN_VALUE;
+    private long nextRoutineRoundMs = Long.MIN_VALUE;
     private int running;
 
     private record Job(long datasetId) {}
@@ -144,8 +144,10 @@ private long nextRoutineRoundMs = Long.MIN_VALUE;
             States.dataset(state, round.remove())
                     .filter(dataset -> dataset.getLogFault().getKind() != LogFault.Kind.STREAM_LOST)
                     .ifPresent(dataset -> term.once(new Job(dataset.getId()), () -> audit(dataset)));
-        } else if (loop.nowMs() >= nextRoundMs && (loop.nowMs() >= nextRoutineRoundMs || hasWork(state))) { nextRoundMs = loop.nowMs() + SHORTEST_ROUND_MS;
-nextRoutineRoundMs = loop.nowMs() + Math.min(ROUND_MS_PER_PARTITION * LogSpace.partitions(state), LONGEST_ROUND_MS);
+        } else if (loop.nowMs() >= nextRoundMs && (loop.nowMs() >= nextRoutineRoundMs || hasWork(state))) {
+            nextRoundMs = loop.nowMs() + SHORTEST_ROUND_MS;
+            nextRoutineRoundMs =
+                    loop.nowMs() + Math.min(ROUND_MS_PER_PARTITION * LogSpace.partitions(state), LONGEST_ROUND_MS);
             round.addAll(state.getDatasetsMap().keySet());
             suspected.keySet().removeIf(id -> States.dataset(state, id).isEmpty());
             term.once(
@@ -158,11 +160,15 @@ nextRoutineRoundMs = loop.nowMs() + Math.min(ROUND_MS_PER_PARTITION * LogSpace.p
     }
 
     private boolean hasWork(ClusterState state) {
-return moving() > 0 || !suspected.isEmpty() || !dangers.isEmpty() || state.getDatasetsMap().values().stream()
-.anyMatch(dataset -> dataset.getLogFault().getKind() == LogFault.Kind.UNSAFE || space.refusal(dataset.getId()).isPresent());
-}
+        return moving() > 0
+                || !suspected.isEmpty()
+                || !dangers.isEmpty()
+                || state.getDatasetsMap().values().stream()
+                        .anyMatch(dataset -> dataset.getLogFault().getKind() == LogFault.Kind.UNSAFE
+                                || space.refusal(dataset.getId()).isPresent());
+    }
 
-private CompletableFuture<?> audit(Dataset dataset) {
+    private CompletableFuture<?> audit(Dataset dataset) {
         running++;
         Map<Long, CompletableFuture<Finding>> findings = new HashMap<>();
         findings.put(dataset.getId(), check(Topic.stream(dataset), dataset.getTrimList(), List.of()));

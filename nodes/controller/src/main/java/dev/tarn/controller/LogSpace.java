@@ -1,6 +1,5 @@
 package dev.tarn.controller;
 
-import dev.tarn.proto.ClusterState;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.summingLong;
@@ -10,6 +9,7 @@ import dev.tarn.log.BrokerDisk;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.AbortPush;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
@@ -34,10 +34,10 @@ import java.util.function.Predicate;
 final class LogSpace {
     private static final long PERIOD_MS = 1_000;
 
-/** A measurement lists every copy of every partition. */
-private static final long PARTITIONS_PER_MS = 3;
+    /** A measurement lists every copy of every partition. */
+    private static final long PARTITIONS_PER_MS = 3;
 
-private static final long LONGEST_PERIOD_MS = 5_000;
+    private static final long LONGEST_PERIOD_MS = 5_000;
 
     /** From a disk's measurement until an aborted push's topic is gone. */
     private static final long REACTION_MS = 4_000;
@@ -136,15 +136,17 @@ private static final long LONGEST_PERIOD_MS = 5_000;
     }
 
     private long periodMs() {
-return Math.clamp(partitions(log.state()) / PARTITIONS_PER_MS, PERIOD_MS, LONGEST_PERIOD_MS);
-}
+        return Math.clamp(partitions(log.state()) / PARTITIONS_PER_MS, PERIOD_MS, LONGEST_PERIOD_MS);
+    }
 
-/** About how many the log has. */
-static long partitions(ClusterState state) {
-return state.getDatasetsMap().values().stream().mapToLong(dataset -> dataset.getSpec().getPartitions() * (1L + dataset.getPushesCount())).sum();
-}
+    /** About how many the log has. */
+    static long partitions(ClusterState state) {
+        return state.getDatasetsMap().values().stream()
+                .mapToLong(dataset -> dataset.getSpec().getPartitions() * (1L + dataset.getPushesCount()))
+                .sum();
+    }
 
-private void judge(List<BrokerDisk> disks) {
+    private void judge(List<BrokerDisk> disks) {
         long elapsedMs = loop.nowMs() - measuredMs;
         Map<String, Long> freeBytes = new HashMap<>();
         for (BrokerDisk disk : disks) {

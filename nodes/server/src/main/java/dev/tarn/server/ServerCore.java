@@ -105,7 +105,7 @@ public final class ServerCore implements CallHandler {
     private long lastReadP99Micros;
     private boolean strained;
     private long nextSaveMs = Long.MIN_VALUE;
-    
+
     private long nextMeasureMs = Long.MIN_VALUE;
     private long measuredChanges;
     private boolean stateUnsaved;

@@ -9,12 +9,12 @@ import java.nio.file.Path;
 public final class Installation {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-private Installation() {}
+    private Installation() {}
 
-/** Runs a command out of the terminal's reach. Linux also shares the cores between such sessions, and only then within each. */
-public static String detacher() {
-return Files.isExecutable(SETSID) ? SETSID.toString() : "nohup";
-}
+    /** Runs a command out of the terminal's reach. Linux also shares the cores between such sessions, and only then within each. */
+    public static String detacher() {
+        return Files.isExecutable(SETSID) ? SETSID.toString() : "nohup";
+    }
 
     public static Path home() {
         return Path.of(System.getProperty("tarn.home", "build")).toAbsolutePath();

@@ -1,11 +1,9 @@
 package dev.tarn.local;
 
-import dev.tarn.broker.kafka.WaitingFetches.Fetch;
 import dev.tarn.protocol.config.Role;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,10 +25,9 @@ record Launcher(int processes, boolean large, boolean lean, boolean tied) {
     private static final int SERVER_HEAP_MIB = 40;
 
     /** Left alone, it would grow to a third of the heap, and fill that with garbage. */
-    private static final int PROCESS_YOUNG_MIB = 24;
+    private static final int PROCESS_YOUNG_MIB = 64;
 
-    private static final int SERVER_YOUNG_MIB = 6;
-    
+    private static final int SERVER_YOUNG_MIB = 10;
 
     Process launch(List<String> arguments, int nodes, NodeOptions options, Path logFile) throws IOException {
         List<String> command = new ArrayList<>();

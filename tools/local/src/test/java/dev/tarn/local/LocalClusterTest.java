@@ -43,7 +43,8 @@ class LocalClusterTest {
 
         assertThat(processes.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(cluster.nodes());
         assertThat(processes)
-                .hasSize(88)
+                .hasSize(106)
+                .allMatch(nodes -> nodes.size() <= 33)
                 .contains(List.of(cluster.node("east-server-12")), List.of(cluster.node("west-server-200")))
                 .allMatch(nodes -> nodes.stream()
                                 .map(node -> node.config().zone())

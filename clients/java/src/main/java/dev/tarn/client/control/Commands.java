@@ -1,7 +1,6 @@
 package dev.tarn.client.control;
 
 import com.google.common.primitives.Ints;
-import dev.tarn.protocol.Limits;
 import dev.tarn.client.Lifetime;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
@@ -9,6 +8,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.States;
@@ -29,9 +29,9 @@ public final class Commands {
     private static final long FIRST_CALL_TIMEOUT_MS = 4000;
 
     /** For a command that works on every partition. A second controller that was asked meanwhile would do it all again. */
-private static final long MS_PER_PARTITION = 4;
+    private static final long MS_PER_PARTITION = 4;
 
-private static final long PAUSE_MS = 250;
+    private static final long PAUSE_MS = 250;
 
     private final ControlView control;
     private final Loop loop;
@@ -64,7 +64,8 @@ private static final long PAUSE_MS = 250;
                 .setCommand(command.toBuilder().setId(newId()).setSeen(Lineage.position(control.state())))
                 .build();
         long workMs = MS_PER_PARTITION * partitionsWorkedOn(command);
-return call(call, FIRST_CALL_TIMEOUT_MS + workMs, timeoutMs + 2 * workMs) .thenApply(Reply::getCommandOffset)
+        return call(call, FIRST_CALL_TIMEOUT_MS + workMs, timeoutMs + 2 * workMs)
+                .thenApply(Reply::getCommandOffset)
                 .thenCompose(next -> control.await(state -> state.getNextOffset() >= next, TIMEOUT_MS)
                         .exceptionally(failure -> {
                             throw new TarnException(
@@ -76,16 +77,18 @@ return call(call, FIRST_CALL_TIMEOUT_MS + workMs, timeoutMs + 2 * workMs) .thenA
 
     /** For a call that any controller answers, and that may be carried out twice. */
     public CompletableFuture<Reply> call(Call call, long timeoutMs) {
-return call(call, FIRST_CALL_TIMEOUT_MS, timeoutMs);
-}
+        return call(call, FIRST_CALL_TIMEOUT_MS, timeoutMs);
+    }
 
-private int partitionsWorkedOn(Command command) {
-return command.hasBeginPush()
-? States.dataset(control.state(), command.getDataset()).map(dataset -> dataset.getSpec().getPartitions()).orElse(0)
-: Ints.constrainToRange(command.getCreateDataset().getSpec().getPartitions(), 0, Limits.PARTITIONS);
-}
+    private int partitionsWorkedOn(Command command) {
+        return command.hasBeginPush()
+                ? States.dataset(control.state(), command.getDataset())
+                        .map(dataset -> dataset.getSpec().getPartitions())
+                        .orElse(0)
+                : Ints.constrainToRange(command.getCreateDataset().getSpec().getPartitions(), 0, Limits.PARTITIONS);
+    }
 
-private CompletableFuture<Reply> call(Call call, long firstCallMs, long timeoutMs) {
+    private CompletableFuture<Reply> call(Call call, long firstCallMs, long timeoutMs) {
         CompletableFuture<Reply> reply = lifetime.bound(new CompletableFuture<>());
         new Submission(call, control.controllers(), firstCallMs, loop.nowMs() + timeoutMs, reply).send();
         return reply;
@@ -107,8 +110,13 @@ private CompletableFuture<Reply> call(Call call, long firstCallMs, long timeoutM
         private int passed;
         private long callTimeoutMs;
 
-        Submission(Call call, List<String> controllers, long firstCallMs, long deadlineMs, CompletableFuture<Reply> answer) {
-callTimeoutMs = firstCallMs;
+        Submission(
+                Call call,
+                List<String> controllers,
+                long firstCallMs,
+                long deadlineMs,
+                CompletableFuture<Reply> answer) {
+            callTimeoutMs = firstCallMs;
             this.call = call;
             this.controllers = controllers;
             this.deadlineMs = deadlineMs;

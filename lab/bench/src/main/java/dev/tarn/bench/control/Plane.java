@@ -1,6 +1,5 @@
 package dev.tarn.bench.control;
 
-import java.util.concurrent.TimeUnit;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The real processes: a log node and two controllers in each region, and one server. It follows their state. */
@@ -32,7 +32,7 @@ final class Plane implements AutoCloseable {
     private static final int ZONES = 3;
     private static final int HOSTS_PER_SUBNET = 250;
     private static final int CREATE_ATTEMPTS = 30;
-private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
     private final LocalCluster cluster;
     private final List<LocalNode> real;
@@ -88,10 +88,10 @@ private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
     /** Has the active controller create a dataset with the defaults, and its topic. Gives the offset after its record. */
     CompletableFuture<Long> createDataset(String name, long id) {
-return createDataset(name, id, CREATE_ATTEMPTS);
-}
+        return createDataset(name, id, CREATE_ATTEMPTS);
+    }
 
-private CompletableFuture<Long> createDataset(String name, long id, int attempts) {
+    private CompletableFuture<Long> createDataset(String name, long id, int attempts) {
         Command.Builder create = Command.newBuilder()
                 .setDataset(name)
                 .setDatasetId(id)
@@ -101,10 +101,13 @@ private CompletableFuture<Long> createDataset(String name, long id, int attempts
                         Call.newBuilder().setCommand(create).build(),
                         READY_TIMEOUT.toMillis())
                 .thenApply(Reply::getCommandOffset)
-// As a client does. A busy broker may not yet know a topic that has just been made.
-.exceptionallyCompose(failure -> attempts > 1 && TarnException.from(failure).code() == ErrorCode.UNAVAILABLE
-? CompletableFuture.supplyAsync(() -> attempts - 1, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)).thenCompose(left -> createDataset(name, id, left))
-: CompletableFuture.failedFuture(failure));
+                // As a client does. A busy broker may not yet know a topic that has just been made.
+                .exceptionallyCompose(failure -> attempts > 1
+                                && TarnException.from(failure).code() == ErrorCode.UNAVAILABLE
+                        ? CompletableFuture.supplyAsync(
+                                        () -> attempts - 1, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS))
+                                .thenCompose(left -> createDataset(name, id, left))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     ClusterConfig config() {

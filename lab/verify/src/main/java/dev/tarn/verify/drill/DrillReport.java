@@ -26,7 +26,7 @@ public record DrillReport(
     private static final double P99_LIMIT_MS = 5;
     private static final double LIMIT_OVER_FLOOR = 1.25;
 
-    /** @param floorP99Ms of the bare network at the same load, in its better window. Null if that wasn't measured */
+    /** One window. Its floor is that of the bare network at the same load, in its better window, or null if that wasn't measured */
     public record Row(String phase, @Nullable Double floorP99Ms, WindowReport load) {
         private boolean isFast() {
             return floorP99Ms != null && load.p99Ms() < Math.max(P99_LIMIT_MS, LIMIT_OVER_FLOOR * floorP99Ms);
@@ -52,7 +52,7 @@ public record DrillReport(
         }
     }
 
-    /** @param failures gets one error from each window that had any */
+    /** Reads the files under the folder. {@code failures} gets one error from each window that had any */
     public static DrillReport of(DrillPlan plan, int regions, Path dir, Consumer<String> failures) throws IOException {
         int generators = plan.generators() * regions;
         List<WindowReport> floor = Records.FLOOR.under(dir).isEmpty()

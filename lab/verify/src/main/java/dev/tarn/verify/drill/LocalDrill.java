@@ -55,7 +55,7 @@ public final class LocalDrill implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(this::endChildren));
     }
 
-    /** @param join the arguments of {@code tarn} that run a generator of this plan */
+    /** Runs it to its end. {@code join} has the arguments of {@code tarn} that run a generator of this plan */
     public DrillReport run(List<String> join, boolean withFloor) throws IOException, InterruptedException {
         if (withFloor) {
             measureFloor(join);
@@ -140,7 +140,11 @@ public final class LocalDrill implements AutoCloseable {
     private synchronized Process tarn(String name, List<String> arguments) throws IOException {
         Files.createDirectories(dir.resolve("logs"));
         ProcessBuilder tarn = new ProcessBuilder(concat(
-                        List.of(Installation.detacher(), "" + Installation.launcher(), "--cluster", "" + dir.resolve(LocalCluster.FILE_NAME)),
+                        List.of(
+                                Installation.detacher(),
+                                "" + Installation.launcher(),
+                                "--cluster",
+                                "" + dir.resolve(LocalCluster.FILE_NAME)),
                         arguments))
                 .redirectError(Redirect.appendTo(logOf(name).toFile()));
         tarn.environment().putIfAbsent("TARN_CROWDED", "1");

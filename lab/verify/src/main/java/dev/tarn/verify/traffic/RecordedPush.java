@@ -30,10 +30,10 @@ public final class RecordedPush {
     private static final long BUFFER_BYTES = 1 << 18;
     private static final long LARGEST_BUFFER_BYTES = 64 << 20;
 
-/** With much less, each row of a large dataset would be a block of its own. */
-private static final long BYTES_PER_PARTITION = 32 << 10;
+    /** With much less, each row of a large dataset would be a block of its own. */
+    private static final long BYTES_PER_PARTITION = 32 << 10;
 
-private static final int ROWS_PER_TURN = 200;
+    private static final int ROWS_PER_TURN = 200;
 
     private final PushJob job;
     private final Loop loop;
@@ -94,7 +94,8 @@ private static final int ROWS_PER_TURN = 200;
 
     /** Writes the rows up to this share of the keys as one task. If that fails, it may be tried again. */
     public CompletableFuture<Void> writeUpTo(double share) {
-        TaskWriter task = job.newTask(Math.clamp(BYTES_PER_PARTITION * job.dataset().getSpec().getPartitions(), BUFFER_BYTES, LARGEST_BUFFER_BYTES));
+        TaskWriter task = job.newTask(Math.clamp(
+                BYTES_PER_PARTITION * job.dataset().getSpec().getPartitions(), BUFFER_BYTES, LARGEST_BUFFER_BYTES));
         int end = (int) (keys * share);
         CompletableFuture<TaskResult> result = new CompletableFuture<>();
         loop.execute(() -> writeRows(task, nextKey, end, result));

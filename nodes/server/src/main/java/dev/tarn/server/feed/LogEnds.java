@@ -31,7 +31,7 @@ public final class LogEnds {
     private static final long GATHER_MS = 2;
     private static final long TIMEOUT_MS = 2_000;
     private static final long ASK_OTHERS_MS = 150;
-private static final long ASK_OTHERS_IN_A_STALL_MS = 900;
+    private static final long ASK_OTHERS_IN_A_STALL_MS = 900;
 
     /** A node that is cut off from the voters goes on answering, with a proof that ages. */
     private static final long CURRENT_PROOF_MS = 600;
@@ -41,7 +41,7 @@ private static final long ASK_OTHERS_IN_A_STALL_MS = 900;
 
     private final Resources resources;
     private final String region;
-final HeartbeatWindow heartbeats;
+    final HeartbeatWindow heartbeats;
     final LogStall stall = new LogStall();
     private final Multimap<NodeConfig, Watch> waiting = LinkedHashMultimap.create();
     private Map<Integer, NodeConfig> logNodes = Map.of();
@@ -58,7 +58,7 @@ final HeartbeatWindow heartbeats;
 
     /** @param logNodes none for an existing Kafka, which proves nothing */
     public LogEnds(Resources resources, String region, List<NodeConfig> logNodes) {
-this.region = region;
+        this.region = region;
         this.resources = resources;
         heartbeats = new HeartbeatWindow(resources.loop()::nowMs);
         use(logNodes);
@@ -110,7 +110,11 @@ this.region = region;
             boolean expected = provenMs > nowMs - PATIENCE_MS;
             if (expected && quickest != null) {
                 if (awaitingQuickest.isEmpty()) {
-                    askingOthers = resources.loop().schedule(stall.lasts(nowMs) ? ASK_OTHERS_IN_A_STALL_MS : ASK_OTHERS_MS, LogEnds.this::askOthers);
+                    askingOthers = resources
+                            .loop()
+                            .schedule(
+                                    stall.lasts(nowMs) ? ASK_OTHERS_IN_A_STALL_MS : ASK_OTHERS_MS,
+                                    LogEnds.this::askOthers);
                 }
                 awaitingQuickest.add(this);
                 send(quickest, this);

@@ -1,6 +1,5 @@
 package dev.tarn.server.host;
 
-import dev.tarn.broker.kafka.WaitingFetches.Fetch;
 import com.google.common.base.Preconditions;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
@@ -150,8 +149,12 @@ public final class HostedReplica {
     }
 
     /** Holds the bases and the part of the stream that the dataset needs now. */
-    @SuppressWarnings("ReferenceEquality")
     void update(Dataset latest) {
+        update(latest, false);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    void update(Dataset latest, boolean onlyMoved) {
         life.guard(() -> {
             // A comparison of their contents would go through every partition, for each replica.
             if (screen == null || latest != dataset) {
@@ -159,7 +162,7 @@ public final class HostedReplica {
                 screen = new RecordScreen(latest, streamPartition());
             }
             HostedStream stream = open;
-            if (stream != null) {
+            if (stream != null && !onlyMoved) {
                 if (latest.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
                     halt(Halt.logLost(
                             latest.getLossesAccepted(), latest.getLogFault().getMessage()));
@@ -301,7 +304,7 @@ public final class HostedReplica {
         if (bases.keepsReplaced()) {
             life.after(RETRY_MS, () -> update(dataset));
         }
-owner.changed();
+        owner.changed();
         hostedStream().ifPresent(stream -> {
             stream.deltas.aimAt(bases.deltasGoal());
             stream.view.hold(bases.heldVersions(stream.deltas));

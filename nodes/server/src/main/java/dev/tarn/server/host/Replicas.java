@@ -47,8 +47,9 @@ public final class Replicas {
     private static final long OLDEST_DESCRIPTION_MS = 2_900;
 
     private static final long NOTED_BYTES = 256 << 10;
-private static final int NOTES_PER_SEGMENT = 16;
-private static final int HEAP_SHARES = 8;
+    private static final int NOTES_PER_SEGMENT = 16;
+    private static final long NOTE_MS_PER_REPLICA = 500;
+    private static final int HEAP_SHARES = 8;
     private static final int SMALLEST_CHUNK_BYTES = 32 << 10;
 
     private final Host host;
@@ -73,7 +74,8 @@ private static final int HEAP_SHARES = 8;
     private long describedUntilMs;
     private Map<Long, Room.Use> uses = Map.of();
     private boolean usesStale;
-private long unnotedBytes;
+    private long unnotedBytes;
+    private long nextNoteMs = Long.MIN_VALUE;
     private boolean publishDue;
     private boolean controlKnown;
     private OptionalInt firstFormat = OptionalInt.empty();
@@ -138,7 +140,8 @@ private long unnotedBytes;
     /** Looks only at the datasets that have changed. */
     private void reconcile(Map<String, Dataset> latest) {
         Map<String, Dataset> before = datasets;
-        datasets = latest; changed();
+        datasets = latest;
+        changed();
         description = null;
         before.forEach((name, dataset) -> {
             if (!dataset.equals(latest.get(name))) {
@@ -147,7 +150,9 @@ private long unnotedBytes;
         });
         latest.forEach((name, dataset) -> {
             if (!dataset.equals(before.get(name))) {
-                assign(dataset);
+                assign(
+                        dataset,
+                        before.containsKey(name) && withoutPlaces(dataset).equals(withoutPlaces(before.get(name))));
             }
         });
         for (HostedReplica replica : List.copyOf(hosted.values())) {
@@ -164,7 +169,12 @@ private long unnotedBytes;
         publish();
     }
 
-    private void assign(Dataset dataset) {
+    private static Dataset withoutPlaces(Dataset dataset) {
+        return dataset.toBuilder().clearPlacements().clearUnchangedFrom().build();
+    }
+
+    /** @param onlyMoved as after most changes in a large cluster, which then leave the stores as they are */
+    private void assign(Dataset dataset, boolean onlyMoved) {
         for (int partition = 0; partition < Partitions.placed(dataset); partition++) {
             if (host.holder().holds(dataset, partition)) {
                 assigned.put(new ReplicaId(dataset.getId(), partition), dataset);
@@ -172,7 +182,7 @@ private long unnotedBytes;
         }
         replicasOf(hosted, dataset).forEach((id, replica) -> {
             if (assigned.containsKey(id)) {
-                replica.update(dataset);
+                replica.update(dataset, onlyMoved);
             }
         });
     }
@@ -230,27 +240,30 @@ private long unnotedBytes;
         return replyArrays;
     }
 
-    /** Rises whenever a replica's files may have changed by more than a few streamed records. */
+    /** Rises whenever a replica's files may have changed. Those who then look go through all, so a trickle of records counts only now and then. */
     public long changes() {
         return changes;
     }
 
     void changed() {
-changes++;
-usesStale = true;
-}
+        changes++;
+        usesStale = true;
+    }
 
-void streamed(long bytes) {
-usesStale = true;
-unnotedBytes += bytes;
-if (unnotedBytes >= Math.min(NOTED_BYTES, host.resources().sizes().segment() / NOTES_PER_SEGMENT)) {
-unnotedBytes = 0;
-changes++;
-}
-}
+    void streamed(long bytes) {
+        usesStale = true;
+        unnotedBytes += bytes;
+        if (unnotedBytes >= Math.min(NOTED_BYTES, host.resources().sizes().segment() / NOTES_PER_SEGMENT)
+                || host.nowMs() >= nextNoteMs) {
+            nextNoteMs = host.nowMs() + hosted.size() * NOTE_MS_PER_REPLICA;
+            unnotedBytes = 0;
+            changes++;
+        }
+    }
 
     /** Something has changed that the controller waits for. */
-    public void tellNews() { changed();
+    public void tellNews() {
+        changed();
         description = null;
         host.onNews().run();
     }
@@ -345,7 +358,8 @@ changes++;
 
     /** Judges which datasets have outgrown the server. */
     public void shareRoom() {
-        if (usesStale) { usesStale = false;
+        if (usesStale) {
+            usesStale = false;
             uses = new HashMap<>();
             hosted.forEach((id, replica) -> replica.hostedStream()
                     .ifPresent(stream -> uses.merge(

@@ -154,7 +154,8 @@ final class Upkeep {
     }
 
     private void scrub(Deque<Scrub> stores, long cursor, ScrubPace pace) {
-        long nextMs = resources.loop().nowMs() + pace.stepMs();
+        // On the beat, to share the wake-ups of other work.
+        long nextMs = (Math.floorDiv(resources.loop().nowMs(), pace.stepMs()) + 1) * pace.stepMs();
         Scrub store = stores.peekFirst();
         if (store == null) {
             activity.after(SCRUB_ROUND_MS, this::scrubAll);

@@ -26,6 +26,10 @@ import org.slf4j.LoggerFactory;
 public final class MemoryKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryKeeper.class);
     private static final long ROUND_MS = 250;
+
+    /** A round looks at every file, so more replicas than this make rounds rarer. */
+    private static final int REPLICAS_PER_ROUND = 32;
+
     private static final long IDLE_ROUND_MS = 2_000;
     private static final long LOAD_STEP_BYTES = 64 << 20;
 
@@ -113,7 +117,8 @@ public final class MemoryKeeper {
 
     /** The kernel takes mapped pages back by itself, so without a cache only the files' growth needs a quick answer. */
     private void startOnceChanged(long changes, long latestMs) {
-        activity.onBeat(ROUND_MS, () -> {
+        int rounds = Math.clamp(replicas.all().size() / REPLICAS_PER_ROUND, directBytes > 0 ? 1 : 2, 4);
+        activity.onBeat(ROUND_MS * rounds, () -> {
             if (directBytes > 0
                     || replicas.changes() != changes
                     || resources.loop().nowMs() >= latestMs) {

@@ -49,7 +49,9 @@ class LogEndsTest implements Transport {
                         new SimpleMeterRegistry(),
                         false,
                         Resources.Sizes.DEFAULT,
-                        Resources.Machine.roomy(1)), "", nodes);
+                        Resources.Machine.roomy(1)),
+                "",
+                nodes);
         Activity activity = new Activity(loop);
         LogEnds.Watch watch = ends
         .new Watch(
