@@ -1,5 +1,6 @@
 package dev.tarn.bench.bulk;
 
+import java.util.function.Supplier;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -60,17 +61,22 @@ final class LogRefill {
             cluster.local().start(List.of(node), Duration.ZERO);
 
             var _ = secondsUntil(() -> ProcStatus.writtenMb(node) > SPARE_MB || node.isReady());
-            CompletableFuture<Double> seconds = CompletableFuture.supplyAsync(
-                    () -> secondsUntil(node::isReady), Thread.ofPlatform().daemon()::start);
+            CompletableFuture<Double> seconds = inBackground(() -> secondsUntil(node::isReady));
+// It takes some seconds to open all its connections.
+CompletableFuture<Double> steady = inBackground(() -> {
+var _ = secondsUntil(() -> ProcStatus.writtenMb(node) > 0.4 * settings.pushMb());
+return secondsUntil(() -> ProcStatus.writtenMb(node) > 0.9 * settings.pushMb()); });
             Saves beside = Saves.beside(seconds, stream);
             figures.put("log_refill_mb_per_second", settings.pushMb() / TarnClient.await(seconds));
-            figures.put("log_refill_save_p99_ms", beside.p99Ms());
+            figures.put("log_refill_steady_mb_per_second", 0.5 * settings.pushMb() / TarnClient.await(steady)); figures.put("log_refill_save_p99_ms", beside.p99Ms());
             pushed.delete();
             stream.delete();
         }
     }
 
-    private static double secondsUntil(BooleanSupplier condition) {
+    private static CompletableFuture<Double> inBackground(Supplier<Double> timing) { return CompletableFuture.supplyAsync(timing, Thread.ofPlatform().daemon()::start); }
+
+private static double secondsUntil(BooleanSupplier condition) {
         long start = System.nanoTime();
         if (!Poll.until(PATIENCE, condition)) {
             throw new IllegalStateException("The log node did not catch up in " + PATIENCE.toMinutes() + " minutes");

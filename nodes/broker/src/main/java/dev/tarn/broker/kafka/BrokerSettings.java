@@ -27,6 +27,8 @@ public final class BrokerSettings {
     private BrokerSettings() {}
 
     /**
+     * For one start of the node.
+     *
      * @param voters where to look for the quorum, beside the cluster file's
      * @param rejoins whether the node has been rebuilt, and its former self still has a vote
      */

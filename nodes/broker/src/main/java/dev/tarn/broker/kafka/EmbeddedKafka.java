@@ -247,10 +247,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     /** As the quorum has them, which the cluster file may not. */
     public Set<Integer> voters() {
-        return quorum().stream()
-                .flatMap(quorum -> quorum.voters().getVotersList().stream())
-                .map(KnownBroker::getId)
-                .collect(Collectors.toSet());
+        return quorum().map(KafkaQuorum::voterIds).orElse(Set.of());
     }
 
     public Optional<UnifiedLog> log(TopicPartition partition) {

@@ -1,5 +1,6 @@
 package dev.tarn.broker.kafka;
 
+import java.util.Set;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.KnownBroker;
 import dev.tarn.proto.VoterList;
@@ -55,7 +56,9 @@ public record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey 
                 .orElse(VoterList.getDefaultInstance());
     }
 
-    public static VoterList describe(VoterSet voters, long offset) {
+    Set<Integer> voterIds() { return ((KRaftControlRecordStateMachine) field("partitionState")).lastVoterSetEntry().map(entry -> entry.value().voterIds()).orElse(Set.of()); }
+
+public static VoterList describe(VoterSet voters, long offset) {
         VoterList.Builder list = VoterList.newBuilder().setOffset(Math.max(0, offset));
         voters.voterKeys().stream()
                 .sorted(Comparator.comparingInt(ReplicaKey::id))

@@ -1,5 +1,7 @@
 package dev.tarn.broker.kafka;
 
+import com.google.common.collect.Iterables;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import com.google.common.collect.Maps;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -73,13 +75,19 @@ abstract class LanedFetchers extends ReplicaFetcherManager {
             int bytes = FetchResponse.recordsSize(answer.getValue());
             total += bytes;
             if (quota.isThrottled(answer.getKey())) {
-                lanes.caughtUpBy(answer.getKey(), bytes);
+                if (reachesSavedEnd(answer.getValue())) {
+// Its next fetch puts it in sync, and saves then wait for it.
+lanes.refilled(answer.getKey()); } else { lanes.caughtUpBy(answer.getKey(), bytes); }
             }
         }
         lanes.answered(leader, fetcher, total, tookMs);
     }
 
-    /** Copies are throttled for just as long as they may be refilled. */
+    private static boolean reachesSavedEnd(FetchResponseData.PartitionData answer) {
+try { return Iterables.any(FetchResponse.recordsOrFail(answer).batches(), batch -> batch.nextOffset() >= answer.highWatermark()); }
+catch (CorruptRecordException refusedLater) { return false; } }
+
+/** Copies are throttled for just as long as they may be refilled. */
     void willAsk(int fetcher, Iterable<TopicPartition> partitions) {
         if (FetchLanes.isRefilling(fetcher)) {
             for (TopicPartition partition : partitions) {

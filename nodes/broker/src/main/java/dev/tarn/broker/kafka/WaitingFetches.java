@@ -38,7 +38,7 @@ final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
     record Ask(TopicIdPartition partition, FetchRequest.PartitionData from) {}
 
     interface Source {
-        /** @param again the same fetch has read them before */
+        /** Reads each partition. {@code again} if the same fetch has read them before */
         List<LogReadResult> read(List<Ask> asks, boolean again);
     }
 
