@@ -38,7 +38,8 @@ final class LossWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LossWatch.class);
     private static final Duration POLL = Duration.ofMillis(500);
 
-    private static final int READERS_PER_COPY = 9; private static final int ASKED_AGAIN_AT_ONCE = 32;
+    private static final int READERS_PER_COPY = 9;
+    private static final int ASKED_AGAIN_AT_ONCE = 32;
 
     interface Metadata {
         /** Blocks until the node has all that the quorum had committed, and returns whether it does. */
@@ -100,7 +101,8 @@ final class LossWatch implements AutoCloseable {
             while (!closed) {
                 try {
                     review();
-                    if (pace.isDue(READERS_PER_COPY * kafka.logs().map(List::size).orElse(0))) {
+                    if (pace.isDue(
+                            READERS_PER_COPY * kafka.logs().map(List::size).orElse(0))) {
                         askUnheard();
                     }
                 } catch (IOException | RuntimeException failure) {

@@ -1,6 +1,5 @@
 package dev.tarn.bench.bulk;
 
-import java.util.function.Supplier;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -17,7 +16,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Times what the farthest log node does with a finished push: a start after a kill, its scrub, and a refill of its empty disk. */
 final class LogRefill {
@@ -58,25 +59,32 @@ final class LogRefill {
 
             node.kill();
             MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+            // These wait out the failover.
+            var _ = Saves.beside(new CompletableFuture<Boolean>().completeOnTimeout(true, 5, TimeUnit.SECONDS), stream);
             cluster.local().start(List.of(node), Duration.ZERO);
-
-            var _ = secondsUntil(() -> ProcStatus.writtenMb(node) > SPARE_MB || node.isReady());
-            CompletableFuture<Double> seconds = inBackground(() -> secondsUntil(node::isReady));
-// It takes some seconds to open all its connections.
-CompletableFuture<Double> steady = inBackground(() -> {
-var _ = secondsUntil(() -> ProcStatus.writtenMb(node) > 0.4 * settings.pushMb());
-return secondsUntil(() -> ProcStatus.writtenMb(node) > 0.9 * settings.pushMb()); });
+            CompletableFuture<Double> seconds = inBackground(() -> {
+                var _ = secondsUntil(() -> ProcStatus.writtenMb(node) > SPARE_MB || node.isReady());
+                return secondsUntil(node::isReady);
+            });
+            // It takes some seconds to open all its connections.
+            CompletableFuture<Double> steady = inBackground(() -> {
+                var _ = secondsUntil(() -> ProcStatus.writtenMb(node) > 0.4 * settings.pushMb());
+                return secondsUntil(() -> ProcStatus.writtenMb(node) > 0.9 * settings.pushMb());
+            });
             Saves beside = Saves.beside(seconds, stream);
             figures.put("log_refill_mb_per_second", settings.pushMb() / TarnClient.await(seconds));
-            figures.put("log_refill_steady_mb_per_second", 0.5 * settings.pushMb() / TarnClient.await(steady)); figures.put("log_refill_save_p99_ms", beside.p99Ms());
+            figures.put("log_refill_steady_mb_per_second", 0.5 * settings.pushMb() / TarnClient.await(steady));
+            figures.put("log_refill_save_p99_ms", beside.p99Ms());
             pushed.delete();
             stream.delete();
         }
     }
 
-    private static CompletableFuture<Double> inBackground(Supplier<Double> timing) { return CompletableFuture.supplyAsync(timing, Thread.ofPlatform().daemon()::start); }
+    private static CompletableFuture<Double> inBackground(Supplier<Double> timing) {
+        return CompletableFuture.supplyAsync(timing, Thread.ofPlatform().daemon()::start);
+    }
 
-private static double secondsUntil(BooleanSupplier condition) {
+    private static double secondsUntil(BooleanSupplier condition) {
         long start = System.nanoTime();
         if (!Poll.until(PATIENCE, condition)) {
             throw new IllegalStateException("The log node did not catch up in " + PATIENCE.toMinutes() + " minutes");

@@ -4,7 +4,6 @@ import dev.tarn.broker.supervisor.BenchingController;
 import dev.tarn.broker.supervisor.Supervised;
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.CompareDisks;
-import dev.tarn.proto.KnownBroker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

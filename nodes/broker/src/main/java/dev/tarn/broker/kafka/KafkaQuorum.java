@@ -1,6 +1,5 @@
 package dev.tarn.broker.kafka;
 
-import java.util.Set;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.KnownBroker;
 import dev.tarn.proto.VoterList;
@@ -10,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -56,9 +56,14 @@ public record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey 
                 .orElse(VoterList.getDefaultInstance());
     }
 
-    Set<Integer> voterIds() { return ((KRaftControlRecordStateMachine) field("partitionState")).lastVoterSetEntry().map(entry -> entry.value().voterIds()).orElse(Set.of()); }
+    Set<Integer> voterIds() {
+        return ((KRaftControlRecordStateMachine) field("partitionState"))
+                .lastVoterSetEntry()
+                .map(entry -> entry.value().voterIds())
+                .orElse(Set.of());
+    }
 
-public static VoterList describe(VoterSet voters, long offset) {
+    public static VoterList describe(VoterSet voters, long offset) {
         VoterList.Builder list = VoterList.newBuilder().setOffset(Math.max(0, offset));
         voters.voterKeys().stream()
                 .sorted(Comparator.comparingInt(ReplicaKey::id))

@@ -1,7 +1,6 @@
 package dev.tarn.broker.kafka;
 
 import com.google.common.collect.Iterables;
-import org.apache.kafka.common.errors.CorruptRecordException;
 import com.google.common.collect.Maps;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,6 +9,7 @@ import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -76,18 +76,27 @@ abstract class LanedFetchers extends ReplicaFetcherManager {
             total += bytes;
             if (quota.isThrottled(answer.getKey())) {
                 if (reachesSavedEnd(answer.getValue())) {
-// Its next fetch puts it in sync, and saves then wait for it.
-lanes.refilled(answer.getKey()); } else { lanes.caughtUpBy(answer.getKey(), bytes); }
+                    // Its next fetch puts it in sync, and saves then wait for it.
+                    lanes.refilled(answer.getKey());
+                } else {
+                    lanes.caughtUpBy(answer.getKey(), bytes);
+                }
             }
         }
         lanes.answered(leader, fetcher, total, tookMs);
     }
 
     private static boolean reachesSavedEnd(FetchResponseData.PartitionData answer) {
-try { return Iterables.any(FetchResponse.recordsOrFail(answer).batches(), batch -> batch.nextOffset() >= answer.highWatermark()); }
-catch (CorruptRecordException refusedLater) { return false; } }
+        try {
+            return Iterables.any(
+                    FetchResponse.recordsOrFail(answer).batches(),
+                    batch -> batch.nextOffset() >= answer.highWatermark());
+        } catch (CorruptRecordException refusedLater) {
+            return false;
+        }
+    }
 
-/** Copies are throttled for just as long as they may be refilled. */
+    /** Copies are throttled for just as long as they may be refilled. */
     void willAsk(int fetcher, Iterable<TopicPartition> partitions) {
         if (FetchLanes.isRefilling(fetcher)) {
             for (TopicPartition partition : partitions) {
