@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One push, from the side of the process that runs it: {@link #begin}, a {@link TaskWriter} for each task, and then
- * {@link #commit} or {@link #abort}. No method but {@link #compress}, {@link #restore}, {@link #checkColumns} and
+ * {@link #commit} or {@link #abort}. No method but {@link #compress}, {@link #checkColumns} and
  * {@link #checkKeyCount} blocks, and any thread may call.
  *
  * <p>Until it is sealed or aborted, the job shows the controllers that it is alive. If its process dies they abort it.
