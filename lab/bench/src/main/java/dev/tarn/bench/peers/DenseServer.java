@@ -79,11 +79,11 @@ final class DenseServer {
         }
     }
 
-    /** The limit that leaves the cache its size. The heap takes a quarter, the reserve a sixteenth, and the rest of the JVM 384 MiB. */
+    /** The limit that leaves the cache its size. The heap takes a quarter, the reserve a sixteenth, and the rest of the JVM about 256 MiB and 24 for each core. */
     private static long memoryBytes(DenseBench plan) {
         long indexedKeys =
                 plan.shape().keys() * 5L / 4 + (plan.parts().contains(Part.MANY_KEYS) ? 3L * plan.manyKeys() : 0);
-        long besideHeap = plan.shape().cacheBytes() + INDEX_BYTES_PER_KEY * indexedKeys + (384 << 20);
+        long besideHeap = plan.shape().cacheBytes() + INDEX_BYTES_PER_KEY * indexedKeys + ((256L + 24L * plan.shape().cores()) << 20);
         return Math.max(besideHeap * 16 / 11, (besideHeap + (256 << 20)) * 16 / 15);
     }
 

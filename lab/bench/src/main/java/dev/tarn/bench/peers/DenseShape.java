@@ -21,6 +21,11 @@ public record DenseShape(double gigabytes, int valueBytes, int cores) {
         return (long) keys() * valueBytes;
     }
 
+    /** The other stores keep such rows with their keys, and larger ones in files of their own. */
+    boolean hasSmallRows() {
+        return valueBytes < 1024;
+    }
+
     long cacheBytes() {
         return dataBytes() / DATA_OVER_CACHE;
     }

@@ -38,7 +38,7 @@ final class MemcachedTarget extends DensePeer {
                         "--listen=127.0.0.1",
                         "--port=" + port,
                         "--threads=" + shape.cores(),
-                        "--memory-limit=" + (((shape.cacheBytes() + (long) HEADER_BYTES * shape.keys()) >> 20) + 64),
+                        "--memory-limit=" + ((memoryBytes(shape) >> 20) + 64),
                         "--extended=ext_path=" + dir.resolve("values") + ":" + ((2 * (shape.dataBytes() >> 20)) + 1024)
                                 + "m,ext_threads=16,ext_max_sleep=10000,ext_recache_rate=10,slab_automove_freeratio=0.05"),
                 cores,
@@ -46,6 +46,11 @@ final class MemcachedTarget extends DensePeer {
         this.shape = shape;
         this.port = port;
         file = dir.resolve("values");
+    }
+
+    /** It can't put small rows on the disk, so it gets the memory for all of them. */
+    private static long memoryBytes(DenseShape shape) {
+        return (shape.hasSmallRows() ? 2 * shape.dataBytes() : shape.cacheBytes()) + (long) HEADER_BYTES * shape.keys();
     }
 
     @Override

@@ -67,7 +67,7 @@ final class RocksDbServer implements GetService {
     private RocksDbServer(String dir, DenseShape shape) throws RocksDBException {
         workload = shape.workload(0, 1);
         corpus = new Corpus(workload);
-        db = RocksDB.open(options(shape.cacheBytes()), dir);
+        db = RocksDB.open(options(shape), dir);
         Stream.generate(Get::new).limit(2 * READ_THREADS).forEach(spare::add);
     }
 
@@ -99,7 +99,8 @@ final class RocksDbServer implements GetService {
         server.update();
     }
 
-    private Options options(long cacheBytes) throws RocksDBException {
+    private Options options(DenseShape shape) throws RocksDBException {
+        long cacheBytes = shape.cacheBytes();
         Properties family = new Properties();
         family.put("compression", "kNoCompression");
         family.put("write_buffer_size", "64M");
@@ -126,7 +127,7 @@ final class RocksDbServer implements GetService {
                 .setRateLimiter(writePace);
         return new Options(database, ColumnFamilyOptions.getColumnFamilyOptionsFromProps(family))
                 .setTableFormatConfig(new BlockBasedTableConfig()
-                        .setBlockCache(new HyperClockCache(64 << 20, 0, -1, false))
+                        .setBlockCache(new HyperClockCache((64 << 20) + (shape.hasSmallRows() ? cacheBytes : 0), 0, -1, false))
                         .setFilterPolicy(new BloomFilter(10))
                         .setIndexBlockRestartInterval(1)
                         .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash));
