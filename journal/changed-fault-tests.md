@@ -185,3 +185,5 @@ A model that wrote none of the changes read each removed or changed line of the 
 | All other changed tests | As strict | They have new cases, packages or signatures, and the old assertions |
 
 After that check, `PlannerTest` got its original bound back, as the open bug H155. `ShedTurnsTest` got the open bug H154, and `BaseTest` now damages a resumed base that has its notes.
+`EntryCacheTest` demands 450 hits again, as a dropped shard now hands its entries on. H115's test demands a slot's bytes for each changed key. `Rebuilds.storm` bounds
+what is read in turns by the lost bytes and by the turns' rate, and the saves' p99 by 1.5 times that of its first window.

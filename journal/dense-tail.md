@@ -76,3 +76,44 @@ One run on a shared 32-core virtual machine, idle but for unit tests on eight ot
 - Beside 3,000 updates a second: 40,000 keys/s, 24.2 µs a key, 43% from the disk, p99 1.7 and 1.3 ms.
 - Through a push (served after 170 s, so 94 MB/s), its swap and a retirement: 80,000 keys/s, 21.2 µs a key. 18 of 19 windows had 1.9 to 4.1 ms, and one **missed** with 5.1. Collections took 119 ms in 190 s.
 - Beside two rebuilds: 60,000 keys/s, p99 **5.8**, 4.6 and 3.2 ms; save p99 6 ms against 4. The log gave about 535 MB/s for 8 s and then NOTHING for the last 12 s, after about four partitions. The busy server gave only 19 to 39 MB/s. So 400 MB/s is **not sustained**, and docs/operating/sizing.md's "assumed 400 MB/s" and its 100 MB/s from each peer are too hopeful. Four partitions fits `RebuildBudget.perTarget`, which would then wait for their streams; that is not confirmed.
+
+## The disk is the limit
+
+Timers around each stage of a read showed where its tail is. At 80,000 keys a second through a push, on the quiet machine, the p99 of
+looking up and submitting was 0.2 ms, of the disk 2.6 ms, and of getting back to the network thread 0.8 ms.
+
+**The roofline above was wrong, since it left out the writes.** Offered 120,000 keys a second beside a push, the server answered 102,000 with
+under half of its cores busy, and the disk's p99 was 10 ms. That was 44,000 reads a second, half of what the disk gives alone. A trace of the
+block layer, on a shared machine of the same kind, gave these medians. The disk seems to take one request at a time.
+
+| Request | Time | At 80,000 keys/s through a push | Share of the disk |
+|---|--:|---|--:|
+| A value | 12 µs, from its rate alone | 34,000 a second | 40% |
+| A write, mostly of 128 KiB | 130 µs | About 1,300 | 17% |
+| Compaction's read of 128 KiB | 120 µs | About 400 | 5% |
+| Discarding a mebibyte | 300 to 500 µs | 256, in a retirement | 10% |
+
+Every read that took over 2 ms in that trace had more than a megabyte of writes beside it. So the tail comes from bursts on a disk that is
+over 60% busy, and 120,000 needs a faster disk or fewer misses. A perfect cache of an eighth would still miss 37% of these reads.
+
+A trial build (`trials/disk-options-in-turn.patch`) switched three options at random each second, within one run on the quiet machine. The
+figures are the median of the seconds' p99 in the server, without and with the option. Each has 9 to 50 seconds behind it.
+
+| Option | 40,000 keys/s | 80,000, through a push | 60,000, as a rebuild's source |
+|---|---|---|---|
+| The network thread ends its own reads, woken by an `eventfd` | 1.4 to 1.2 ms; 3% less CPU | 2.9 to 2.4 | 3.0 to 2.6 |
+| Spare threads wait while more reads are at the disk than usual | 1.3 to 1.3 | 3.0 to 2.7 | 3.3 to 2.2 |
+| Writes at 310 MB/s in place of 520 | 1.4 to 1.3 | 2.9 to 2.8 | 3.1 to 2.2 |
+
+The first two were kept. The third would cap a rebuild, so a burst now runs at 1.5 times the recent rate instead, and a lasting one gathers speed.
+These were not measured by themselves: that rule; freeing files a mebibyte at a time and at half the rate beside reads; `O_NOATIME`; and an open
+descriptor for entries that have just been written, where opening took 1.3% of the CPU.
+
+As the source of a rebuild, a server with a heap of 330 MB collected 247 times in 40 s. Its regions had 1 MiB, so each chunk was a humongous
+object. Such heaps now get regions of 8 MiB.
+
+| Not built | Why |
+|---|---|
+| Replacing a cached entry as its key is overwritten | Replicas show a write some 100 ms late, so the hottest keys would fetch the old entry back. The rest would save under 3 misses in 100 |
+| Copying a cache hit straight into the reply | The spared copy is about 1.5% of the CPU, and the entry may be gone once the disk has answered |
+| Rebuilding streams from the log too | The log isn't compacted. It can hold six times what a peer has, so a turn would equal 85 MB/s from peers |

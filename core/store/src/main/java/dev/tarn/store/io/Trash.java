@@ -32,7 +32,7 @@ public final class Trash {
     private static final long STEP_BYTES = 4 << 20;
 
     /** Freeing a mebibyte can hold a disk for half a millisecond. */
-    private static final long STEP_BYTES_BESIDE_READS = 512 << 10;
+    private static final long STEP_BYTES_BESIDE_READS = 1 << 20;
 
     private static final int FEWEST_STEPS = 4;
     private static final long BYTES_PER_SECOND = 256 << 20;

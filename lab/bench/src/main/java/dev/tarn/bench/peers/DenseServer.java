@@ -83,7 +83,9 @@ final class DenseServer {
     private static long memoryBytes(DenseBench plan) {
         long indexedKeys =
                 plan.shape().keys() * 5L / 4 + (plan.parts().contains(Part.MANY_KEYS) ? 3L * plan.manyKeys() : 0);
-        long besideHeap = plan.shape().cacheBytes() + INDEX_BYTES_PER_KEY * indexedKeys + ((256L + 24L * plan.shape().cores()) << 20);
+        long besideHeap = plan.shape().cacheBytes()
+                + INDEX_BYTES_PER_KEY * indexedKeys
+                + ((256L + 24L * plan.shape().cores()) << 20);
         return Math.max(besideHeap * 16 / 11, (besideHeap + (256 << 20)) * 16 / 15);
     }
 

@@ -127,7 +127,8 @@ final class RocksDbServer implements GetService {
                 .setRateLimiter(writePace);
         return new Options(database, ColumnFamilyOptions.getColumnFamilyOptionsFromProps(family))
                 .setTableFormatConfig(new BlockBasedTableConfig()
-                        .setBlockCache(new HyperClockCache((64 << 20) + (shape.hasSmallRows() ? cacheBytes : 0), 0, -1, false))
+                        .setBlockCache(
+                                new HyperClockCache((64 << 20) + (shape.hasSmallRows() ? cacheBytes : 0), 0, -1, false))
                         .setFilterPolicy(new BloomFilter(10))
                         .setIndexBlockRestartInterval(1)
                         .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash));
