@@ -47,6 +47,11 @@ public final class KeyPicker {
         return draws[next];
     }
 
+    long[] pickBatchFrom(int lowestKey) {
+        long[] numbers = pickBatch();
+        return numbers[0] < lowestKey ? pickBatchFrom(lowestKey) : numbers;
+    }
+
     /** The distinct keys of one batch-get. */
     long[] pickBatch() {
         long[] numbers = new long[workload.batchKeys().at(random.nextDouble())];

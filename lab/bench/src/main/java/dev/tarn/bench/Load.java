@@ -48,6 +48,7 @@ public final class Load {
     private volatile long startNanos;
     private long p99LimitMicros = Long.MAX_VALUE;
     private int secondsRun;
+    private int lowestKey;
 
     /** While reads are further behind than the patience, those that fall due count as failed and are not sent. */
     public Load(Workload workload, Target target, Duration patience) {
@@ -71,6 +72,11 @@ public final class Load {
     /** Makes the run end early, once a window has had so many slow reads that its p99 must pass the limit. */
     public void giveUpAbove(double p99Ms) {
         p99LimitMicros = (long) (p99Ms * 1000);
+    }
+
+    /** Before the run. No read then begins with a key below this number. */
+    public void avoidKeysBelow(int number) {
+        lowestKey = number;
     }
 
     /** Ends the run with the window that is under way. */
@@ -268,7 +274,7 @@ public final class Load {
             return;
         }
         Window.recordSince(window.lateMicros, dueNanos);
-        long[] numbers = picker.pickBatch();
+        long[] numbers = picker.pickBatchFrom(lowestKey);
         List<byte[]> keys = new ArrayList<>(numbers.length);
         for (long number : numbers) {
             keys.add(corpus.keyOf(number));

@@ -37,7 +37,7 @@ public final class Latency {
         usualMs = (double) unqueuedMs;
     }
 
-    /** @param queued whether the server said that the call had queued there */
+    /** A call counts as queued if its server said so. */
     public void record(long latencyMs, boolean queued) {
         if (!queued && latencyMs != unqueuedMs) {
             unqueuedMs = latencyMs;

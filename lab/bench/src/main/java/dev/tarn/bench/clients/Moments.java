@@ -48,7 +48,7 @@ final class Moments {
         return IntStream.range(0, MOST / PER_SECOND)
                 .filter(second -> bad(second) > 0)
                 .boxed()
-                .sorted(Comparator.comparing(this::bad).reversed())
+                .sorted(Comparator.comparingInt(this::bad).reversed())
                 .limit(SHOWN)
                 .sorted()
                 .map(at -> String.format(Locale.ROOT, "%d:%d/%d", at, sum(slow, at, at + 1), sum(failed, at, at + 1)))

@@ -77,7 +77,7 @@ final class Heavy implements AutoCloseable {
     }
 
     CompletableFuture<List<WindowReport>> start(Workload workload) {
-        return launch(new Load(workload, target, PATIENCE));
+        return launch(prepare(workload));
     }
 
     /** Also measures how soon the writes are readable in every region. */
@@ -86,6 +86,10 @@ final class Heavy implements AutoCloseable {
         FreshnessProbe probe =
                 new FreshnessProbe(REGIONS.stream().map(this::connect).toList(), name);
         return launch(load, List.of(() -> probe.run(load, target)));
+    }
+
+    Load prepare(Workload workload) {
+        return new Load(workload, target, PATIENCE);
     }
 
     /** A load whose reads go through other readers. Making it takes a while, so it is launched apart. */

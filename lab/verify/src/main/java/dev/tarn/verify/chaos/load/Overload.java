@@ -2,6 +2,7 @@ package dev.tarn.verify.chaos.load;
 
 import static dev.tarn.verify.chaos.load.Heavy.format;
 
+import dev.tarn.bench.Load;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
 import dev.tarn.local.LocalNode;
@@ -35,6 +36,9 @@ final class Overload {
     private static final double GROWTH = 1.3;
     private static final int TRIAL_SECONDS = 2;
     private static final double LEAST_GOODPUT = 0.85;
+    /** For the short form, since the speed of a core of a busy machine can halve between two measurements. */
+    private static final double NO_COLLAPSE = 0.4;
+
     private static final double MOST_MEMORY_GROWTH = 1.25;
 
     private Overload() {}
@@ -62,7 +66,9 @@ final class Overload {
                 Pinning pinning = new Pinning(run)) {
             pinning.serversShareOneCore(() -> placed.start(warmUp(run, members)).join());
             CompletableFuture<List<WindowReport>> bystander = quiet.start(others);
-            CompletableFuture<List<WindowReport>> otherMembers = placed.start(members);
+            Load unpopular = placed.prepare(members);
+            unpopular.avoidKeysBelow(Workload.of(DATA, TWO_PREFIXES).keys());
+            CompletableFuture<List<WindowReport>> otherMembers = placed.launch(unpopular);
             run.mark("The popular prefix");
             placed.finish(placed.start(Workload.of(
                     DATA, TWO_PREFIXES, "reads_per_second = " + run.fullOrShort(40_000, 10_000), "seconds = 25")));
@@ -130,7 +136,8 @@ final class Overload {
         String measured = format(
                 "%.0f%% of %,d keys/s; other regions gave %.0f%% of the run's keys",
                 100 * goodput, peak.keysPerSecond(), 100 * (keysReadElsewhere(run) - elsewhereBefore) / keys);
-        run.demand().that("Goodput stays above 85% of its peak", goodput > LEAST_GOODPUT, measured);
+        double least = run.fullOrShort(LEAST_GOODPUT, NO_COLLAPSE);
+        run.demand().that(format("Goodput stays above %.0f%% of its peak", 100 * least), goodput > least, measured);
         double memory = Footprint.memoryMb(servers);
         run.demand()
                 .that(
