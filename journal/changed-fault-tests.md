@@ -155,7 +155,7 @@ A model that wrote none of the changes read each removed or changed line of the 
 | `ShedderTest` (deleted) | That a standing queue is cut for callers that don't cooperate. A get without a priority, as from 0.3.0, now passes every cutoff of a queue, and is dropped only after three quarters of its timeout. No test passes such gets to the `Shedder` under overload. `TurnsTest` and `OverloadTest` cover the starved process and the burst, and `ShedTurnsTest` and `ManyClientsTest` demand more for new clients | A case of `ShedTurnsTest` with `Priority.NONE` and a timeout of 10 s. By the code it would fail the old bound of 250 ms |
 | `EntryCacheTest`, of a resize | Over 450 hits of 500 after a call to shrink by a quarter. It is now 350. The shrink must now be whole at once, which H115 needs, but the 500 entries take 5 MB of the 24 MiB that are left. It is no fault test | Moving a dropped shard's entries |
 | `BaseTest`, of damage in a reopened base | That a seal after a restart finds damage. The test now deletes the base's notes first. The old demand was the cause of H116, so it had to go, but no test damages a resumed base that has its notes. `blamesTheDiskForDamageAfterAppending` has no restart | The steps of that test, with a sync and a reopening before the damage |
-| `NineLogNodesIT` | That lag grows while no controller runs. The demand is reversed, as lag is now meant to stay low. But the test waits 6 s and then retries until one read shows under 3 s, so lag may be high most of the time. A server that ignored the control state's age would pass too. `ControlWatchTest` covers that age, but not an answer's | Demand it of every read for some seconds |
+| `NineLogNodesIT` | That lag grows while no controller runs. The demand is reversed, as lag is now meant to stay low. But the test waits 6 s and then retries until one read shows under 3 s, so lag may be high most of the time. A server that ignored the control state's age would pass too. `ControlWatchTest` covers that age, but not an answer's | Restored: it is now demanded of 50 reads over 5 s, and `FeedTest.anAnswersLagCountsTheAgeOfTheControlState` covers an answer |
 | `CoreWaitTest` (deleted) | That repeated waits for the core count as delay of reads. Its class is gone, and thread ranks do the job. `ChaosIT`'s servers share their cores, so by the manual they run without ranks | Fresh under overload, on servers with cores of their own |
 
 ### As strict, or stricter

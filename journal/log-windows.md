@@ -91,6 +91,15 @@ which 86,000 would pass Linux's usual limit on mappings. Small disks keep their 
 A start read each copy's last segment twice, up to 1 GiB even for a finished push. `FinishedPushes` rolls an empty segment after the last block.
 Damage inside a finished push is then found by the scrub or by a reader, as in any older segment.
 
+`tarn bench bulk --only refill` ran on a file system in memory that reports 11 TB. After a kill, a node with 3 GB of a finished push was ready in 8.3 s, and had read
+0.53 GB. With 1 GB it read 0.43 to 0.64, so the amount doesn't follow the push. It then scrubbed 68 to 70 MB/s, which is 11 TB in 45 hours.
+
+Its refill over 80 ms first seemed slow, at 109 MB/s, but six of its seconds go to starting and to opening connections. On five shared cores it then held 191 to 199 MB/s.
+Saves beside it also seemed to take 1.4 to 2.3 s at p99. The guess was that a copy falls in sync while it still shares a connection with the refill, so it now returns to its own lane one fetch
+sooner. That changed nothing measurable: the slow saves were the load's first, which began just as the node returned. With the load running from before, p99 was 0.9 s on full cores.
+
+`LargeHomeRegionIT` kills a home region under 2,000 writes a second from abroad. No write failed, and the slowest took 3.6 s.
+
 ## Not built
 
 These come from the earlier study. The stream is 454 of the log's 560 TB at full size, and 87% of a day's bytes.
