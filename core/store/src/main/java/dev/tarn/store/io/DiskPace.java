@@ -25,7 +25,9 @@ public final class DiskPace {
     private static final long READING_FOR_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PAUSE_NANOS = 200_000;
     private static final int MOST_PAUSES = 8;
-    private static final int AVERAGED_GETS = 4096;
+
+    /** Several seconds' worth, so that the misses after a swap count as unusual. */
+    private static final int AVERAGED_GETS = 1 << 16;
 
     private static final AtomicLong NEXT_NANOS = new AtomicLong(System.nanoTime());
     private static final AtomicInteger READS = new AtomicInteger();

@@ -32,11 +32,13 @@ final class DenseCluster implements AutoCloseable {
 
     private static final int CORES_TO_DIVIDE = 8;
 
+    private final long memoryBytes;
     private final Path onDisk;
     private final Path inMemory;
     private final LocalCluster cluster;
 
     DenseCluster(Path parent, Cores cores, long memoryBytes) throws IOException {
+        this.memoryBytes = memoryBytes;
         onDisk = Files.createTempDirectory(parent, "tarn-dense-");
         inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "tarn-dense-");
         cluster = LocalCluster.create(
@@ -109,6 +111,10 @@ final class DenseCluster implements AutoCloseable {
 
     LocalNode server() {
         return cluster.node(SERVER);
+    }
+
+    long memoryBytes() {
+        return memoryBytes;
     }
 
     LocalNode peer() {

@@ -1,5 +1,6 @@
 package dev.tarn.bench.peers;
 
+import dev.tarn.bench.ProcStatus;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.base.Stopwatch;
@@ -129,10 +130,17 @@ final class DenseServer {
         DoubleSupplier pauses = growthOf("jvm_gc_pause_seconds_count");
         DoubleSupplier pauseSeconds = growthOf("jvm_gc_pause_seconds_sum");
         DoubleSupplier garbage = growthOf("jvm_gc_memory_allocated_bytes_total");
-        return run.get()
+        CompletableFuture<DenseStep> step = CompletableFuture.supplyAsync(run, Thread.ofPlatform().daemon()::start);
+        double mostMb = 0;
+        while (!step.isDone()) {
+            mostMb = Math.max(mostMb, ProcStatus.memoryMb(List.of(server)));
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+        }
+        return await(step)
                 .noting(String.format(
                         Locale.ROOT,
-                        "Cache %,.0f MB, %.0f%% from disk; %.1f GB of garbage, %.0f pauses of %.0f ms in all.",
+                        "Memory %.0f%% of its limit, cache %,.0f MB, %.0f%% from disk; %.1f GB of garbage, %.0f pauses of %.0f ms in all.",
+                        100 * mostMb * 1e6 / (double) cluster.memoryBytes(),
                         Meters.sum(server, "tarn_server_cache_bytes") / 1e6,
                         100 * cold.getAsDouble() / read.getAsDouble(),
                         garbage.getAsDouble() / 1e9,
