@@ -106,8 +106,11 @@ figures are the median of the seconds' p99 in the server, without and with the o
 | Writes at 310 MB/s in place of 520 | 1.4 to 1.3 | 2.9 to 2.8 | 3.1 to 2.2 |
 
 The first two were kept. The third would cap a rebuild, so a burst now runs at 1.5 times the recent rate instead, and a lasting one gathers speed.
-These were not measured by themselves: that rule; freeing files a mebibyte at a time and at half the rate beside reads; `O_NOATIME`; and an open
+These were not measured by themselves: that rule; freeing files a mebibyte at a time and at half the rate beside reads; `O_NOATIME`; a cached key's counters and chain in one cache line; and an open
 descriptor for entries that have just been written, where opening took 1.3% of the CPU.
+
+Pieces of 256 KiB in place of 128 cut the CPU of appending 1 GB to a direct stream store from 892-944 ms to 741-851, and of compacting it from
+1,258-1,358 ms to 1,020-1,111. That is three runs of each in turn, on shared cores. What they cost the tail was not measured by itself.
 
 As the source of a rebuild, a server with a heap of 330 MB collected 247 times in 40 s. Its regions had 1 MiB, so each chunk was a humongous
 object. Such heaps now get regions of 8 MiB.

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tarn.store.io.DirectFile;
-import dev.tarn.store.io.DirectInput;
 import dev.tarn.store.io.EntryCache;
 import dev.tarn.store.io.Libc;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * beneath it, an access throws InternalError.
  */
 final class Mapping implements AutoCloseable {
+    private static final int READ_AHEAD_BYTES = 128 << 10;
     private static final AtomicLong LAST_ID = new AtomicLong();
 
     @SuppressWarnings("FieldCanBeFinal") // A constant would let the compiler remove the loop in raisePendingFault.
@@ -144,8 +144,8 @@ final class Mapping implements AutoCloseable {
         for (long huge = from & -Libc.HUGE_PAGE_BYTES; huge < to; huge += Libc.HUGE_PAGE_BYTES) {
             long end = Math.min(to, huge + Libc.HUGE_PAGE_BYTES);
             // The kernel caps the read-ahead of one call.
-            for (long at = huge; at < end; at += DirectInput.PIECE_BYTES) {
-                advise(at, Math.min(DirectInput.PIECE_BYTES, end - at), Libc.MADV_WILLNEED);
+            for (long at = huge; at < end; at += READ_AHEAD_BYTES) {
+                advise(at, Math.min(READ_AHEAD_BYTES, end - at), Libc.MADV_WILLNEED);
             }
             advise(huge, end - huge, Libc.MADV_POPULATE_READ);
             // A huge page, where the kernel has them for files: a random read's page walk costs as much as its data.

@@ -38,7 +38,7 @@ final class CacheShard {
     private static final int END = 0;
     private static final int DEAD = LINK_MASK;
 
-    /** Each has a word of the sketch and the head of a chain. */
+    /** Each has a word of the sketch and the head of a chain, which a look-up thus finds in one cache line. */
     private static final int BUCKET_BYTES = Long.BYTES + Integer.BYTES;
 
     private static final int FEWEST_BUCKETS = 4096;
@@ -122,9 +122,7 @@ final class CacheShard {
             closed = true;
         }
         for (int bucket = 0; heirs != null && bucket < buckets; bucket++) {
-            for (int entry = follow(buckets * Long.BYTES + bucket * Integer.BYTES);
-                    entry != END;
-                    entry = follow(entry)) {
+            for (int entry = follow(bucket * BUCKET_BYTES + Long.BYTES); entry != END; entry = follow(entry)) {
                 handOver(entry, heirs);
             }
         }
@@ -209,7 +207,7 @@ final class CacheShard {
         entries = 0;
         bar = 0;
         full = false;
-        return new FrequencySketch(memory.asSlice(0, (long) buckets * Long.BYTES));
+        return new FrequencySketch(memory, buckets, BUCKET_BYTES);
     }
 
     /** Where the position of the hash's entry is noted, or {@link #END}. No two entries have one hash. */
@@ -229,7 +227,7 @@ final class CacheShard {
     }
 
     private int head(int hash) {
-        return buckets * Long.BYTES + sketch.wordOf(hash) * Integer.BYTES;
+        return sketch.wordOf(hash) + Long.BYTES;
     }
 
     private int ringStart() {

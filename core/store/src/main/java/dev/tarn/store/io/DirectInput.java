@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
 
 /** Reads through a file in small direct reads, which neither hold up others' nor push their pages out. For one thread. */
 public final class DirectInput extends InputStream {
-    /** The most that background work reads or writes at once. A random read waits about as long as for ten of its kind. */
-    public static final int PIECE_BYTES = 128 << 10;
+    /** The most that background work reads or writes at once. A random read waits about as long as for twenty of its kind. */
+    public static final int PIECE_BYTES = 256 << 10;
 
     private final DirectFile file;
     private final LongSupplier cachedFrom;

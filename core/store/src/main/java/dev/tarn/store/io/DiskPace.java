@@ -12,15 +12,15 @@ import java.util.concurrent.locks.LockSupport;
  * also sit out each moment in which more reads are at the disk than usual. See journal/dense-tail.md.
  */
 public final class DiskPace {
-    /** For a piece of 128 KiB, so about 500 MB/s. */
-    private static final long SHORTEST_GAP_NANOS = 250_000;
+    /** For a piece of 256 KiB, so about 500 MB/s. */
+    private static final long SHORTEST_GAP_NANOS = 500_000;
 
-    private static final long LONGEST_INTERVAL_NANOS = 1_500_000;
+    private static final long LONGEST_INTERVAL_NANOS = 3_000_000;
 
     /** A spare thread's burst runs only so much faster than writes have lately, so a lasting one gathers speed. */
     private static final double BURST_FACTOR = 1.5;
 
-    private static final int AVERAGED_WRITES = 1024;
+    private static final int AVERAGED_WRITES = 512;
 
     private static final long READING_FOR_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PAUSE_NANOS = 200_000;

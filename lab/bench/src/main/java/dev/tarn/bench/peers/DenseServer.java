@@ -1,6 +1,5 @@
 package dev.tarn.bench.peers;
 
-import dev.tarn.bench.ProcStatus;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.base.Stopwatch;
@@ -8,6 +7,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Load;
+import dev.tarn.bench.ProcStatus;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.peers.DenseBench.Part;
 import dev.tarn.client.TarnClient;
@@ -130,7 +130,8 @@ final class DenseServer {
         DoubleSupplier pauses = growthOf("jvm_gc_pause_seconds_count");
         DoubleSupplier pauseSeconds = growthOf("jvm_gc_pause_seconds_sum");
         DoubleSupplier garbage = growthOf("jvm_gc_memory_allocated_bytes_total");
-        CompletableFuture<DenseStep> step = CompletableFuture.supplyAsync(run, Thread.ofPlatform().daemon()::start);
+        CompletableFuture<DenseStep> step =
+                CompletableFuture.supplyAsync(run, Thread.ofPlatform().daemon()::start);
         double mostMb = 0;
         while (!step.isDone()) {
             mostMb = Math.max(mostMb, ProcStatus.memoryMb(List.of(server)));
