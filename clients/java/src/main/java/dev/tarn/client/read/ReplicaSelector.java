@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the replicas of one read, and shares its groups of keys out among few servers. Of a group's best replicas by {@link
- * Rank} it takes the one with the most keys so far, and only if none has any, the one with the fewest calls in flight.
+ * Rank} it takes the one with the most keys so far, and only if none has any, the one that is least burdened.
  */
 final class ReplicaSelector {
     private static final Part[] NO_PARTS = new Part[1];
@@ -138,7 +138,7 @@ final class ReplicaSelector {
             return part.keys;
         }
         int tieBreak = mix(peer.id + mix(salt)) >>> 16;
-        return -(((peer.inFlight.get() + 1L) << 16) + tieBreak);
+        return -(((peer.inFlight.burden(nowMs) + 1L) << 16) + tieBreak);
     }
 
     private int slot(Peer peer) {

@@ -52,7 +52,7 @@ final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Bool
     }
 
     void send(long nowMs) {
-        part.peer().inFlight.incrementAndGet();
+        part.peer().inFlight.onSent(nowMs);
         var unused = lane.get(part.peer().address(), sent, Math.max(LISTEN_MS, deadlineMs - nowMs))
                 .handle(this);
     }
@@ -70,7 +70,7 @@ final class ServerCall implements BiFunction<GetReply, @Nullable Throwable, Bool
     private void onEnd(GetReply reply, @Nullable Throwable thrown) {
         long nowMs = lane.nowMs();
         TarnException failure = thrown == null ? null : TarnException.from(thrown);
-        part.peer().inFlight.decrementAndGet();
+        part.peer().inFlight.onEnded(part.sentMs);
         if (failure == null) {
             onAnswer(reply, nowMs);
         } else {

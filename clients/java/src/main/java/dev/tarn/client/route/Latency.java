@@ -17,6 +17,7 @@ public final class Latency {
     /** An overload can begin with such a queue. The controller notices a dead server in about as long. */
     private static final long DEAD_BESIDE_QUEUES_AFTER_MS = 3000;
 
+    private static final long OVERLAP_REMEMBERED_MS = 100;
     private static final long UNMEASURED = Long.MAX_VALUE;
 
     /** A running estimate of the quantile. Threads may lose each other's updates, which does no harm. */
@@ -26,6 +27,7 @@ public final class Latency {
     private volatile long latestMs;
     private volatile long unqueuedMs;
     private volatile long heardMs = Long.MIN_VALUE;
+    private volatile long overlapUntilMs = Long.MIN_VALUE;
     private volatile long queuesUntilMs = Long.MIN_VALUE;
     /** Whether another region abroad is clearly nearer. */
     volatile boolean far;
@@ -67,6 +69,17 @@ public final class Latency {
     /** One of the region's servers has said that gets queue there. */
     void onQueue(long nowMs) {
         queuesUntilMs = nowMs + 2 * DEAD_BESIDE_QUEUES_AFTER_MS;
+    }
+
+    /** A call has been sent to a server that still owes an answer. */
+    void onOverlap(long nowMs) {
+        if (overlapUntilMs != nowMs + OVERLAP_REMEMBERED_MS) {
+            overlapUntilMs = nowMs + OVERLAP_REMEMBERED_MS;
+        }
+    }
+
+    boolean callsOverlap(long nowMs) {
+        return nowMs < overlapUntilMs;
     }
 
     /** Whether any of the region's servers has taken a connection. */

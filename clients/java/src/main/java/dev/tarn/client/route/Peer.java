@@ -3,7 +3,6 @@ package dev.tarn.client.route;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.Priority;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -24,7 +23,7 @@ public final class Peer {
     /** Of its region, so that it is judged against the servers that could stand in for it. */
     public final Latency latency;
 
-    public final AtomicInteger inFlight = new AtomicInteger();
+    public final CallsInFlight inFlight;
     /** Large reads have a connection of their own, which no probe opens. */
     public volatile boolean answeredLargeRead;
 
@@ -51,6 +50,7 @@ public final class Peer {
         this.id = id;
         this.remote = remote;
         this.latency = latency;
+ inFlight = new CallsInFlight(latency);
         this.onSuspected = onSuspected;
         name = server.getName();
         region = server.getRegion();
