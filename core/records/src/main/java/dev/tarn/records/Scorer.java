@@ -1,5 +1,6 @@
 package dev.tarn.records;
 
+import com.google.common.primitives.Ints;
 import dev.tarn.protocol.get.View;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -21,10 +22,9 @@ final class Scorer implements ViewFunction {
     private final boolean cosine;
     private final double queryNorm;
 
-    private static final class Sums {
-        double dot;
-        double squares;
-    }
+    // Of the vector that is being scored.
+    private double dot;
+    private double squares;
 
     Scorer(Schemas schemas, View.Score score) {
         this.schemas = schemas;
@@ -34,7 +34,6 @@ final class Scorer implements ViewFunction {
         math = new FloatMath(query.length);
         cosine = score.metric() == View.Metric.COSINE;
         requireVector(field);
-        double squares = 0;
         for (double element : query) {
             squares += element * element;
         }
@@ -130,47 +129,46 @@ final class Scorer implements ViewFunction {
         if (array.getType() == Schema.Type.NULL) {
             return NO_SCORE;
         }
-        Sums sums = new Sums();
+        dot = 0;
+ squares = 0;
         int length = array.getType() == Schema.Type.ARRAY
-                ? addItems(array.getElementType(), in, sums)
-                : addBytes(in.readBytes(array), sums);
+                ? addItems(array.getElementType(), in)
+                : addBytes(in.readBytes(array));
         if (length == 0) {
             return NO_SCORE;
         }
         if (length != query.length) {
             throw wrongLength(length);
         }
-        double norms = cosine ? queryNorm * Math.sqrt(sums.squares) : 1;
-        return ByteBuffer.allocate(Float.BYTES)
-                .putFloat(norms == 0 ? 0 : (float) (sums.dot / norms))
-                .array();
+        double norms = cosine ? queryNorm * Math.sqrt(squares) : 1;
+        return Ints.toByteArray(Float.floatToRawIntBits(norms == 0 ? 0 : (float) (dot / norms)));
     }
 
-    private int addItems(Schema element, Cursor in, Sums sums) {
+    private int addItems(Schema element, Cursor in) {
         int length = 0;
         for (int count = in.readBlock(); count > 0; count = in.readBlock()) {
             if (length + count > query.length) {
                 throw wrongLength(length + count);
             }
-            addBlock(element, in, length, count, sums);
+            addBlock(element, in, length, count);
             length += count;
         }
         return length;
     }
 
-    private int addBytes(byte[] vector, Sums sums) {
+    private int addBytes(byte[] vector) {
         for (int i = 0; i < Math.min(vector.length, query.length); i++) {
-            sums.dot += vector[i] * query[i];
-            sums.squares += vector[i] * vector[i];
+            dot += (double) vector[i] * query[i];
+            squares += vector[i] * vector[i];
         }
         return vector.length;
     }
 
-    private void addBlock(Schema element, Cursor in, int from, int count, Sums sums) {
+    private void addBlock(Schema element, Cursor in, int from, int count) {
         if (element.getType() == Schema.Type.FLOAT) {
             math.load(in.buffer(), in.advance((long) count * Float.BYTES), count);
-            sums.dot += math.dot(query, from);
-            sums.squares += cosine ? math.squares() : 0;
+            dot += math.dot(query, from);
+            squares += cosine ? math.squares() : 0;
             return;
         }
         for (int i = 0; i < count; i++) {
@@ -180,8 +178,8 @@ final class Scorer implements ViewFunction {
                 case INT, LONG -> (double) in.readLong();
                 default -> 0;
             };
-            sums.dot += value * query[from + i];
-            sums.squares += value * value;
+            dot += value * query[from + i];
+            squares += value * value;
         }
     }
 

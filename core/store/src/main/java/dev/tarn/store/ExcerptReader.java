@@ -31,11 +31,7 @@ public final class ExcerptReader {
     /** For each key a place, or 0, then the entry's checksum above the excerpt's. */
     private long[] remembered = {};
 
-    private byte[] buffer = {};
     private long purpose;
-    private int valueStart;
-    private int valueEnd;
-    private long streamOffset;
 
     /** Keeps the compiler from dropping loads. */
     @SuppressWarnings("UnusedVariable")
@@ -89,31 +85,25 @@ public final class ExcerptReader {
         return batch.locatedBytes(key) >= MIN_ENTRY_BYTES;
     }
 
-    /** If true, the key has a value, and {@link #excerpt} is its. If false, read the key from the batch. */
+    /** If true, the key has a value, and the batch's accessors describe its excerpt: its first bytes, then its range. If false, read the key from the batch. */
     public boolean read(int key) {
         if (!isKnown(key)) {
             return false;
         }
         Probe probe = batch.probe(key);
         long checksums = remembered[2 * key + 1];
-        if (!copy(probe, remembered[2 * key]) || checksums(buffer, Crc.of(buffer, 0, valueEnd)) != checksums) {
+        long place = remembered[2 * key];
+        int valueEnd = headBytes(place) + rangeBytes(place);
+        byte[] buffer = batch.bufferOf(valueEnd);
+        if (!copy(probe, place, buffer) || checksums(buffer, Crc.of(buffer, 0, valueEnd)) != checksums) {
             return false;
         }
         boolean inStream = probe.stop == Stop.STREAM_ENTRY;
         int keyStart = (inStream ? StreamLayout.ENTRY : EntryLayout.BASE).headerBytes();
-        valueStart = keyStart + EntryLayout.keyLength(buffer, 0);
-        streamOffset = inStream ? StreamLayout.offset(buffer, 0) : -1;
+        int valueStart = keyStart + EntryLayout.keyLength(buffer, 0);
+        long streamOffset = inStream ? StreamLayout.offset(buffer, 0) : -1;
+ batch.show(valueStart, valueEnd - valueStart, streamOffset);
         return (!inStream || streamOffset >= probe.cut()) && probe.hasKey(buffer, keyStart, valueStart);
-    }
-
-    /** The value's first bytes, then its range. Valid until the next read. */
-    public ByteBuffer excerpt() {
-        return ByteBuffer.wrap(buffer, valueStart, valueEnd - valueStart);
-    }
-
-    /** As {@link LookupBatch#streamOffset}. */
-    public long streamOffset() {
-        return streamOffset;
     }
 
     /** Notes the excerpt of the value that the batch has just found: its first bytes, and {@code [start, end)}. */
@@ -141,12 +131,8 @@ public final class ExcerptReader {
         return headBytes(place) != 0 && rangeStart(place) + rangeBytes(place) <= batch.locatedBytes(key);
     }
 
-    private boolean copy(Probe probe, long place) {
+    private static boolean copy(Probe probe, long place, byte[] buffer) {
         int headBytes = headBytes(place);
-        valueEnd = headBytes + rangeBytes(place);
-        if (buffer.length < valueEnd) {
-            buffer = new byte[valueEnd];
-        }
         // A copy from a file that was cut short fails late. It must not leave the last excerpt looking valid.
         EntryLayout.invalidate(buffer, 0);
         try {

@@ -93,8 +93,8 @@ class ExcerptTest {
         batch.run();
         excerpts.prepare(1, purpose);
         if (excerpts.read(0)) {
-            assertThat(excerpts.streamOffset()).isEqualTo(stream.state().position() - 1);
-            return UTF_8.decode(excerpts.excerpt()).toString();
+            assertThat(batch.streamOffset()).isEqualTo(stream.state().position() - 1);
+            return new String(batch.value(), UTF_8);
         }
         String value = Fixtures.answer(batch, 0);
         if (!value.startsWith("a")) {

@@ -55,14 +55,8 @@ final class CheckedAnswers {
     /** @param lookup the key's number among the look-ups */
     void write(int lookup, Held held) {
         lowestPosition = held.version().answersFrom();
-        byte[] viewed = view == null ? null : view.ofExcerpt(lookup);
-        if (view != null && viewed != null) {
-            examine(view.excerptBytes());
-            writeFound(view.excerptPosition(), viewed, 0, viewed.length);
-            return;
-        }
         LogClock clock = held.state().clock();
-        if ((view != null && derived.recall(lookups, lookup, view.purpose(), clock))
+        if ((view != null && (view.readExcerpt(lookup) || derived.recall(lookups, lookup, view.purpose(), clock)))
                 || derived.recall(lookups, lookup, purposeOfMerged(held), clock)) {
             writeDerived(lookups.streamOffset() + 1, lookups.buffer(), lookups.valueStart(), lookups.valueLength());
         } else {
@@ -170,7 +164,7 @@ final class CheckedAnswers {
         if (view == null) {
             writeFound(position, bytes, start, length);
         } else {
-            byte[] viewed = view.ofExcerpt(ByteBuffer.wrap(bytes, start, length));
+            byte[] viewed = view.ofExcerpt(bytes, start, length);
             writeFound(position, viewed, 0, viewed.length);
         }
     }

@@ -17,7 +17,8 @@ final class ViewRead {
     private final ExcerptReader excerpts;
     private final List<String> fields;
     private final long purpose;
-    private int excerptBytes;
+    /** Reused, since garbage for each key would bring a collection twice a second. */
+    private ByteBuffer window = ByteBuffer.allocate(0);
 
     /** @param schemaId the newest that the caller shows, which may be a held push's */
     ViewRead(DatasetView dataset, int schemaId, View view, ExcerptReader excerpts, int keys) {
@@ -38,17 +39,16 @@ final class ViewRead {
         excerpts.prepare(keys, purpose);
     }
 
-    /** Null if the key has to be read whole. */
-    byte @Nullable [] ofExcerpt(int key) {
-        if (!excerpts.read(key)) {
-            return null;
-        }
-        return ofExcerpt(excerpts.excerpt());
+    /** As {@link ExcerptReader#read}. */
+    boolean readExcerpt(int key) {
+        return excerpts.read(key);
     }
 
-    byte[] ofExcerpt(ByteBuffer excerpt) {
-        excerptBytes = excerpt.remaining();
-        return function.applyToExcerpt(excerpt);
+    byte[] ofExcerpt(byte[] bytes, int start, int length) {
+        if (window.array() != bytes) {
+            window = ByteBuffer.wrap(bytes);
+        }
+        return function.applyToExcerpt(window.limit(start + length).position(start));
     }
 
     /** The bytes of a value that this view depends on. */
@@ -68,15 +68,6 @@ final class ViewRead {
 
     List<String> fields() {
         return fields;
-    }
-
-    int excerptBytes() {
-        return excerptBytes;
-    }
-
-    /** The position that shows the last excerpt's value. */
-    long excerptPosition() {
-        return excerpts.streamOffset() + 1;
     }
 
     byte[] of(ByteBuffer value) {
