@@ -28,6 +28,7 @@ The roofline there: a cache miss takes 160 to 190 ns, or 5 to 10 when many overl
 | **Cubic on the listening socket, not on each connection** | 1,110, 959 | Yes |
 | **Base slots fetched only for keys that the stream doesn't settle, and one line of each page of an entry** | 898, 884; 920, 900 | Yes |
 | Two more lines of each entry fetched | 962, 985; 909, 917 | No |
+| Every line of each entry fetched, with values of 256 B | 518, 506; 561, 569; 570, 586 | No |
 | Every line of the next eight entries fetched (`ways-to-copy.patch`, as the next two) | 959, 1,003 | No |
 | Gathered in a hot buffer, then one `memcpy` to the ring; with non-temporal stores | 959, 1,016; 997 | No |
 | The ring's lines written to first | 959, 1,030 | No |

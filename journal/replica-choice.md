@@ -43,3 +43,33 @@ replica that was untried and not suspected. But a server with a full disk has li
 hedge reached it last, and its answer won. A client test with two slow replicas and a quick stale one showed a 60 s lag;
 the failed run itself was not kept. Now slowness doesn't count against a neighbour, only known lag or being down, and time
 bounds the search. When all replicas lag, each is marked by its first answer, so reads stay at one call.
+
+## Staying with a replica
+
+**The problem.** In the main job a message of 50 keys costs a server's read thread 56 µs. Set beside the profile of 15 KB values, about 19 of those are paid for each
+read and write of a socket, whatever its size. Gets that wait in one connection share that cost. But the rule of the fewest calls in flight sends each get to the server where
+the client has none waiting, so it prevents sharing just when the servers are full.
+
+**The options** were switched inside one cluster (`trials/reads/staying-with-a-replica.patch`), on a quiet 32-core virtual machine. Each cell is one trial of 4 s without a push: p99 in ms, and
+then the server's ns a key. The clock has whole milliseconds.
+
+| A server is favoured if it has | `main-job` at 800,000 keys/s a core | At 930,000 | `main-job-defaults` at 1,150,000 | At 1,400,000 |
+|---|---|---|---|---|
+| None is (as before) | 5.0; 1,101 | 6.7; 1,011 | 5.5; 810 | 5.3; 687 |
+| 1 or 2 calls, none older than 1 ms | 5.4; 1,092 | 6.2; 1,019 | 3.3; 753 | |
+| 1 to 4 calls, none older than 2 ms | 5.8; 1,072 | 6.4; 954 | | |
+| **0 to 4 calls, and it was used in the last 1 ms** | **3.2; 1,119** | **2.7; 934** | **2.5; 750** | 6.3; 649 |
+| 0 to 7 calls, and 2 ms | 3.1; 1,042 | 3.6; 963 | | 5.3; 675 |
+
+Through a push at 820,000, the chosen rule had 3.6, 2.8 and 2.4 ms, and the second row 3.8, 3.9 and 3.9.
+
+**Wrong guesses.** Joining calls that are in flight seemed best, since the new get then skips the queue. It doubled the median, because it draws clients to the slower servers.
+Staying with a server that has just *answered* draws them to the quicker ones. The estimate of the saving was a fifth of the CPU, and it is 0 to 8%. Most of the gain is in the tail,
+probably since a server that stalls loses its favour after a millisecond, where one call in flight hardly counted against it.
+
+**Added afterwards.** A client whose calls never overlap has nothing to share, so it favours no server. And no server is favoured for 1 ms in 256, or one that has been left would get
+no reads back.
+
+**Valkey's client** was given the second rule too. At 550,000 its p99 went from 1.0 ms to 12.7, or to 5.3 with three times as much allowed in flight. So it keeps the old rule.
+
+This helps only clients that send a slice thousands of gets a second. In a region of 1,500 servers, few do.

@@ -71,3 +71,20 @@ keys/s a core through a push at 2.0, 3.1 and 3.2 ms, where all five earlier tria
 
 The price is in copies. When one of six servers goes for good, its two mates can take none of its partitions, and are topped up from the other
 slice: 1.4 times the copies, by arithmetic. While it is down, its mates each take half of its reads, where five servers shared them before.
+
+## What still holds reads up
+
+`trials/reads/holes.py` lists the spells in which the read thread could run but didn't. One server at 900,000 keys a second through a push, on Linux 7.3, had these in 30 s:
+
+| Who had the core | Spells of 1 to 2 ms | Longer |
+|---|--:|--:|
+| The optimising compiler | 1 | 9 |
+| The collector | 0 | 5 |
+| The server's loop | 3 | 4 |
+| The stream | 7 | 1 |
+| The quick compiler, the push and compaction | 4 | 1 |
+
+The guess was that they begin when the reader's slice ends. Only three did. Most began when a thread of normal rank, such as `ksoftirqd`, took the core for 10 µs. The reader was then
+no longer eligible, and the kernel chose a waiting thread, which kept the core until a tick. Even an idle-ranked thread is owed 0.3% of the core, and takes it in such lumps.
+
+Loading a profiler's agent at that rate, which throws compiled code away, made reads fail in two windows. So a server near its peak doesn't ride out a large deoptimisation.

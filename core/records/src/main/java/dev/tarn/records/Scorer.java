@@ -130,7 +130,7 @@ final class Scorer implements ViewFunction {
             return NO_SCORE;
         }
         dot = 0;
- squares = 0;
+        squares = 0;
         int length = array.getType() == Schema.Type.ARRAY
                 ? addItems(array.getElementType(), in)
                 : addBytes(in.readBytes(array));

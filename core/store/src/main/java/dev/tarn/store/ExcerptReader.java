@@ -4,7 +4,6 @@ import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.batch.LittleEndian;
 import dev.tarn.store.Probe.Stop;
-import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -102,7 +101,7 @@ public final class ExcerptReader {
         int keyStart = (inStream ? StreamLayout.ENTRY : EntryLayout.BASE).headerBytes();
         int valueStart = keyStart + EntryLayout.keyLength(buffer, 0);
         long streamOffset = inStream ? StreamLayout.offset(buffer, 0) : -1;
- batch.show(valueStart, valueEnd - valueStart, streamOffset);
+        batch.show(valueStart, valueEnd - valueStart, streamOffset);
         return (!inStream || streamOffset >= probe.cut()) && probe.hasKey(buffer, keyStart, valueStart);
     }
 

@@ -37,7 +37,10 @@ public final class CallsInFlight {
     /** Of servers that are otherwise equal, the one with the lowest gets the next call. Never negative. */
     public int burden(long nowMs) {
         int calls = count.get();
-        boolean favoured = calls < MOST_SHARING && nowMs - sinceMs <= KEEPS_UP_MS && nowMs % RESHUFFLE_MS != 0 && region.callsOverlap(nowMs);
+        boolean favoured = calls < MOST_SHARING
+                && nowMs - sinceMs <= KEEPS_UP_MS
+                && nowMs % RESHUFFLE_MS != 0
+                && region.callsOverlap(nowMs);
         return favoured ? 0 : 1 + calls;
     }
 }

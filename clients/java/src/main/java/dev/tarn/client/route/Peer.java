@@ -50,7 +50,7 @@ public final class Peer {
         this.id = id;
         this.remote = remote;
         this.latency = latency;
- inFlight = new CallsInFlight(latency);
+        inFlight = new CallsInFlight(latency);
         this.onSuspected = onSuspected;
         name = server.getName();
         region = server.getRegion();

@@ -9,7 +9,6 @@ import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.ExcerptReader;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One request's projection or scores. A large record that has been seen before is read only in part. */
 final class ViewRead {
