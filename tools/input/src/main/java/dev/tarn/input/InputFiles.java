@@ -20,6 +20,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -105,7 +106,9 @@ public final class InputFiles implements AutoCloseable {
             throw new TarnException(
                     ErrorCode.INVALID, "--feed needs files, since a pipe may give other rows next time");
         }
-        Hasher all = Hashing.murmur3_128().newHasher().putUnencodedChars(rules);
+        Hasher all = Hashing.murmur3_128()
+                .newHasher()
+                .putUnencodedChars(rules + Arrays.asList(options.quotes(), options.nulls(), options.nullItems()));
         for (Found file : found) {
             all.putLong(file.bytes()).putUnencodedChars(new TreeMap<>(file.columns()).toString());
             try (InputStream in = Files.newInputStream(file.path())) {
@@ -114,6 +117,15 @@ public final class InputFiles implements AutoCloseable {
                 throw Source.unreadable(file.path().toString(), e);
             }
         }
+        return all.hash().asLong();
+    }
+
+    /** Of the files' names and times, which tell a new file from an old one with the same bytes. */
+    public long stamp() {
+        Hasher all = Hashing.murmur3_128().newHasher();
+        found.forEach(file -> all.putUnencodedChars(
+                        file.path().toAbsolutePath().normalize().toString())
+                .putLong(file.modified().toMillis()));
         return all.hash().asLong();
     }
 

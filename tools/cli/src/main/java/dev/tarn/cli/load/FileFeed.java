@@ -1,9 +1,13 @@
 package dev.tarn.cli.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tarn.client.Admin;
+import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedIds;
@@ -11,6 +15,7 @@ import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.WriteRules;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Marks an input's rows by their numbers, so that each counts once however often it is written. Each input has its own epoch. */
 final class FileFeed {
@@ -22,14 +27,34 @@ final class FileFeed {
     private final Marker marker;
     private final FeedIds ids;
     private long rows;
+    private boolean isRerun;
 
-    /** @param input the fingerprint of the files and options */
-    FileFeed(Admin admin, Dataset dataset, WriteRules rules, String name, long input, boolean confirmed) {
+    /** A feed, and the run if the user has named one. */
+    record Name(String feed, @Nullable String run) {
+        Identity of(InputFiles files, WriteRules rules) {
+            long content = files.fingerprint(rules.text());
+            return run == null
+                    ? new Identity(content, files.stamp(), false)
+                    : new Identity(KeyHash.of(run.getBytes(UTF_8)), content, true);
+        }
+    }
+
+    /**
+     * @param key the run, or else the content
+     * @param detail a run's content, or else the files' names and times
+     */
+    record Identity(long key, long detail, boolean isRun) {}
+
+    FileFeed(Admin admin, Dataset dataset, WriteRules rules, String name, Identity input, boolean confirmed) {
         this.admin = admin;
         this.dataset = dataset;
-        epoch = FeedEpoch.open(admin, dataset, name, feed -> begin(feed, input, confirmed));
+        epoch = FeedEpoch.open(admin, dataset, name, feed -> isRerun = !begin(feed, input, confirmed));
         marker = new Marker(dataset.getSpec(), epoch.index(), epoch.epoch(), 0);
         ids = new FeedIds(rules, epoch, 0);
+    }
+
+    boolean isRerun() {
+        return isRerun;
     }
 
     /** For each row in turn. */
@@ -54,24 +79,39 @@ final class FileFeed {
                 feed -> feed.setUnfinished(feed.getUnfinished() && feed.getEpoch() != epoch.epoch()));
     }
 
-    private static void begin(Feed.Builder feed, long input, boolean confirmed) {
+    /** Returns whether the input is a new one, whose rows will all count. Throws if that is in doubt. */
+    static boolean begin(Feed.Builder feed, Identity input, boolean confirmed) {
         List<Long> inputs = List.copyOf(feed.getInputsList());
-        if (!inputs.isEmpty() && inputs.getLast() == input) {
-            return;
+        boolean isLast = !inputs.isEmpty() && inputs.getLast() == input.key;
+        // A retry may fetch its files anew.
+        if (isLast && (feed.getInputDetail() == input.detail || (feed.getUnfinished() && !input.isRun))) {
+            return false;
         }
-        if (!confirmed && (feed.getUnfinished() || inputs.contains(input))) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "The feed " + feed.getName()
-                            + (inputs.contains(input)
-                                    ? " has had this input before its last one. To count its rows again, add --confirm"
-                                    : " has not finished its last input, and these files or options differ. Run that command again. To go on"
-                                            + " without the rest of it, though rows that are in both count twice, add --confirm"));
+        if (!confirmed && inputs.contains(input.key)) {
+            throw refusal(
+                    feed,
+                    "has had this input before"
+                            + (input.isRun
+                                    ? ", by its run's name"
+                                    : ", by its bytes. Name each input with --run if new ones can be equal")
+                            + ". To count its rows again, add --confirm");
+        }
+        if (!confirmed && feed.getUnfinished()) {
+            throw refusal(
+                    feed,
+                    "has not finished its last input, and this one differs. Run that command again. To go on without the rest"
+                            + " of it, though rows that are in both count twice, add --confirm");
         }
         FeedEpoch.nextEpoch(feed)
                 .clearInputs()
                 .addAllInputs(inputs.subList(Math.max(0, inputs.size() + 1 - INPUTS_KEPT), inputs.size()))
-                .addInputs(input)
+                .addInputs(input.key)
+                .setInputDetail(input.detail)
                 .setUnfinished(true);
+        return true;
+    }
+
+    private static TarnException refusal(Feed.Builder feed, String cause) {
+        return new TarnException(ErrorCode.CONFLICT, "The feed " + feed.getName() + " " + cause);
     }
 }

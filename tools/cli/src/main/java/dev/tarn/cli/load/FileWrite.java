@@ -41,18 +41,21 @@ public final class FileWrite {
         this.ids = ids;
     }
 
+    /** All the rows are saved. In a feed's rerun, those that were saved before have not counted again. */
+    record Result(long rows, boolean isRerun) {}
+
     /**
-     * Returns the number of rows, all saved. A failure says which were.
+     * Returns once all rows are saved. A failure says which were.
      *
      * @param feed null for writes without marks
      * @param confirmed whether to go on where the log can't tell what an earlier run has sent
      */
-    public static long run(
+    static Result run(
             TarnClient client,
             String name,
             InputFiles files,
             WriteRules rules,
-            @Nullable String feed,
+            FileFeed.@Nullable Name feed,
             boolean confirmed) {
         Dataset dataset = await(client.admin().describe(name));
         try (WriteSequence sequence = client.raw(name).sequence()) {
@@ -60,26 +63,26 @@ public final class FileWrite {
         }
     }
 
-    private static long run(
+    private static Result run(
             TarnClient client,
             Dataset dataset,
             WriteSequence sequence,
             InputFiles files,
             WriteRules rules,
-            @Nullable String feedName,
+            FileFeed.@Nullable Name feedName,
             boolean confirmed) {
         FileWrite write;
         FileFeed feed = null;
         try {
-            long fingerprint = feedName == null ? 0 : files.fingerprint(rules.text());
+            FileFeed.Identity identity = feedName == null ? null : feedName.of(files, rules);
             write = prepare(
                     dataset,
                     files,
                     rules,
                     IdRules.of(dataset, feedName == null ? rules : WriteRules.WHOLE_ROWS),
                     confirmed);
-            if (feedName != null) {
-                feed = new FileFeed(client.admin(), dataset, rules, feedName, fingerprint, confirmed);
+            if (feedName != null && identity != null) {
+                feed = new FileFeed(client.admin(), dataset, rules, feedName.feed(), identity, confirmed);
             }
             write.schemas.register(client.admin());
         } catch (TarnException e) {
@@ -87,15 +90,17 @@ public final class FileWrite {
         }
         WriteWindow window = new WriteWindow(sequence, write.schemas, rules.id() != null);
         if (feed == null) {
-            return write.send(
-                    window,
-                    rules.id() != null && rules.merges() && dataset.getTakesIds()
-                            ? new Rerun(new LoggedIds(client, dataset, confirmed), MOST_IDS)::admit
-                            : UnaryOperator.identity());
+            return new Result(
+                    write.send(
+                            window,
+                            rules.id() != null && rules.merges() && dataset.getTakesIds()
+                                    ? new Rerun(new LoggedIds(client, dataset, confirmed), MOST_IDS)::admit
+                                    : UnaryOperator.identity()),
+                    false);
         }
         long rows = write.send(window, feed::mark);
         feed.finish();
-        return rows;
+        return new Result(rows, feed.isRerun());
     }
 
     private static FileWrite prepare(

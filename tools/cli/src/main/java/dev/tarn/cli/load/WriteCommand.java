@@ -1,5 +1,6 @@
 package dev.tarn.cli.load;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
@@ -40,6 +41,13 @@ public final class WriteCommand extends Subcommand {
     @Nullable
     String feed;
 
+    @Option(
+            names = "--run",
+            paramLabel = "RUN",
+            description = "Names this input of --feed, such as its hour. Default: an input is known by its bytes.")
+    @Nullable
+    String runId;
+
     @Mixin
     WriteFlags writes;
 
@@ -49,10 +57,21 @@ public final class WriteCommand extends Subcommand {
     @Override
     protected void run() {
         WriteRules rules = checkUsage(writes::rules);
+        if (runId != null && (feed == null || runId.isBlank())) {
+            throw wrongUsage("--run goes with --feed, and can't be empty");
+        }
         try (InputFiles files = list();
                 TarnClient client = connect()) {
-            long rows = FileWrite.run(client, name, files, rules, feed, confirm);
-            print(Output.object().put("rows", rows), "Saved " + Output.count(rows, "row") + ".");
+            FileWrite.Result done = FileWrite.run(
+                    client, name, files, rules, feed == null ? null : new FileFeed.Name(feed, runId), confirm);
+            ObjectNode document = Output.object().put("rows", done.rows());
+            String rows = Output.count(done.rows(), "row");
+            print(
+                    feed == null ? document : document.put("rerun", done.isRerun()),
+                    done.isRerun()
+                            ? "The feed has had this input of " + rows
+                                    + " before. Only those that were missing have counted now."
+                            : "Saved " + rows + ".");
         }
     }
 
