@@ -28,12 +28,12 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("long")
 class RestoreIT {
-    private static final String NAME = "rewound";
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final List<Long> KEYS = List.of(0L, 1L, 2L, 3L, 4L, 5L);
     private static final String SCHEMA = """
@@ -45,6 +45,9 @@ class RestoreIT {
     private final List<Process> processes = new ArrayList<>();
     private final AtomicLong sent = new AtomicLong();
 
+    private String name;
+    private String option;
+
     @TempDir
     Path dir;
 
@@ -54,20 +57,27 @@ class RestoreIT {
         processes.forEach(Process::destroyForcibly);
     }
 
-    @Test
-    void eachMessageCountsOnceAfterARestoreThatWasKilledAndRepeatedAndInANewDataset() throws Exception {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ' ',
+            value = {"rewound --id=event", "replayed_once --replay-from=0,0"})
+    void eachMessageCountsOnceAfterARestoreThatWasKilledAndRepeatedAndInANewDataset(String name, String option)
+            throws Exception {
+        this.name = name;
+        this.option = option;
         Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
         String backup = dir.resolve("all.backup").toString();
-        cluster.tarn("dataset", "create", NAME, "--key=id", "--partitions=2", "--schema", SCHEMA);
+        cluster.tarn("dataset", "create", name, "--key=id", "--partitions=2", "--schema", SCHEMA);
         try (Admin kafka = Admin.create(settings);
                 Producer<String, String> producer =
                         new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
                 TarnClient client = TarnClient.connect(cluster.config(), "east")) {
-            RecordDataset rows = client.records(NAME);
-            kafka.createTopics(List.of(new NewTopic(NAME, 2, (short) 1))).all().get();
+            RecordDataset rows = client.records(name);
+            kafka.createTopics(List.of(new NewTopic(name, 2, (short) 1))).all().get();
             events.scheduleWithFixedDelay(
                     () -> {
-                        KEYS.forEach(key -> producer.send(new ProducerRecord<>(NAME, key.toString(), "{\"n\":1}")));
+                        KEYS.forEach(key -> producer.send(new ProducerRecord<>(
+                                name, key.toString(), "{\"n\":1,\"event\":\"" + key + "-" + sent + "\"}")));
                         sent.incrementAndGet();
                     },
                     0,
@@ -75,25 +85,25 @@ class RestoreIT {
                     TimeUnit.MILLISECONDS);
             Process ingest = ingest();
             awaitCounts(rows, 10);
-            cluster.tarn("export", NAME, backup);
+            cluster.tarn("export", name, backup);
             rows.writeAsync(KEYS.stream()
                             .map(key -> RecordWrite.add(key, Map.of("n", -1_000_000)))
                             .toList())
                     .join()
                     .requireSaved();
-            assertThat(cluster.run("restore", NAME, backup).stderr()).contains("--confirm");
+            assertThat(cluster.run("restore", name, backup).stderr()).contains("--confirm");
 
-            Process killed = start("restore", NAME, backup, "--confirm");
+            Process killed = start("restore", name, backup, "--confirm");
             await().atMost(PATIENCE)
                     .pollInterval(Duration.ofMillis(5))
                     .until(() -> client.admin()
                             .state()
-                            .getDatasetsOrThrow(NAME)
+                            .getDatasetsOrThrow(name)
                             .getFeeds(0)
                             .getRestored());
             killed.destroyForcibly().waitFor();
             Signals.send("STOP", ingest);
-            Process restore = start("restore", NAME, backup, "--confirm");
+            Process restore = start("restore", name, backup, "--confirm");
             cluster.local()
                     .kill(cluster.local()
                             .nodes(node -> node.role() == Role.SERVER)
@@ -102,21 +112,21 @@ class RestoreIT {
             assertThat(restore.waitFor()).isZero();
             Signals.send("CONT", ingest);
             awaitCounts(rows, sent.get());
-            assertThat(cluster.run("rollback", NAME).exitCode()).isNotZero();
+            assertThat(cluster.run("rollback", name).exitCode()).isNotZero();
 
             events.shutdown();
             assertThat(events.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
             awaitCounts(rows, sent.get());
-            cluster.tarn("verify", NAME);
+            cluster.tarn("verify", name);
 
             ingest.destroy();
             ingest.waitFor();
-            cluster.tarn("dataset", "delete", NAME, "--confirm");
+            cluster.tarn("dataset", "delete", name, "--confirm");
             cluster.tarn("dataset", "restore", backup);
-            cluster.tarn("restore", NAME, backup);
+            cluster.tarn("restore", name, backup);
             ingest();
             awaitCounts(rows, sent.get());
-            cluster.tarn("dataset", "delete", NAME, "--confirm");
+            cluster.tarn("dataset", "delete", name, "--confirm");
         }
     }
 
@@ -132,9 +142,20 @@ class RestoreIT {
     }
 
     private Process ingest() throws IOException {
-        String group = Files.writeString(dir.resolve("consumer.properties"), "group.id=" + NAME)
+        String group = Files.writeString(dir.resolve("consumer.properties"), "group.id=" + name)
                 .toString();
-        return start("ingest", NAME, "--brokers", brokers, "--topic", NAME, "--consumer-config", group, "--add", "n");
+        return start(
+                "ingest",
+                name,
+                "--brokers",
+                brokers,
+                "--topic",
+                name,
+                "--consumer-config",
+                group,
+                "--add",
+                "n",
+                option);
     }
 
     private Process start(String... command) throws IOException {

@@ -69,16 +69,24 @@ public final class FeedRewind {
         dataset.getFeedsList().forEach(feed -> saved.put(feed.getName(), Feed.getDefaultInstance()));
         feeds.forEach(feed -> saved.put(feed.getName(), feed));
         saved.remove("");
+        long idScope =
+                1 + dataset.getFeedsList().stream().mapToLong(Feed::getEpoch).sum();
         Map<String, FeedEpoch> begun = new LinkedHashMap<>();
         saved.forEach((name, then) -> begun.put(name, FeedEpoch.open(client.admin(), dataset, name, feed -> {
             long epoch = Math.max(feed.getEpoch(), then.getEpoch()) + 1;
             long rounds = Math.max(feed.getRounds(), then.getRounds());
+            // A replay that stays in a command line must not begin anew.
+            List<Long> replay = List.copyOf((feed.getReplayFromCount() > 0 ? feed : then).getReplayFromList());
             feed.clear()
                     .mergeFrom(then)
                     .setName(name)
                     .setEpoch(epoch)
                     .setRounds(rounds)
                     .clearReplayFrom()
+                    .addAllReplayFrom(replay)
+                    .setBackupEpoch(then.getEpoch())
+                    .setBackupRounds(then.getRounds())
+                    .setIdScope(idScope)
                     .setRestored(true)
                     .setPaused(true);
         })));

@@ -101,7 +101,9 @@ public final class RestoreCommand extends Subcommand {
                                     result.version(),
                                     name,
                                     Output.count(result.keys(), "key"),
-                                    rewound ? " Its feeds go on from the backup." : ""));
+                                    rewound
+                                            ? " Its feeds go on from the backup."
+                                            : " No feed was taken back, so none sends the messages since the backup again."));
         }
     }
 

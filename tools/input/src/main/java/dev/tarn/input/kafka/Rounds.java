@@ -3,6 +3,7 @@ package dev.tarn.input.kafka;
 import com.google.common.base.Suppliers;
 import dev.tarn.input.kafka.Group.Start;
 import dev.tarn.input.kafka.Note.Round;
+import dev.tarn.proto.Feed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
@@ -96,7 +97,7 @@ final class Rounds {
                 .filter(mark -> !mark.isEmpty())
                 .mapToLong(mark -> mark.get(ROUND_AT))
                 .max();
-        long start = number.orElse(noted.number()) == noted.number() ? noted.start() : -1;
+        long start = startHolds(noted, number) ? noted.start() : -1;
         long offset = lowestMark(marks, source, new Round(epoch, number.orElse(0), start, start));
         if (offset < 0) {
             throw new TarnException(
@@ -108,6 +109,14 @@ final class Rounds {
                 new OffsetAndMetadata(offset),
                 true,
                 new Note(null, 0, null, new Round(epoch, number.orElse(0), start < 0 ? offset : start, offset)));
+    }
+
+    /** Whether the noted round began where the backup's did. It may be younger than the backup. */
+    private boolean startHolds(Round noted, OptionalLong marked) {
+        Feed feed = epoch.feed();
+        boolean older = noted.epoch() == feed.getBackupEpoch() && noted.number() <= feed.getBackupRounds();
+        return marked.orElse(noted.number()) == noted.number()
+                && (older || (noted.start() == 0 && (marked.isPresent() || feed.getBackupEpoch() == 0)));
     }
 
     /** Gives each start a round of this epoch and generation. */
