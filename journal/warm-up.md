@@ -66,3 +66,9 @@ was shown**: p99 was 15 and 52 ms in those seconds, against 12 and 7, with a gen
 
 The deoptimisation log showed why the first real reads still threw the look-up away. A new thread's arrays have to grow, and the rehearsal's had
 grown before any profile was taken. It now starts afresh every hundred flushes.
+
+## A backlog that was never rehearsed
+
+In a window of the main job whose p99 was 41 ms, the deoptimisation log had five methods of Netty's write path at one instant. A connection had become unwritable for the
+first time. The rehearsal's backlog was meant to cause that. Counting showed that with data in memory it never did, as the socket and the channel hold several megabytes. The rehearsal's
+connections now hold a few hundred kilobytes, and the same count was 2,063 in ten rounds.

@@ -8,12 +8,15 @@ import dev.tarn.protocol.runtime.CallHandler;
 import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.security.CallRules;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class RpcServer implements AutoCloseable {
     private static final WriteBufferWaterMark UNSENT_REPLIES = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
+    private static final int REHEARSAL_BYTES = 128 << 10;
     private static final int READ_THREADS_PER_CALL_THREAD = 4;
     private static final GetService NO_GETS =
             (request, exchange) -> exchange.fail(new TarnException(ErrorCode.UNAVAILABLE, "This node is not a server"));
@@ -59,8 +63,35 @@ public final class RpcServer implements AutoCloseable {
         return start(cluster, listen, port, services, threads, Capacity.forThisProcess(2));
     }
 
+    /** On a free port of loopback. Its connections hold little, so that a small backlog takes the branches of a large one. */
+    public static RpcServer forRehearsal(ClusterConfig cluster, Services services) {
+        int threads = Runtime.getRuntime().availableProcessors();
+        return start(
+                cluster,
+                InetAddress.getLoopbackAddress().getHostAddress(),
+                0,
+                services,
+                threads,
+                Capacity.forThisProcess(2),
+                channel -> {
+                    channel.setOption(ChannelOption.SO_SNDBUF, REHEARSAL_BYTES);
+                    channel.setWriteBufferWaterMark(new WriteBufferWaterMark(REHEARSAL_BYTES, 2 * REHEARSAL_BYTES));
+                });
+    }
+
     static RpcServer start(
             ClusterConfig cluster, String listen, int port, Services services, int threads, Capacity capacity) {
+        return start(cluster, listen, port, services, threads, capacity, channel -> {});
+    }
+
+    private static RpcServer start(
+            ClusterConfig cluster,
+            String listen,
+            int port,
+            Services services,
+            int threads,
+            Capacity capacity,
+            Consumer<ChannelConfig> adjust) {
         Tls tls = Tls.of(cluster);
         boolean answersGets = !services.gets().equals(NO_GETS);
         EventLoopGroup eventLoops = new ListenerLoops(threads, answersGets ? ThreadRank.READS : ThreadRank.INHERITED);
@@ -71,6 +102,7 @@ public final class RpcServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        adjust.accept(channel.config());
                         Services allowed = tls == null ? services : services.behind(tls, channel);
                         channel.pipeline()
                                 .addLast(new ServedConnection(cluster.id(), allowed, channel, capacity, callLoops));

@@ -29,7 +29,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -152,8 +151,7 @@ public final class Rehearsal {
 
     /** Connections and threads come and go. If they ended only with the rehearsal, that would undo it just as traffic came. */
     private void act(RpcServer.Services services, RehearsalData data) {
-        try (RpcServer server = RpcServer.start(
-                        stage.cluster, InetAddress.getLoopbackAddress().getHostAddress(), 0, services);
+        try (RpcServer server = RpcServer.forRehearsal(stage.cluster, services);
                 NettyTransport caller = NettyTransport.overLoopback(stage.cluster)) {
             String address = HostAndPort.fromParts(stage.host, server.port()).toString();
             for (int round = 0; round < ROUNDS_PER_ACT; round++) {
