@@ -43,6 +43,7 @@ final class ViewRead {
         return excerpts.read(key);
     }
 
+    @SuppressWarnings("ReferenceEquality")
     byte[] ofExcerpt(byte[] bytes, int start, int length) {
         if (window.array() != bytes) {
             window = ByteBuffer.wrap(bytes);
