@@ -386,7 +386,10 @@ public final class Admin {
     /** Of the version that is current in the given dataset. */
     public PartitionScan scan(Dataset dataset, int partition) {
         ClusterState state = state();
-        Dataset placed = States.requireDataset(state, dataset.getSpec().getName(), dataset.getId());
+        // The caller's spec says which keys the partition has, though the dataset may have grown since.
+        Dataset placed = States.requireDataset(state, dataset.getSpec().getName(), dataset.getId()).toBuilder()
+                .setSpec(dataset.getSpec())
+                .build();
         return new PartitionScan(
                 transport,
                 this::newId,

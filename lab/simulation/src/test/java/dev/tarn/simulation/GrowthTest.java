@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
@@ -64,6 +65,19 @@ class GrowthTest {
             assertThat(States.storedPushes(quiet.dataset()))
                     .map(push -> States.keys(push.getManifest()))
                     .containsExactly((long) Rows.KEYS);
+        });
+    }
+
+    @Test
+    void aScanOfAPartitionFromBeforeItGivesNoPartOfItsRows() {
+        Quiet.play(spec(1_000), quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            Dataset before = quiet.dataset();
+            grow(quiet, 4);
+            quiet.runFor(10_000);
+
+            assertThatThrownBy(() -> quiet.await(quiet.admin().scan(before, 0).carryDeletesTo(1, "east", 0)))
+                    .hasStackTraceContaining("has grown");
         });
     }
 

@@ -94,7 +94,7 @@ public final class ExportCommand extends Subcommand {
                 return;
             }
             for (int round = 1; !exportCurrent(client, round == ROUNDS || ofVersion != null); round++) {
-                note("The version was retired during the export. Starting over with the current one.");
+                note("The version was retired during the export, or the dataset has grown. Starting over.");
             }
         }
     }

@@ -212,11 +212,12 @@ public final class ServerScan {
         }
     }
 
-    /** Whether the version has been given up since the export began. */
+    /** Whether the version, or the number of partitions, has been given up since the export began. */
     boolean isRetired() {
         long version = States.currentVersion(dataset).getNumber();
         return States.dataset(client.admin().state(), dataset.getId())
-                .filter(now -> now.getVersionsList().stream().noneMatch(kept -> kept.getNumber() == version))
+                .filter(now -> Partitions.count(now) != Partitions.count(dataset)
+                        || now.getVersionsList().stream().noneMatch(kept -> kept.getNumber() == version))
                 .isPresent();
     }
 
