@@ -203,7 +203,7 @@ final class BatchGet {
         }
         version.onReply(route, reply, part.replica.remote(), origin == read, deadlineMs - nowMs, nowMs);
         followVersion(nowMs);
-        if (origin == read && Part.isStale(reply) && mayFindFresher(part, nowMs)) {
+        if (origin == read && Part.isStale(reply) && mayFindFresher(part, reply, nowMs)) {
             setAside.put(part, reply);
             read.release(part);
         } else if (origin == read) {
@@ -214,7 +214,7 @@ final class BatchGet {
     /** Takes the stale answers that can no longer be improved on. Returns whether the read is then complete. */
     private boolean settleForStale(long nowMs) {
         for (Part part : List.copyOf(setAside.keySet())) {
-            if (!mayFindFresher(part, nowMs)) {
+            if (!mayFindFresher(part, requireNonNull(setAside.get(part)), nowMs)) {
                 read.accept(part, requireNonNull(setAside.remove(part)));
             }
         }
@@ -222,8 +222,9 @@ final class BatchGet {
     }
 
     /** A slow replica is worth a wait, but only a short one: a stale answer is better than none. */
-    private boolean mayFindFresher(Part part, long nowMs) {
-        return nowMs - startMs < Math.min(Recovery.STALL_MS, (deadlineMs - startMs) / 2)
-                && read.mayHaveFreshReplica(part, route, nowMs);
-    }
+    private boolean mayFindFresher(Part part, GetReply stale, long nowMs) {
+if (Part.isBearable(stale) && part.replica.allLag(nowMs)) { return false; }
+if (read.mayHaveFreshReplica(part, route, nowMs)) { return nowMs - startMs < Math.min(Recovery.STALL_MS, (deadlineMs - startMs) / 2); }
+if (Part.isBearable(stale) && read.awaitsAny(part)) { part.replica.onNoneFresher(nowMs); }
+return false; }
 }

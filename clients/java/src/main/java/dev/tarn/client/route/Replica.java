@@ -46,7 +46,7 @@ public final class Replica {
 
     /** See {@link Rank}. */
     public int rank(int partition, int priority, long nowMs) {
-        Health health = peer.health();
+        Health health = peer.health() == Health.STALE && allLag(nowMs) ? Health.WELL : peer.health();
         int grade = Math.max(Rank.grade(health), isStalled(nowMs) ? Rank.SILENT : 0);
         if (peer.isSpared(priority, nowMs)) {
             grade = Math.max(grade, peer.warming ? Rank.WARMING : Rank.grade(Health.SLOW));
@@ -66,7 +66,15 @@ public final class Replica {
         return (region.keepsUp && !troubled && !peer.drained ? Rank.ABROAD : Rank.ABROAD_AVOIDED) + grade + distance;
     }
 
-    /** Whether it is worth asking after another replica's answer was stale. */
+    /**
+ * Whether a read has just found no replica of the region fresher than a stale one, as while the log changes a leader. Avoiding
+ * them would then only overload the servers that lack the partition.
+ */
+public boolean allLag(long nowMs) { return nowMs < region.allLagUntilMs; }
+
+public void onNoneFresher(long nowMs) { region.allLagUntilMs = nowMs + TROUBLE_MS; }
+
+/** Whether it is worth asking after another replica's answer was stale. */
     public boolean mayBeFresh(int partition, long nowMs) {
         int place = Rank.place(rank(partition, 0, nowMs));
         return peer.health() != Health.STALE && (place == Rank.HOME || (place == Rank.ABROAD && !home.keepsUp));

@@ -10,7 +10,9 @@ final class Standing {
     /** Whether it is healthy, and reports no partition that is unserved or lags. */
     volatile boolean keepsUp;
 
-    void update(ClusterState state, String region, long datasetId) {
+    volatile long allLagUntilMs = Long.MIN_VALUE;
+
+void update(ClusterState state, String region, long datasetId) {
         Region recorded = state.getRegionsOrDefault(region, Region.getDefaultInstance());
         drained = recorded.getDrained();
         keepsUp = States.healthy(state, region)
