@@ -225,13 +225,14 @@ class ReadTest {
     }
 
     @Test
-void aPartitionThatLagsBrieflyOnAllItsReplicasMovesNoLoad() {
-int usual = getsOfFirstServer(2000);
-List.of("east-1", "east-2", "east-3").forEach(name -> cluster.node(name).lagMs = 6_000);
-assertThat(getsOfFirstServer(2000)).isLessThan(usual * 11 / 10);
-}
+    void aPartitionThatLagsBrieflyOnAllItsReplicasMovesNoLoad() {
+        int usual = getsOfFirstServer(2000);
+        List.of("east-1", "east-2", "east-3").forEach(name -> cluster.node(name).lagMs = 6_000);
+        assertThat(getsOfFirstServer(2000)).isLessThan(usual * 11 / 10);
+    }
 
-@Test void prefersReplicasThatDontLag() {
+    @Test
+    void prefersReplicasThatDontLag() {
         cluster.node("east-2").lagMs = 60_000;
         latencies(500);
         assertThat(cluster.gets("east-2")).isEqualTo(1);

@@ -250,6 +250,14 @@ public final class ServerCore implements CallHandler {
         }
     }
 
+    /** Has clients move their reads to other servers, as they do while it warms up. Any thread may call. */
+    public void askToBeSpared() {
+        resources.loop().execute(() -> {
+            warming = true;
+            reporter.sendSoon();
+        });
+    }
+
     private void endWarming() {
         warming = false;
         easedInMs = resources.loop().nowMs() + States.EASING_IN_MS;

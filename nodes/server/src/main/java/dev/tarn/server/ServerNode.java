@@ -2,6 +2,7 @@ package dev.tarn.server;
 
 import com.google.common.io.Closer;
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.net.Lender;
 import dev.tarn.net.RpcServer;
@@ -19,6 +20,7 @@ import dev.tarn.server.send.ReplySlabs;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +39,7 @@ public final class ServerNode implements RunningNode {
     private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
     private static final int THREADS_PER_POOL = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     private static final long CLOSE_SECONDS = 5;
+    private static final Duration CLIENTS_LEAVE = Duration.ofSeconds(2);
     // The launcher turns both on, but not for nodes that share their cores, which would only hold each other up. A cold
     // server failed 5,689 reads as it took 22,000 a second, and warming takes up to 20 s. See journal/warm-up.md.
     private static final boolean REHEARSES = Boolean.getBoolean("tarn.rehearse");
@@ -128,6 +131,10 @@ public final class ServerNode implements RunningNode {
 
     @Override
     public void close() {
+        if (WARMS_FIRST && core.ready()) {
+            core.askToBeSpared();
+            Uninterruptibles.sleepUninterruptibly(CLIENTS_LEAVE);
+        }
         Threads.close(parts);
     }
 }

@@ -223,8 +223,15 @@ final class BatchGet {
 
     /** A slow replica is worth a wait, but only a short one: a stale answer is better than none. */
     private boolean mayFindFresher(Part part, GetReply stale, long nowMs) {
-if (Part.isBearable(stale) && part.replica.allLag(nowMs)) { return false; }
-if (read.mayHaveFreshReplica(part, route, nowMs)) { return nowMs - startMs < Math.min(Recovery.STALL_MS, (deadlineMs - startMs) / 2); }
-if (Part.isBearable(stale) && read.awaitsAny(part)) { part.replica.onNoneFresher(nowMs); }
-return false; }
+        if (Part.isBearable(stale) && part.replica.allLag(nowMs)) {
+            return false;
+        }
+        if (read.mayHaveFreshReplica(part, route, nowMs)) {
+            return nowMs - startMs < Math.min(Recovery.STALL_MS, (deadlineMs - startMs) / 2);
+        }
+        if (Part.isBearable(stale) && read.awaitsAny(part)) {
+            part.replica.onNoneFresher(nowMs);
+        }
+        return false;
+    }
 }

@@ -9,7 +9,7 @@ import java.util.Arrays;
 /** The {@link PartitionGroups groups} of a batch-get that go to one server in one call. */
 final class Part {
     private static final long STALE_LAG_MS = 5000;
-private static final long BEARABLE_LAG_MS = 9000;
+    private static final long BEARABLE_LAG_MS = 9000;
 
     /** A part's allowance for its size. */
     static final int KEYS_PER_MS = 100;
@@ -58,9 +58,11 @@ private static final long BEARABLE_LAG_MS = 9000;
     }
 
     /** Whether it is within the 10 s of Fresh, with room for the way back. */
-static boolean isBearable(GetReply reply) { return reply.lagMs() < BEARABLE_LAG_MS; }
+    static boolean isBearable(GetReply reply) {
+        return reply.lagMs() < BEARABLE_LAG_MS;
+    }
 
-Peer peer() {
+    Peer peer() {
         return replica.peer();
     }
 

@@ -353,9 +353,11 @@ final class VersionRead {
                         state(group) != ANSWERED && Long.bitCount(tried[group]) < replicasOf(group, route).length);
     }
 
-    boolean awaitsAny(Part part) { return Arrays.stream(part.groups, 0, part.size).anyMatch(group -> state(group) != ANSWERED); }
+    boolean awaitsAny(Part part) {
+        return Arrays.stream(part.groups, 0, part.size).anyMatch(group -> state(group) != ANSWERED);
+    }
 
-boolean mayHaveFreshReplica(Part part, Route route, long nowMs) {
+    boolean mayHaveFreshReplica(Part part, Route route, long nowMs) {
         return Arrays.stream(part.groups, 0, part.size)
                 .filter(group -> state(group) != ANSWERED)
                 .anyMatch(group -> Arrays.stream(replicasOf(group, route))

@@ -67,14 +67,18 @@ public final class Replica {
     }
 
     /**
- * Whether a read has just found no replica of the region fresher than a stale one, as while the log changes a leader. Avoiding
- * them would then only overload the servers that lack the partition.
- */
-public boolean allLag(long nowMs) { return nowMs < region.allLagUntilMs; }
+     * Whether a read has just found no replica of the region fresher than a stale one, as while the log changes a leader. Avoiding
+     * them would then only overload the servers that lack the partition.
+     */
+    public boolean allLag(long nowMs) {
+        return nowMs < region.allLagUntilMs;
+    }
 
-public void onNoneFresher(long nowMs) { region.allLagUntilMs = nowMs + TROUBLE_MS; }
+    public void onNoneFresher(long nowMs) {
+        region.allLagUntilMs = nowMs + TROUBLE_MS;
+    }
 
-/** Whether it is worth asking after another replica's answer was stale. */
+    /** Whether it is worth asking after another replica's answer was stale. */
     public boolean mayBeFresh(int partition, long nowMs) {
         int place = Rank.place(rank(partition, 0, nowMs));
         return peer.health() != Health.STALE && (place == Rank.HOME || (place == Rank.ABROAD && !home.keepsUp));

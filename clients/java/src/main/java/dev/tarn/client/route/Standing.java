@@ -12,7 +12,7 @@ final class Standing {
 
     volatile long allLagUntilMs = Long.MIN_VALUE;
 
-void update(ClusterState state, String region, long datasetId) {
+    void update(ClusterState state, String region, long datasetId) {
         Region recorded = state.getRegionsOrDefault(region, Region.getDefaultInstance());
         drained = recorded.getDrained();
         keepsUp = States.healthy(state, region)

@@ -43,6 +43,14 @@ final class Moments {
                 / PER_SECOND;
     }
 
+    /** The same for those in which most reads did. */
+    double secondsOut() {
+        return (double) IntStream.range(0, MOST)
+                        .filter(at -> failed.get(at) > quick.get(at) + slow.get(at))
+                        .count()
+                / PER_SECOND;
+    }
+
     /** The worst seconds, each as SECOND:SLOW/FAILED. */
     String worst() {
         return IntStream.range(0, MOST / PER_SECOND)

@@ -11,6 +11,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.net.Lender;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -36,6 +39,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -140,8 +144,7 @@ public final class Rehearsal {
             data.createIn(stage.dir);
             GetService reads =
                     stage.wrapping.apply(startingAfresh(new ReadService(data.catalog, stage.loop, aside, meters)));
-            RpcServer.Services services =
-                    new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null, stage.lender);
+            RpcServer.Services services = new RpcServer.Services(_ -> answerLate(), reads, _ -> null, stage.lender);
             for (int round = 0; goesOn.test(round); round += ROUNDS_PER_ACT) {
                 act(services, data);
             }
@@ -151,15 +154,35 @@ public final class Rehearsal {
 
     /** Connections and threads come and go. If they ended only with the rehearsal, that would undo it just as traffic came. */
     private void act(RpcServer.Services services, RehearsalData data) {
-        try (RpcServer server = RpcServer.forRehearsal(stage.cluster, services);
-                NettyTransport caller = NettyTransport.overLoopback(stage.cluster)) {
+        try (NettyTransport caller = NettyTransport.overLoopback(stage.cluster);
+                RpcServer server = RpcServer.forRehearsal(stage.cluster, services)) {
             String address = HostAndPort.fromParts(stage.host, server.port()).toString();
+            hangUpOn(address);
             for (int round = 0; round < ROUNDS_PER_ACT; round++) {
                 data.moveOn();
                 read(caller, address, round % ROUNDS_PER_BACKLOG == 1);
-                var _ = caller.get(address, GetRequest.PROBE, TIMEOUT_MS);
             }
         }
+    }
+
+    /** As a neighbour does that stops, which is just when its reads come here. */
+    private void hangUpOn(String address) {
+        try (NettyTransport leaving = NettyTransport.overLoopback(stage.cluster)) {
+            var _ = leaving.call(
+                    address,
+                    Call.newBuilder()
+                            .setSyncState(SyncState.getDefaultInstance())
+                            .build(),
+                    TIMEOUT_MS);
+            leaving.get(address, GetRequest.PROBE, TIMEOUT_MS)
+                    .handle((_, _) -> true)
+                    .join();
+        }
+    }
+
+    private static CompletableFuture<Reply> answerLate() {
+        return new CompletableFuture<Reply>()
+                .completeOnTimeout(Reply.getDefaultInstance(), PAUSE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** A real thread's first reads make its buffers grow, so that must not be a branch that was never taken. */
