@@ -1,5 +1,6 @@
 package dev.tarn.verify.drill;
 
+import dev.tarn.protocol.config.Role;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -55,7 +56,7 @@ public final class Conductor implements AutoCloseable {
         this.progress = progress;
         plan = timetable.plan();
         cluster = timetable.cluster();
-        client = TarnClient.connect(cluster, cluster.regions().getFirst());
+        client = TarnClient.start(cluster, cluster.regions().getFirst());
         admin = client.admin();
     }
 
@@ -63,6 +64,8 @@ public final class Conductor implements AutoCloseable {
     public void prepare(Path dir) throws IOException {
         Path file = Records.HISTORY.in(dir, "first-push");
         History history = new History();
+// A dataset that came before some servers would be placed on too few.
+await(admin.awaitState(state -> cluster.nodes(Role.SERVER).stream().allMatch(node -> Servers.named(state, node.name()).getUp()), CATCH_UP));
         await(Traffic.createDataset(client, DrillPlan.RECORDED, plan.recordedPartitions(), Duration.ZERO));
         progress.accept("Created " + DrillPlan.RECORDED);
         try (ThreadLoop loop = new ThreadLoop("drill-push")) {
