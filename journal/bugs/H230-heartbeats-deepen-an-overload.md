@@ -1,23 +1,32 @@
 # H230: heartbeats deepen an overload of the log
 
-Open. It has no test, since it has shown only with thousands of partitions on full cores.
+Fixed. `OverloadedLogTest` has the tests. [Thousands of partitions](../thousands-of-partitions.md) has the other loops of the same kind.
 
 ## Problem
 
-A leader that gets no proof of a partition's end for 5 s appends a heartbeat to it each second. That holds for a dataset without a stream too, once the
-control state is 1.5 s old. If the proofs stopped because the log nodes are short of CPU, they now get an append for each partition from each region.
+A leader that got no proof of a partition's end for 5 s appended a heartbeat to it each second. That held for a dataset without a stream too, once the
+control state was 1.5 s old. If the proofs had stopped because the log nodes were short of CPU, they then got an append for each partition from each region.
+
+Two more faults made it last. A leader asked for no proof while its heartbeat was under way, which could be 15 s. And the followers of a stale leader
+turned to the log themselves, which tripled all of it.
 
 ## How it was known
 
-Creating 7,500 partitions on a local cluster of 3 × 200 servers didn't finish in 60 s, and the servers logged over 5,000 failed heartbeats. With 7,500 partitions on three
-servers and four cores, all cores stayed full while nothing was written, and Kafka's producer took a quarter of a server's CPU. It was not shown that either
-cluster would have recovered without the heartbeats.
+Creating 7,500 partitions on a local cluster of 3 × 200 servers didn't finish in 60 s, and the servers logged over 5,000 failed heartbeats.
+The guess was that the appends were the load. Profiles showed otherwise: appends took 5% of a log node, and describing the topic to the servers' producers took 25 to 32%.
 
 ## Options
 
-Neither has been built.
-
-| Option | Cost |
+| Option | Verdict |
 |---|---|
-| A fixed limit on such heartbeats for each server | If only the proofs fail, a server that leads many partitions would break Fresh |
-| A window for each server, which grows while heartbeats are saved quickly and shrinks when they aren't | More state. It keeps both the alarm and Fresh, and is the one to try |
+| A fixed limit on such heartbeats for each server | No. If only the proofs fail, a server that leads many partitions would look stale |
+| A window on the heartbeats that are under way | No. A few partitions whose broker is down would fill it for 15 s, and hold up all others |
+| Four a second, and two more for each that is saved within 2.5 s | Built. A quick log gets all within a few round trips |
+| The leaders of over 512 partitions wait 60 s, and not 5 | Built too, since with the window alone the run still failed. Even one heartbeat starts a producer |
+
+With 60 partitions and saves of 3 s, a simulated server sent 240 heartbeats in 10 s without the window, and 40 with it. Leaders now ask for proofs beside a heartbeat.
+Heartbeats that expire values take the same window.
+
+## What it costs
+
+While a large dataset gets no proofs, its answers overstate their lag for up to a minute, though its writes arrive as usual.

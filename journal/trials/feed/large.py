@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
-"""large.py REGIONS SERVERS PARTITIONS DATASETS: starts a local cluster; creates, pushes, streams to, swaps and verifies datasets; prints idle costs."""
-import collections, json, os, pathlib, shutil, subprocess, sys, tempfile, time
+"""large.py REGIONS SERVERS PARTITIONS DATASETS: starts a local cluster; creates, pushes, streams to, swaps and verifies datasets; prints idle costs.
+
+LOG_NODES=N gives each region that many log nodes, one controller and three zones. FOLDER names the cluster's folder."""
+import collections, json, os, pathlib, shutil, subprocess, sys, tempfile, time, uuid
 from concurrent.futures import ThreadPoolExecutor
 
 regions, servers, partitions, datasets = sys.argv[1:]
-home = pathlib.Path(tempfile.mkdtemp())
+home = pathlib.Path(os.environ.get("FOLDER") or tempfile.mkdtemp())
+home.mkdir(exist_ok=True)
 names, rows = [f"d{i}" for i in range(int(datasets))], int(os.environ.get("ROWS", 100_000))
 
 
@@ -39,7 +42,17 @@ def csv(value, count):
     return home / f"{value}.csv"
 
 
+def write_cluster_file(log_nodes):
+    nodes = [(region, role, i) for region in ("east", "central", "west")[:int(regions)]
+             for role, count in (("log", log_nodes), ("controller", 1), ("server", int(servers))) for i in range(count)]
+    (home / "cluster.toml").write_text(f'format = 1\nid = "{uuid.uuid4()}"\n' + "".join(
+        f'[[nodes]]\nname = "{region}-{role}-{i + 1}"\nrole = "{role}"\nregion = "{region}"\nzone = "{region}-{i % 3}"\nhost = "127.0.0.1"\nlisten = "127.0.0.1"\n'
+        f'port = {int(os.environ.get("PORT", 28000)) + 4 * n}\n' for n, (region, role, i) in enumerate(nodes)))
+
+
 try:
+    if "LOG_NODES" in os.environ:
+        write_cluster_file(int(os.environ["LOG_NODES"]))
     first, streamed, second = csv("first", rows), csv("streamed", rows // 2), csv("second", rows)
     timed("up", lambda _: tarn("local", "up", "--regions", regions, "--servers", servers, "--port", os.environ.get("PORT", "28000")), [0])
     if "SHORT" not in os.environ:

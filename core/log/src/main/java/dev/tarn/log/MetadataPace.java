@@ -9,7 +9,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * the next question waits. Small topics are not held back.
  */
 final class MetadataPace {
-    private static final int LARGE_TOPIC_PARTITIONS = 512;
+    static final int LARGE_TOPIC_PARTITIONS = 512;
     private static final int ROUTINE_MS_PER_PARTITION = 10;
     private static final int URGENT_PARTITIONS_PER_MS = 10;
     private static final int LONGEST_GAP_FOR_SIZE_MS = 1_000;

@@ -25,8 +25,6 @@ public final class StreamMarks {
     /** How every record of erasures begins, up to the tag of its prints. */
     private static final ByteBuffer ERASING = withoutLastByte(erasing(KeyPrints.getDefaultInstance()));
 
-    private static final int FEWEST_COSTLY_PARTITIONS = 512;
-
     private StreamMarks() {}
 
     /**
@@ -34,7 +32,7 @@ public final class StreamMarks {
      * partitions are.
      */
     public static boolean areCostlyForServers(Dataset dataset) {
-        return dataset.getSpec().getPartitions() >= FEWEST_COSTLY_PARTITIONS;
+        return dataset.getSpec().getPartitions() > MetadataPace.LARGE_TOPIC_PARTITIONS;
     }
 
     /** For each of the first so many partitions. Every write that was saved before this call lies below its mark. */

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -80,6 +81,32 @@ class KafkaLogIT {
             Thread.sleep(600);
         }
         cursors.forEach(Log.Cursor::close);
+    }
+
+    @Test
+    void cursorsOnALargeTopicOutlastAChangeOfItsLeaders() throws Exception {
+        Topic topic = create(Topic.stream(-78), 520);
+        try (Log own = new KafkaLog(cluster.config, "east")) {
+            List<Log.Cursor> cursors = IntStream.range(0, 12)
+                    .mapToObj(partition -> own.open(topic, partition, 0, LogRecord.NO_EPOCH))
+                    .toList();
+            boolean moved = false;
+            while (!moved) {
+                moved = admin.describe(topic)
+                        .handle((found, failure) -> failure == null
+                                && found.orElseThrow().leadingRegions().equals(Set.of("west")))
+                        .get();
+                for (int partition = 0; partition < cursors.size(); partition++) {
+                    long offset = own.append(topic, partition, new byte[1]).get();
+                    assertThat(cursors.get(partition).next().get())
+                            .extracting(LogRecord::offset)
+                            .containsExactly(offset);
+                }
+                admin.leadFrom(topic, "west").get();
+            }
+        } finally {
+            admin.delete(topic).get();
+        }
     }
 
     @Test

@@ -172,6 +172,22 @@ class ControllerTest {
     }
 
     @Test
+    void aLargeStreamGetsOneFirstRecordInEachPartition() {
+        Command large =
+                Command.newBuilder().setDataset("large").setDatasetId(4242).build();
+        cluster.run(large.toBuilder()
+                .setCreateDataset(CreateDataset.newBuilder()
+                        .setSpec(DatasetSpec.newBuilder().setPartitions(600))));
+
+        for (int writer = 0; writer < 2; writer++) {
+            cluster.run(large.toBuilder().setOpenStream(Nothing.getDefaultInstance()));
+        }
+
+        assertThat(cluster.join(cluster.admin.endOffsets(Topic.stream(4242), 600)))
+                .containsOnly(1L);
+    }
+
+    @Test
     void aRefusedPushLeavesNoTopic() {
         cluster.run(command().setOpenStream(Nothing.getDefaultInstance()));
         loop.runFor(1000);

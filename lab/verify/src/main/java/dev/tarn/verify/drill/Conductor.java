@@ -1,6 +1,5 @@
 package dev.tarn.verify.drill;
 
-import dev.tarn.protocol.config.Role;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -18,6 +17,7 @@ import dev.tarn.proto.Placement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.verify.chaos.Finding;
@@ -64,8 +64,11 @@ public final class Conductor implements AutoCloseable {
     public void prepare(Path dir) throws IOException {
         Path file = Records.HISTORY.in(dir, "first-push");
         History history = new History();
-// A dataset that came before some servers would be placed on too few.
-await(admin.awaitState(state -> cluster.nodes(Role.SERVER).stream().allMatch(node -> Servers.named(state, node.name()).getUp()), CATCH_UP));
+        // A dataset that came before some servers would be placed on too few.
+        await(admin.awaitState(
+                state -> cluster.nodes(Role.SERVER).stream()
+                        .allMatch(node -> Servers.named(state, node.name()).getUp()),
+                CATCH_UP));
         await(Traffic.createDataset(client, DrillPlan.RECORDED, plan.recordedPartitions(), Duration.ZERO));
         progress.accept("Created " + DrillPlan.RECORDED);
         try (ThreadLoop loop = new ThreadLoop("drill-push")) {

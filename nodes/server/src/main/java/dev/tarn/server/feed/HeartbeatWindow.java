@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Paces the heartbeats that stand in for proofs. Proofs may have stopped because the log is overloaded, and an append costs it far
+ * Paces the heartbeats that stand in for proofs, or expire values. Proofs may have stopped because the log is overloaded, and an append costs it far
  * more. So a server sends only a few each second, and earns more with each that is saved quickly. It lives on the loop.
  */
 final class HeartbeatWindow {

@@ -66,8 +66,8 @@ public final class LogReader {
     private long provenMs = Freshness.NEVER;
     private long heardMs;
 
-    private final BooleanSupplier standIn = this::standInForProof;
-    private boolean lacksProof;
+    private final BooleanSupplier routineBeat = this::beatInTurn;
+    private boolean wantsRoutineBeat;
     private boolean appending;
     private long unstreamedAtMs = Freshness.NEVER;
     /** The offset of the first heartbeat, whose acknowledgement dates all older records at once. */
@@ -134,22 +134,32 @@ public final class LogReader {
         if (replica.view().caughtUp()) {
             host.logEnds().stall.note(this, lagMs);
         }
-        if (lagMs <= Timing.STALE_MS) {
+        if (lagMs <= Timing.STALE_MS && (replica.dataset().getStreamed() || awaitsNoPosition())) {
             cursor.keepsUp();
         }
-        lacksProof = !needsRecord() && needsDating() && !askForEnd();
+        // Only a record expires values.
+        wantsRoutineBeat =
+                !needsRecord() && needsDating() && (replica.dataset().getSpec().getTtlMs() > 0 || !askForEnd());
         if (appending) {
             return;
         }
-        if (lacksProof) {
-            host.logEnds().heartbeats.offer(standIn);
+        if (wantsRoutineBeat) {
+            host.logEnds().heartbeats.offer(routineBeat);
         } else if (needsRecord()) {
             heartbeat();
         }
     }
 
-    private boolean standInForProof() {
-        boolean due = lacksProof && !appending && !activity.stopped();
+    /** Without a stream, its lag says nothing of the cursor. */
+    private boolean awaitsNoPosition() {
+        return !needsRecord()
+                && replica.servesCurrentVersion()
+                && replica.dataset().getPushesList().stream()
+                        .noneMatch(push -> States.running(push) && push.hasManifest());
+    }
+
+    private boolean beatInTurn() {
+        boolean due = wantsRoutineBeat && !appending && !activity.stopped();
         if (due) {
             activity.guard(this::heartbeat);
         }
@@ -219,12 +229,11 @@ public final class LogReader {
     }
 
     /**
-     * Only a record moves a digest to its position, expires values, dates a backlog, tells a stream that was read from
+     * Only a record moves a digest to its position, dates a backlog, tells a stream that was read from
      * one that wasn't, and shows a loss for certain.
      */
     private boolean needsRecord() {
         return replica.writer().holding()
-                || (replica.dataset().getSpec().getTtlMs() > 0 && needsDating())
                 || (awaitingSchemas && backlogEnd == 0)
                 || (replica.blank() && !awaitsOpeningMark())
                 || logSeemsShort;

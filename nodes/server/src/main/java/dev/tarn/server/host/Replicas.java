@@ -74,7 +74,7 @@ public final class Replicas {
     private long describedUntilMs;
     private Map<Long, Room.Use> uses = Map.of();
     private boolean usesStale;
-private long servingAtChanges = -1;
+    private long servingAtChanges = -1;
     private long unnotedBytes;
     private long nextNoteMs = Long.MIN_VALUE;
     private boolean publishDue;
@@ -339,13 +339,14 @@ private long servingAtChanges = -1;
 
     /** Whether each replica that the state gives it serves the current version. One that has halted never will. */
     public boolean allServing() {
-if (servingAtChanges != changes && eachServes()) {
-servingAtChanges = changes;
-}
-return servingAtChanges == changes;
-}
+        if (servingAtChanges != changes && eachServes()) {
+            servingAtChanges = changes;
+        }
+        return servingAtChanges == changes;
+    }
 
-private boolean eachServes() { return (controlKnown || host.logLost().get().isPresent())
+    private boolean eachServes() {
+        return (controlKnown || host.logLost().get().isPresent())
                 && hosted.size() == assigned.size()
                 && hosted.values().stream()
                         .allMatch(replica ->
