@@ -5,5 +5,5 @@ A zstd dictionary consists of pieces of the sampled rows. An independent tester 
 A sample now has each value's key, and training passes over erased ones. A rewrite compresses without a dictionary. A new dictionary would keep the size, but clients remember one for each version number, and a rewrite keeps the number.
 A frame without a dictionary reads the same under the old one. Checkpoints share their push's dictionary, so those of a dataset with erasures use none, and a rewrite waits for them.
 
-What is left: a client that first asks for the dictionary after a rewrite can't decode an answer from a replica that hasn't heard of the rewrite yet. That read fails, since a frame names its dictionary. It has not been seen.
+A client that first asks for the dictionary after a rewrite can't decode an answer from a replica that hasn't heard of the rewrite yet. A frame names its dictionary, so the client notices, and reads again. A client of 0.3.0 fails that read.
 `ErasureIT.aPurgedKeyIsOnNoDiskAndNoReadFailsMeanwhile` searches the disks for the text.

@@ -80,6 +80,9 @@ public final class LocalRead {
         answers.keep(reply);
         int compressed = view == null ? answers.firstCompressed() : -1;
         Coding coding = compressed < 0 ? Coding.PLAIN : codings.apply(batch.partitions[compressed]);
+        if (!answers.canBeDecodedBy(coding)) {
+            return null;
+        }
         int named = Delivery.schemaNamed(dataset, view, answers, coding);
         if (named > dataset.getSchemasCount()) {
             return null;

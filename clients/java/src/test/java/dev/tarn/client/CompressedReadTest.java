@@ -11,6 +11,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +84,21 @@ class CompressedReadTest {
             };
         });
         assertReads(3);
+    }
+
+    @Test
+    void anAnswerThatNeedsADictionaryWhichARewriteHasDroppedIsAskedForAgain() {
+        Coding rewritten = Coding.zstd(ByteString.EMPTY);
+        byte[] namesADictionary = HexFormat.of().parseHex("28b52ffd21070109000061");
+        onAll(node -> {
+            node.values = (key, version) -> namesADictionary;
+            node.codings = version ->
+                    BaseCoding.newBuilder().setDictionary(ByteString.EMPTY).build();
+        });
+        CompletableFuture<ReadResult<byte[]>> read = read(1);
+        cluster.loop.runFor(50);
+        onAll(node -> node.values = (key, version) -> rewritten.encode(value(key, version)));
+        assertThat(cluster.await(read).values()).containsExactly(value("k0", 1));
     }
 
     @Test

@@ -82,6 +82,18 @@ class GrowthTest {
     }
 
     @Test
+    void aPushIsSplitBeneathACheckpoint() {
+        Quiet.play(spec(1_000).setCheckpointMs(2_000), quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            quiet.put(0, 2);
+            quiet.runFor(10_000);
+            grow(quiet, 2);
+            quiet.runFor(20_000);
+            assertThat(Rewrites.unsplit(quiet.dataset())).isEmpty();
+        });
+    }
+
+    @Test
     void aServerThatHasNotHeardOfItTakesNoFeedThatLacksItsKeys() {
         Quiet.play(spec(1_000), quiet -> {
             quiet.put(0, 1);

@@ -84,6 +84,12 @@ public final class CacheTable {
         return found;
     }
 
+    public synchronized void clear() {
+        slots = new Slots(slots.tags.length);
+        bytes = 0;
+        count = 0;
+    }
+
     synchronized long bytes() {
         return bytes;
     }

@@ -106,6 +106,17 @@ public final class Answers {
         return -1;
     }
 
+    /** Replicas move to a rewrite at slightly different times, so the coding may be newer than an answer. */
+    public boolean canBeDecodedBy(Coding base) {
+        for (int key = 0; base.dictionary().isPresent() && key < arrays.length; key++) {
+            byte[] array = arrays[key];
+            if (array != null && mayBeCompressed(key) && base.lacksDictionaryOf(array, starts[key], lengths[key])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Of a dataset of records: the highest schema that a value names, but for those that the base has compressed. */
     int schemaNamed(Coding base) {
         boolean compressed = base.dictionary().isPresent();

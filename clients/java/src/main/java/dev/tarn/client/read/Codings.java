@@ -52,6 +52,10 @@ public final class Codings {
                 id -> new Fetch(id, partition, route.ranked(partition, loop.nowMs())).start());
     }
 
+    void forget(Route route, long version) {
+        known.invalidate(new VersionId(route.dataset.getId(), version));
+    }
+
     /** Asks one replica after another, the next as soon as one has failed or is late. The first answer counts. */
     private final class Fetch {
         private final CompletableFuture<Known> result = new CompletableFuture<>();

@@ -26,13 +26,23 @@ import org.jspecify.annotations.Nullable;
  * that the client doesn't have yet.
  */
 public final class Delivery {
+    private static final long REWRITE_PAUSE_MS = 5;
+
     private final Loop loop;
     private final ControlView control;
     private final Codings codings;
     private final Lifetime lifetime;
     private final Consumer<ReadRequest<?>> restart;
+    private final Consumer<ReadRequest<?>> emptyCache;
 
-    Delivery(Loop loop, ControlView control, Codings codings, Lifetime lifetime, Consumer<ReadRequest<?>> restart) {
+    Delivery(
+            Loop loop,
+            ControlView control,
+            Codings codings,
+            Lifetime lifetime,
+            Consumer<ReadRequest<?>> restart,
+            Consumer<ReadRequest<?>> emptyCache) {
+        this.emptyCache = emptyCache;
         this.loop = loop;
         this.control = control;
         this.codings = codings;
@@ -89,7 +99,18 @@ public final class Delivery {
             failAtDeadline(request);
         }
         request.after(known.exceptionally(failure -> null), () -> {
-            if (!known.isCompletedExceptionally()) {
+            if (!known.isCompletedExceptionally()
+                    && !answers.canBeDecodedBy(known.join().coding())) {
+                codings.forget(route, answers.version);
+                // A server would only confirm the value that is held.
+                emptyCache.accept(request);
+                failAtDeadline(request);
+                loop.schedule(REWRITE_PAUSE_MS, () -> {
+                    if (!request.result().isDone()) {
+                        restart.accept(request);
+                    }
+                });
+            } else if (!known.isCompletedExceptionally()) {
                 awaitSchemas(request, batch.dataset, batch, answers, known.join());
             } else if (!request.result().isDone()) {
                 // The version is gone, or its replicas are.

@@ -27,6 +27,7 @@ import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,7 +68,7 @@ public final class Reader implements ReadSource {
         this.control = control;
         this.router = router;
         this.lifetime = lifetime;
-        delivery = new Delivery(loop, control, codings, lifetime, this::restart);
+        delivery = new Delivery(loop, control, codings, lifetime, this::restart, this::emptyCache);
         ownCache = ReadCache.confirmed(this);
         salts = new AtomicInteger(salt);
     }
@@ -223,6 +224,10 @@ public final class Reader implements ReadSource {
                 ? null
                 : route.popularKeys().count(batch, request.view(), route.load().slices());
         return new BatchGet(request, batch, use, popular, route, nowMs, salts.getAndIncrement());
+    }
+
+    private void emptyCache(ReadRequest<?> request) {
+        Optional.ofNullable(cacheFor(request)).ifPresent(cache -> cache.entries.clear());
     }
 
     private @Nullable ReadCache cacheFor(ReadRequest<?> request) {

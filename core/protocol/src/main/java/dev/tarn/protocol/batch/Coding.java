@@ -32,6 +32,9 @@ public final class Coding {
     private static final int LEVEL = 3;
     private static final int FRAME_MAGIC = 0xFD2FB528;
 
+    /** Of the byte after the magic number. */
+    private static final int DICTIONARY_ID_BITS = 0b11;
+
     /** Marks the dictionary's block. No manifest counts this attempt, so whatever reads rows skips it. */
     private static final long DICTIONARY_ATTEMPT = 0x7A73_7464_6469_6374L;
 
@@ -101,6 +104,14 @@ public final class Coding {
     /** A dictionary is made of pieces of rows, erased ones too. What the result encodes, this coding decodes as well. */
     public Coding withoutDictionary() {
         return dictionary == null ? this : zstd(ByteString.EMPTY);
+    }
+
+    /** Whether the frame names a dictionary, and this is the coding that has dropped it. */
+    public boolean lacksDictionaryOf(byte[] bytes, int start, int length) {
+        return dictionary != null
+                && dictionary.isEmpty()
+                && length > Integer.BYTES
+                && (bytes[start + Integer.BYTES] & DICTIONARY_ID_BITS) != 0;
     }
 
     /** A stored value as another coding stores it. */

@@ -37,11 +37,12 @@ public final class Rewrites {
                 .reduce((earlier, later) -> later);
     }
 
-    /** Whether no checkpoint needs the push's dictionary. Those that do are replaced within the time for a purge. */
+    /** With erasures a rewrite drops the push's dictionary. Checkpoints that need it are replaced within the time for a purge. */
     public static boolean mayRewrite(DatasetOrBuilder dataset, Push push) {
         return push.getStage() == Push.Stage.ACTIVATED
                 && States.neededPushes(dataset).stream()
-                        .noneMatch(checkpoint -> checkpoint.getOver() == push.getId()
+                        .noneMatch(checkpoint -> dataset.hasLedger()
+                                && checkpoint.getOver() == push.getId()
                                 && !checkpoint.getWithoutDictionary()
                                 && (!checkpoint.hasManifest() || States.keys(checkpoint.getManifest()) > 0));
     }
@@ -67,6 +68,7 @@ public final class Rewrites {
                 .addAllCut(States.currentVersion(dataset).getCutList())
                 .addAllMinPosition(States.currentVersion(dataset).getCutList())
                 .setCarriesErasures(!dataset.hasLedger())
+                .setWithoutDictionary(dataset.hasLedger())
                 .setTouchedOffset(offset));
     }
 

@@ -33,6 +33,7 @@ public final class RewriteWriter {
     private final Activity target;
     private final Base base;
     private final BaseScan scan;
+    private final boolean withoutDictionary;
     private final StreamErasures erasures;
     private final BatchPartition batchLog;
     private final BatchAppender blocks;
@@ -67,6 +68,7 @@ public final class RewriteWriter {
                 replica.base(pushId).filter(_ -> canStart(replica, pushId)).orElseThrow(unready);
         long original = rewrite.push().getRewrites();
         target = rewrite.activity();
+        withoutDictionary = rewrite.push().getWithoutDictionary();
         base = Rewrites.layers(replica.dataset()).stream()
                 .filter(push -> push.getId() == original)
                 .findFirst()
@@ -83,7 +85,7 @@ public final class RewriteWriter {
     }
 
     public CompletableFuture<PartitionManifest> run() {
-        work(() -> base.coding().withoutDictionary().firstBlock())
+        work(() -> coding().firstBlock())
                 .thenCompose(
                         dictionary -> dictionary.map(batchLog::append).orElse(CompletableFuture.completedFuture(0L)))
                 .thenApply(_ -> new Step(0, false, PartitionManifest.getDefaultInstance()))
@@ -113,13 +115,18 @@ public final class RewriteWriter {
         }
     }
 
+    /** It may read the disk. */
+    private Coding coding() {
+        return withoutDictionary ? base.coding().withoutDictionary() : base.coding();
+    }
+
     private <T> CompletableFuture<T> work(Supplier<T> job) {
         return target.start(() -> replica.jobs().use(replica.activity(), resources.slowWork(), job));
     }
 
     private CompletableFuture<Step> copySome() {
         long[] bytes = {0};
-        Coding coding = base.coding().withoutDictionary();
+        Coding coding = coding();
         boolean more = scan.step(resources.sizes().bulkChunk(), (key, stored) -> {
             bytes[0] += (long) key.length + stored.length;
             boolean carried = isCarried.test(key);
