@@ -51,6 +51,8 @@ public final class KafkaClients {
         Map<String, Object> settings = common(Lane.LIVE);
         settings.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, ADMIN_TIMEOUT_MS / 3);
         settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, ADMIN_TIMEOUT_MS);
+        // Its greeting alone has no such limit, so it would wait for a paused broker for five minutes.
+        settings.put(AdminClientConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG, ADMIN_TIMEOUT_MS / 3 + 500);
         // It is idle between pushes, and would otherwise spend its first request on a broker that has long been gone.
         settings.put(AdminClientConfig.METADATA_MAX_AGE_CONFIG, 2_000);
         return Threads.withOwnClassLoader(() -> Admin.create(settings));

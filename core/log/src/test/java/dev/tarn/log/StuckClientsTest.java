@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import dev.tarn.proto.Members;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Memberships;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -124,6 +126,22 @@ class StuckClientsTest {
         });
     }
 
+    /** Each picks its first broker at random. */
+    @Test
+    void anAdminGivesUpOnABrokerThatNeverAnswersItsGreeting() throws IOException {
+        try (MockBrokers brokers = new MockBrokers();
+                Closer admins = Closer.create()) {
+            List<CompletableFuture<Set<Topic>>> calls = new ArrayList<>();
+            brokers.paused = brokers.listeners.get(0).getLocalPort();
+            for (int i = 0; i < 12; i++) {
+                KafkaLogAdmin admin = new KafkaLogAdmin(brokers.cluster());
+                admins.register(admin::close);
+                calls.add(admin.topics());
+            }
+            assertThat(calls).allSatisfy(call -> assertThat(call).succeedsWithin(Duration.ofMinutes(1)));
+        }
+    }
+
     private static <T extends AutoCloseable> void findsSuccessors(
             Function<ClusterConfig, T> open, Consumer<T> use, BiConsumer<T, Members> tell) throws Exception {
         findsSuccessors(open, use, tell, (client, retired) -> {});
@@ -158,6 +176,9 @@ class StuckClientsTest {
 
         volatile boolean cutOff;
         volatile boolean silent;
+
+        /** The port of one that takes connections, and answers nothing. */
+        volatile int paused;
 
         private final Uuid topicId = Uuid.randomUuid();
         private final Map<Short, Integer> sequenceByEpoch = new ConcurrentHashMap<>();
@@ -212,7 +233,7 @@ class StuckClientsTest {
                 while (true) {
                     ByteBuffer request = ByteBuffer.wrap(in.readNBytes(in.readInt()));
                     RequestHeader header = RequestHeader.parse(request);
-                    if (silent || (cutOff && header.apiKey() == ApiKeys.PRODUCE)) {
+                    if (silent || socket.getLocalPort() == paused || (cutOff && header.apiKey() == ApiKeys.PRODUCE)) {
                         continue;
                     }
                     ResponseHeader head = header.toResponseHeader();
