@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** SeaweedFS, behind a proxy that can break connections. This process's AWS settings point at that proxy from now on. */
 final class S3Server implements AutoCloseable {
@@ -94,7 +95,14 @@ final class S3Server implements AutoCloseable {
     }
 
     void put(String key, byte[] content) {
-        direct.putObject(request -> request.bucket("lake").key(key), RequestBody.fromBytes(content));
+        // SeaweedFS has answered a burst of uploads with 500. These only set a test up.
+        await().pollInSameThread()
+                .pollDelay(Duration.ZERO)
+                .atMost(Duration.ofSeconds(30))
+                .ignoreException(S3Exception.class)
+                .until(() ->
+                        direct.putObject(request -> request.bucket("lake").key(key), RequestBody.fromBytes(content))
+                                != null);
     }
 
     private void accept() {

@@ -78,7 +78,7 @@ class ExamplesIT {
         example.environment().put("PYTHONPATH", dir + "/site");
         assertThat(run(example)).isEqualTo("""
                 [{'connections': 5}, None]
-                [Ranked(key=18, score=1.0)]
+                [Ranked(key=18, score=1.0, value=None)]
                 {'connections': 4, 'embedding': [0.0, 1.0]}
                 """);
     }
