@@ -69,3 +69,5 @@ JSON is read through before its schema is inferred, so there the data decides. L
 ## What is left
 
 Garbage is still 6 to 10 bytes for each byte of file: two arrays of levels for each page, a copy for the batch, and two for the value.
+
+On a quiet 32-core virtual machine, three runs of `tarn bench bulk --only encode` with the final reader gave 266, 309 and 318 MB/s a core.

@@ -30,3 +30,30 @@ With the texts kept, and 150,000 keys so that they don't all fit, 100 records co
 **Python.** `get_arrays` took 1.34 ms for 500 embeddings, and redis-py on Valkey 1.06, in one run there. So Valkey's time is still missed, by the second hop. For three datasets it was 3.27 against 3.13.
 
 With even traffic over many keys it gains nothing; that case was not timed. Arrow avoids the printing altogether.
+
+## On a quiet 32-core virtual machine
+
+These are three runs of `tarn bench gateway --rates --seconds 1`, with all processes on eight cores, while pushes ran on the other cores. Valkey works on one core, and the gateway on several, so only the CPU compares fairly.
+
+| Request | Valkey | Redis port | HTTP | Tarn's server, besides |
+|---|--:|--:|--:|--:|
+| 1 × 1 KB, thousands a second | 39–45 | 57–62 | 49–67 | |
+| µs of CPU | 22–25 | 66–74 | 65–92 | 19–26 |
+| 100 × 1 KB, thousands a second | 6.5–8.2 | 19–21 | 19–21 | |
+| µs of CPU | 121–156 | 212–234 | 218–251 | 45–57 |
+| 10 × 15 KB, thousands a second | 9.1–10 | 23–25 | 17–19 | |
+| µs of CPU | 99–109 | 174–201 | 244–279 | 34–37 |
+| 1 record, thousands a second | 50–54 | 52–64 | 55–66 | |
+| µs of CPU | 18–20 | 64–86 | 68–83 | 20–25 |
+| 100 records, thousands a second | 4.8–6.3 | 8.1–9.4 | 10–12 | |
+| µs of CPU | 159–206 | 619–685 | 454–483 | 40–81 |
+
+One key costs three to four times Valkey's CPU here, against twice on three cores. With 32 connections over eight threads, each wake-up probably finds less work. That wasn't profiled.
+
+`timing.py` ran alone there, three times. For 500 embeddings `get_arrays` took 0.94, 0.92 and 1.15 ms, and Valkey 0.85, 0.82 and 1.02. That is 11 to 13% more, so the target is still missed. From three datasets the ratios were 0.97, 0.99 and 1.09.
+No code of the gateway or the Python client was changed for this.
+
+**Two traps.** With `TARN_CROWDED` set, the gateway has no optimising compiler, and the wait for its reply was 1.96 ms against 0.86. And some runs that showed Tarn at 0.6 of Valkey's time were void, since their redis-py lacked hiredis.
+
+In a profile of that read, a sixth of the gateway's samples were in finding held values, and another sixth in copying each to an array of its own. Both wait for memory. Avro's decoder took 8%. Turning the held values off changed nothing
+(a wait of 0.91 ms against 0.86). Filling Arrow's buffers straight from the client's views is the next thing to try.

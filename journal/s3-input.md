@@ -27,4 +27,15 @@ speed of local files. It was met in the first series but for one run, and mostly
 | 180 MB of Avro | 5.1, 5.4 | 7.0, 8.5 | 7.3, 8.4 |
 | Two files of CSV | 8.1, 7.7 | 12.5, 12.2 | 13.2, 11.6 |
 
+**On a quiet 32-core virtual machine** `scripts/time-s3.py` pushed 1.2 GB in each of three runs. The pusher and SeaweedFS shared eight cores, one region had sixteen, and a benchmark of the gateway ran on the other eight.
+The host took some CPU in the first run. **The target is missed at this size.**
+
+| Input | Local, s | S3, s | Share of the local speed |
+|---|--:|--:|--:|
+| Parquet | 7.1, 6.3, 6.2 | 10.9, 8.4, 8.7 | 65, 75, 71% |
+| CSV | 10.2, 8.8, 9.0 | 12.4, 11.9, 12.2 | 82, 74, 74% |
+
+About a second of the gap doesn't grow with the input: a log of class loading showed 2,060 classes of the SDK, mostly loaded before the command even connects, and a push of 100 MB took 1.3 s longer from S3. So a nightly push should come
+closer, which was not measured. Listing while connecting would save about 0.7 s, and was not built.
+
 **Not tried:** AWS itself, roles and profiles, and listings of over 1,010 objects.
