@@ -40,8 +40,7 @@ final class ServedConnection extends Frames.Reader {
     private final int maxRequestBytes;
     private final boolean admitted;
     private final CallLoops.Move move;
-    private final Loans loans;
-    private final GatheredReplies gathered;
+    private final GatheredReplies gathered = new GatheredReplies();
     private volatile long lastUsedNanos = System.nanoTime();
     private long arrivalNanos;
     private boolean greeted;
@@ -58,8 +57,6 @@ final class ServedConnection extends Frames.Reader {
         this.clusterId = clusterId;
         calls = services.calls();
         gets = services.gets();
-        loans = new Loans(services.lender());
-        gathered = new GatheredReplies(loans);
         share = capacity.buffers().shareOf(channel);
         maxRequestBytes = (int) Math.min(Frames.MAX_BODY_BYTES, capacity.buffers().limitBytes);
         admitted = capacity.connections().admit(channel, () -> lastUsedNanos);
@@ -68,7 +65,6 @@ final class ServedConnection extends Frames.Reader {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
         arrivalNanos = System.nanoTime();
-        loans.heardAfter(arrivalNanos - lastUsedNanos);
         super.channelRead(context, bytes);
     }
 
@@ -86,7 +82,6 @@ final class ServedConnection extends Frames.Reader {
             return;
         }
         if (type == Frames.RECEIPT && !body.isReadable()) {
-            loans.returned(context, id);
             return;
         }
 
@@ -170,7 +165,6 @@ final class ServedConnection extends Frames.Reader {
         setStalled(context, false);
         gets.flush();
         gathered.flush(context);
-        loans.close();
     }
 
     private void setStalled(ChannelHandlerContext context, boolean stalled) {
