@@ -60,6 +60,7 @@ public final class PushJob {
     private final BlockSender sender;
     private volatile @Nullable PushJob deltas;
     private volatile boolean doubtfulKeys;
+    private volatile long keysWithoutRows;
     /** By the seal that was asked for. A repeat must not carry them again, which would make another manifest. */
     private final Map<SealPush, SealPush> withDeletes = new ConcurrentHashMap<>();
 
@@ -244,7 +245,10 @@ public final class PushJob {
         return checked;
     }
 
-    /** Has the seal fail, confirmed or not, unless the tasks have put exactly so many rows. */
+    /** Those that a backup has only in its deltas. The next push is compared with all keys. */
+public void countKeysWithoutRows(long keys) { keysWithoutRows = keys; }
+
+/** Has the seal fail, confirmed or not, unless the tasks have put exactly so many rows. */
     public void expectRows(long rows) {
         expected = ExpectedRows.exactly(rows);
     }
@@ -285,7 +289,7 @@ public final class PushJob {
         SealPush seal = SealPush.newBuilder()
                 .setPushId(target.pushId())
                 .setManifest(checked == null ? manifest : checked.describe(manifest))
-                .setHold(List.of(options).contains(Option.HOLD))
+                .setAddedKeys(keysWithoutRows).setHold(List.of(options).contains(Option.HOLD))
                 .setConfirmed(isConfirmed(results, options))
                 .build();
         CompletableFuture<Void> counted = CompletableFuture.completedFuture(

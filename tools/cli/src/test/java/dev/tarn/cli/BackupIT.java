@@ -216,7 +216,7 @@ class BackupIT {
                 .contains("restored a backup");
         assertThat(cluster.run("push", "counted", file("one.jsonl", "{'id':'k0','a':2}"), "--as-of", "now")
                         .stderr())
-                .contains("streamed ones");
+                .contains("The push has 1 keys, but version 1 has 200.");
     }
 
     @Test

@@ -56,26 +56,28 @@ public final class OldPrograms {
 
     /**
      * The state for a program of 0.3.0. An embedded reader needs no feed to take a patched version for the push beneath it. But
-     * it answers for no version whose cut lies below its stream, so such versions get one.
+     * it answers for no version whose push it lacks, so such versions name one that no server has.
      */
     static ClusterState asSeenByLastRelease(ClusterState state) {
         ClusterState.Builder seen = state.toBuilder();
         state.getDatasetsMap().forEach((name, dataset) -> {
             Dataset.Builder changed = dataset.toBuilder();
-            changed.getVersionsBuilderList().forEach(version -> keepFromEmbedded(dataset, version));
+            changed.getVersionsBuilderList().forEach(version -> keepFromEmbedded(changed, version));
             if (dataset.hasCanary()) {
-                keepFromEmbedded(dataset, changed.getCanaryBuilder());
+                keepFromEmbedded(changed, changed.getCanaryBuilder());
             }
             seen.putDatasets(name, changed.build());
         });
         return seen.build();
     }
 
-    private static void keepFromEmbedded(Dataset dataset, Version.Builder version) {
-        boolean misread = isLayered(version) || newerFeature(dataset) != null;
-        for (int partition = 0; misread && partition < version.getCutCount(); partition++) {
-            version.setCut(partition, -1);
-        }
+    private static void keepFromEmbedded(Dataset.Builder dataset, Version.Builder version) {
+        if (isLayered(version) || newerFeature(dataset) != null) {
+long twin = ~version.getPushId();
+// Exports still need what the push says about its rows.
+States.push(dataset, version.getPushId()).filter(unused -> States.push(dataset, twin).isEmpty()).ifPresent(push -> dataset.addPushes(0, push.toBuilder().setId(twin)));
+version.setPushId(twin);
+}
     }
 
     private static boolean isLayered(VersionOrBuilder version) {

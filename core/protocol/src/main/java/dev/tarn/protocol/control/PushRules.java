@@ -295,7 +295,7 @@ final class PushRules {
                 .setManifest(seal.getManifest())
                 .clearMinPosition()
                 .addAllMinPosition(minPosition)
-                .setAddedKeys(push.hasOver() ? seal.getAddedKeys() : 0)
+                .setAddedKeys(push.hasOver() || push.getRestoredDeltas() != 0 ? seal.getAddedKeys() : 0)
                 .setRestored(restored || push.getRestored())
                 .setHeld(seal.getHold()
                         || (PushKind.of(push) == PushKind.FULL

@@ -354,7 +354,7 @@ public final class States {
 
     /** Of a sealed push. A checkpoint's include those beneath it. */
     public static long keys(DatasetOrBuilder dataset, Push push) {
-        return push.hasOver() ? keys(manifestBeneath(dataset, push)) + push.getAddedKeys() : keys(push.getManifest());
+        return keys(push.hasOver() ? manifestBeneath(dataset, push) : push.getManifest()) + push.getAddedKeys();
     }
 
     /** Of a sealed push. A checkpoint's include those beneath it. */
