@@ -246,9 +246,11 @@ public final class PushJob {
     }
 
     /** Those that a backup has only in its deltas. The next push is compared with all keys. */
-public void countKeysWithoutRows(long keys) { keysWithoutRows = keys; }
+    public void countKeysWithoutRows(long keys) {
+        keysWithoutRows = keys;
+    }
 
-/** Has the seal fail, confirmed or not, unless the tasks have put exactly so many rows. */
+    /** Has the seal fail, confirmed or not, unless the tasks have put exactly so many rows. */
     public void expectRows(long rows) {
         expected = ExpectedRows.exactly(rows);
     }
@@ -289,7 +291,8 @@ public void countKeysWithoutRows(long keys) { keysWithoutRows = keys; }
         SealPush seal = SealPush.newBuilder()
                 .setPushId(target.pushId())
                 .setManifest(checked == null ? manifest : checked.describe(manifest))
-                .setAddedKeys(keysWithoutRows).setHold(List.of(options).contains(Option.HOLD))
+                .setAddedKeys(keysWithoutRows)
+                .setHold(List.of(options).contains(Option.HOLD))
                 .setConfirmed(isConfirmed(results, options))
                 .build();
         CompletableFuture<Void> counted = CompletableFuture.completedFuture(

@@ -144,13 +144,13 @@ class RollingUpgradeIT {
                 Files.writeString(row, "{\"id\":1,\"n\":2}\n").toString(),
                 "--patch");
 
-        assertThat(cluster.tarn(old, "get", "patched", "1").at("/values/0/n").asInt()).isEqualTo(2);
-// A group would have it refused.
-assertThat(embedded.finish()).isPositive();
+        assertThat(cluster.tarn(old, "get", "patched", "1").at("/values/0/n").asInt())
+                .isEqualTo(2);
+        // A group would have it refused.
+        assertThat(embedded.finish()).isPositive();
 
-cluster.tarn("group", "create", "both", "patched", "rows");
+        cluster.tarn("group", "create", "both", "patched", "rows");
         assertThatThrownBy(() -> cluster.tarn(old, "get", "rows", "7")).hasMessageContaining("has a group");
-        
     }
 
     private void upgradeEachNode() {

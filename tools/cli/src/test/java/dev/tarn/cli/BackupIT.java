@@ -14,6 +14,7 @@ import dev.tarn.cli.gateway.GatewayFixture;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
+import dev.tarn.known.KnownBug;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Definition;
@@ -199,6 +200,22 @@ class BackupIT {
         assertThat(rows("carried")).containsOnlyKeys("other");
         // No push has had the items, so the next may lack them too.
         cluster.tarn("push", "carried", night, "--as-of", "now");
+    }
+
+    @Test
+    @KnownBug(value = "S419", failsWith = "the write that was sent again")
+    void aWriteThatARestoreDiscardedCountsWhenItIsSentAgain() throws IOException {
+        create("resent", schema(ID, A));
+        write("resent", RecordWrite.put("k", Map.of("a", 1)));
+        cluster.tarn("export", "resent", path("resent.backup"));
+        RecordWrite later = RecordWrite.put("k", Map.of("a", 2)).withId("later");
+        write("resent", later);
+        cluster.tarn("restore", "resent", path("resent.backup"), "--confirm");
+        write("resent", later);
+
+        assertThat(rows("resent").get("k").get("a").asInt())
+                .as("the write that was sent again")
+                .isEqualTo(2);
     }
 
     @Test

@@ -73,11 +73,13 @@ public final class OldPrograms {
 
     private static void keepFromEmbedded(Dataset.Builder dataset, Version.Builder version) {
         if (isLayered(version) || newerFeature(dataset) != null) {
-long twin = ~version.getPushId();
-// Exports still need what the push says about its rows.
-States.push(dataset, version.getPushId()).filter(unused -> States.push(dataset, twin).isEmpty()).ifPresent(push -> dataset.addPushes(0, push.toBuilder().setId(twin)));
-version.setPushId(twin);
-}
+            long twin = ~version.getPushId();
+            // Exports still need what the push says about its rows.
+            States.push(dataset, version.getPushId())
+                    .filter(unused -> States.push(dataset, twin).isEmpty())
+                    .ifPresent(push -> dataset.addPushes(0, push.toBuilder().setId(twin)));
+            version.setPushId(twin);
+        }
     }
 
     private static boolean isLayered(VersionOrBuilder version) {

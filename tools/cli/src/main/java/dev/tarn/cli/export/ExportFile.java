@@ -120,9 +120,22 @@ public final class ExportFile implements Closeable {
     }
 
     /** Whether the partition's rows belong in this file. */
-    boolean has(int partition) {
+    boolean has(Dataset dataset, int partition) {
         return !age.hasPart()
-                || partition % age.getPart().getCount() == age.getPart().getNumber() - 1;
+                || part(
+                                partition,
+                                dataset.getSpec().getPartitions(),
+                                age.getPart().getCount())
+                        == age.getPart().getNumber();
+    }
+
+    /** A key stays in its part if the dataset grows between two parts. */
+    static int part(int partition, int inStream, int parts) {
+        int fewest = inStream;
+        while (fewest < parts) {
+            fewest *= 2;
+        }
+        return (partition % fewest) % parts + 1;
     }
 
     boolean isPart() {

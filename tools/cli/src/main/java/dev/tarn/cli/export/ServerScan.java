@@ -84,7 +84,7 @@ public final class ServerScan {
 
     public void run() {
         List<Integer> partitions = IntStream.range(0, Partitions.count(dataset))
-                .filter(out::has)
+                .filter(partition -> out.has(dataset, partition))
                 .boxed()
                 .collect(Collectors.toCollection(ArrayList::new));
         // Neighbouring partitions share their servers.

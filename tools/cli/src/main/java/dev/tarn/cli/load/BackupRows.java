@@ -33,7 +33,7 @@ final class BackupRows {
     private final PushJob job;
     private final Set<KeyPrint> erased = new LinkedHashSet<>();
     private long keys;
-private long rows;
+    private long rows;
     private @Nullable Deltas deltas;
 
     private record Deltas(PushJob job, TaskWriter task, RestoredKeys keys) {}
@@ -85,12 +85,15 @@ private long rows;
                 erased.add(key.getErased());
                 return true;
             }
-            if (hasDurations && !key.hasMarks() && !codec.isSpeltAsRead(key.getKey().toByteArray())) {
+            if (hasDurations
+                    && !key.hasMarks()
+                    && !codec.isSpeltAsRead(key.getKey().toByteArray())) {
                 job.doubtKeys();
             }
             keys += key.getContinues() ? 0 : 1;
-            if (key.hasRow()) { rows++;
- task.put(
+            if (key.hasRow()) {
+                rows++;
+                task.put(
                         key.getKey().toByteArray(), columns.noteRow(key.getRow().toByteArray()));
             }
             if (key.hasDelta()) {
@@ -103,7 +106,7 @@ private long rows;
                 || (exact && (job.dataset().getStreamed() || job.dataset().getFeedsCount() > 0))) {
             Deltas layer = deltas();
             layer.keys().finish();
-job.countKeysWithoutRows(keys - rows);
+            job.countKeysWithoutRows(keys - rows);
             await(layer.job().seal(List.of(await(layer.task().finish())), PushJob.Option.CONFIRM));
         }
         return await(task.finish());

@@ -68,6 +68,12 @@ public final class RestoreCommand extends Subcommand {
                         "A restore replaces all rows and streamed writes of " + name + ". To go ahead, add --confirm");
             }
             Optional<FeedRewind> feeds = leaveFeeds ? Optional.empty() : rewind(backup, dataset);
+            if (dataset.hasCanary()) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT, "A canary of " + name + " is running. Activate or abort it first");
+            }
+            // This changes nothing, but finds a lack of the admin right while the feeds still run.
+            retireBelow(client, dataset, 0);
             InheritedErasures.apply(
                     client, name, export, Optional.of(backup.definition().getSpec()), false);
             boolean rewound = feeds.isPresent() && feeds.get().pause(client, dataset);
@@ -83,12 +89,7 @@ public final class RestoreCommand extends Subcommand {
             PushResult result = push.run(files, PushJob.Option.CONFIRM);
             if (rewound) {
                 // The messages that are sent again would count twice there.
-                await(client.admin()
-                        .submit(dev.tarn.proto.Command.newBuilder()
-                                .setDataset(name)
-                                .setDatasetId(dataset.getId())
-                                .setRetireBelow(result.version())
-                                .build()));
+                retireBelow(client, dataset, result.version());
             }
             FeedRewind.resume(client, dataset);
             print(
@@ -105,6 +106,15 @@ public final class RestoreCommand extends Subcommand {
                                             ? " Its feeds go on from the backup."
                                             : " No feed was taken back, so none sends the messages since the backup again."));
         }
+    }
+
+    private void retireBelow(TarnClient client, Dataset dataset, long version) {
+        await(client.admin()
+                .submit(dev.tarn.proto.Command.newBuilder()
+                        .setDataset(name)
+                        .setDatasetId(dataset.getId())
+                        .setRetireBelow(version)
+                        .build()));
     }
 
     private Optional<FeedRewind> rewind(BackupFile backup, Dataset dataset) {
