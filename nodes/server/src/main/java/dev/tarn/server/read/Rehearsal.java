@@ -38,7 +38,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -173,9 +172,11 @@ public final class Rehearsal {
         }
     }
 
-    private static CompletableFuture<Reply> answerLate() {
-        return new CompletableFuture<Reply>()
-                .completeOnTimeout(Reply.getDefaultInstance(), PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+    private CompletableFuture<Reply> answerLate() {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        stage.loop.execute(
+                () -> stage.loop.schedule(PAUSE.toMillis(), () -> reply.complete(Reply.getDefaultInstance())));
+        return reply;
     }
 
     /** A real thread's first reads make its buffers grow, so that must not be a branch that was never taken. */
