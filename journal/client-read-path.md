@@ -65,3 +65,11 @@ as its cache holds one version of a key.
 
 A stale answer was dropped in the hope of a fresher neighbour. If the neighbours then failed or lagged too, the read went
 abroad. The test for it had passed by its seed. The answer is now kept until the region can do no better.
+
+## The floor under a blocking get
+
+A blocking get makes three system calls: a send, a wait and a receive. In a profile 76% of its CPU was the kernel's. Waking the server's core took 24%, and going to sleep and back 28%, both of which
+are costly in a virtual machine. [A C program](trials/blocking-get-floor.c) that makes only those calls took 34 to 38 µs on a quiet 32-core virtual machine, where the client took 54.
+
+A wait that ends before the next timer tick costs about 6 µs more than a longer one. The client's is 3 to 4 ms, so it seldom does. A watchdog thread could take the timer over, but would cost
+a caller that reads seldom two more wake-ups. Spinning would cost more CPU than it saves. Neither was built, and the target of 45 µs is missed there.

@@ -33,3 +33,9 @@ Lag must cover a version that became current unheard, and only controllers' hear
 | **Relays ask the log nodes for the log's proven end, and look whether any record before it changes a dataset** | Chosen. It changes no state, and gives up at the first doubt |
 
 In one run of `tarn chaos local-reads --short`, on four busy cores, 20 clients sent 0 of 2,662 reads abroad with their region's controllers paused, and lag reached 2.6 s. With one slice of four dead they sent 708 of 2,662.
+
+## Replicas that all lag alike
+
+In `shift-away` the window after a region's loss had a p99 of 10 ms, and a lag of 5.3 s while the log changed leaders. By the code, clients then avoid every server with a lagging partition,
+and so send most reads to the one server that lacks it. Now a read that finds no fresher replica ends that avoidance for 1 s. This holds only below 9 s of lag, so it can't break Fresh.
+Raising the limit of 5 s for good was rejected, since a replica that lags alone should be left early.

@@ -52,10 +52,43 @@ With all of them, from the fourth second on:
 - **That waiting reads should gain priority steadily.** With four halvings the backlog flooded the servers. With one, a job that keeps 1.5 s of work under way had reads starve.
   With five, a few clients got all their reads in by waiting 2.3 s, at the others' cost. Now the gain comes late, and a client tells a job from an overload by whether reads outrun answers.
 
+## The first seconds
+
+Most reads failed in the first 1 to 2.5 s of a tenfold overload, and patient clients that heard nothing for 1 s went abroad. A trace of one server showed three causes.
+
+- Clients sent about 2 s of work before the cutoff reached them, since the reply that carries it waits in the same queue. Any answer, however old its call, had counted as a sign of health.
+- Hedges raised the first 25 ms from 10 to 17 times the capacity, as each of 1,000 clients spent its small reserve.
+- While the backlog was dropped, few gets passed, so the cutoff fell. A second flood followed.
+
+This is the share of the capacity that was answered in time, by half second, with 6 servers at ten times the load. Probes wait in the simulated queue here, as they do in a socket.
+
+| Change, by itself | 100 clients | 1,000 clients | Calls abroad from 1,000 clients with a timeout of 10 s |
+|---|---|---|--:|
+| None | 14, 37, 61, 99, 92 | 13, 57, 39, 75, 88 | 1,781 |
+| The cutoff doesn't fall behind a backlog of 60 ms | 14, 66, 94, 100, 94 | 13, 47, 100, 79, 82 | 1,767 |
+| Until its cutoff is known, a server that is 25 ms behind gets nothing more | 30, 67, 88, 102, 94 | 13, 55, 66, 85, 92 | 870 |
+| No hedge goes to a server that is late itself | 14, 40, 69, 101, 94 | 13, 59, 36, 87, 96 | 29 |
+| **All three** | 32, 99, 91, 101, 94 | 13, 79, 96, 86, 89 | 0 |
+
+I first took the second change for useless. The simulated probes were answered at once, and so cleared every suspicion. That is still true of a disk's queue, where it gains little.
+
+Two designs were not built. A server could announce its cutoff on all connections, but a real loop answers each of them within one turn anyway. A client could ask a silent server
+on a second connection whether it lives, but a thousand handshakes are the last thing that an overloaded server needs.
+
+## Quiet datasets beside a loud one
+
+One cutoff for a thread refused the same share of every dataset. In `hot-prefix --short` a dataset of 200 reads a second lost 236 of them, and none once `Shares` lowered each tenant's cutoff
+by how much less it asks for than the loudest. Demand is estimated from what passes, times the halvings that it has passed. Other prefixes' reads also no longer give up early because the hot one's did.
+
+## A silent slice, and short timeouts
+
+A read waited 250 ms before it left a silent slice. It now leaves after a fifth of its timeout, but only while other servers of the region answer and report no queue.
+If the whole region is silent there is no such evidence, and an overload begins just the same way. There the wait of 1 s stays.
+
 ## Left
 
-- The first 1 to 2.5 s of a tenfold overload lose most reads, as clients hear nothing until their first late reply. With timeouts of 10 s it takes 4 to 7 s to settle.
-- With 1,000 such patient clients on 6 servers at ten times the load, 2,454 calls went abroad as it began. Those clients had heard nothing from any server for a second.
+- The first half second of a tenfold overload still loses most reads.
+- With 1,000 clients that each get only 4 reads a second answered, the cutoff swings, and 65 to 80% are answered. Each hears of it too seldom.
 - A retry that is answered is refunded, so that a burst which is shed whole loses nothing. A job with 1.5 s of work under way made 1.45 times the usual calls.
 - The queue is estimated from turns. Receive timestamps from the kernel would be exact.
 
@@ -69,7 +102,11 @@ With all of them, from the fourth second on:
 | The cutoff that was quick to rise | 100 | 22,419 | 117% | 110% | p99 1.2 and 1.3 ms, none failed |
 | The same | 1,000 | 28,330 | 79% | 80%, but the generator reached only 7 times | p99 1.1 ms; 419 failed after the second |
 
-So at 100 clients the old limit answered more reads, 28,100 a second against 26,200. Each of those clients had 265 reads a second, which is above its least allowance, so that case doesn't show H118.
+With the three changes above, one run of 1,000 clients had 97% and 106% of a peak of 22,197 answered, and 92% and 79% in the first second. The generator reached 8.5 times, the servers were 85% busy,
+and nothing went abroad. From 2 s after the larger overload 138 reads failed, perhaps because the generator was still catching up. **The answered rate, about 22,000 to 23,500 a second, is no higher than in the run that had 79%.**
+The search for the peak varies from 22,000 to 28,000, and that decides the share.
+
+In the table, at 100 clients the old limit answered more reads, 28,100 a second against 26,200. Each of those clients had 265 reads a second, which is above its least allowance, so that case doesn't show H118.
 
 ## The first design: a limit in each client
 

@@ -72,3 +72,30 @@ grown before any profile was taken. It now starts afresh every hundred flushes.
 In a window of the main job whose p99 was 41 ms, the deoptimisation log had five methods of Netty's write path at one instant. A connection had become unwritable for the
 first time. The rehearsal's backlog was meant to cause that. Counting showed that with data in memory it never did, as the socket and the channel hold several megabytes. The rehearsal's
 connections now hold a few hundred kilobytes, and the same count was 2,063 in ten rounds.
+
+## A rolling restart at 55% of the peak
+
+On three servers, two then carry 82% of their peak, so any slow second breaks a window. Runs had failed 44 and 11,322 reads. The host had stolen much CPU in the second, and a repeat at a fixed
+12,595 reads a second failed none, so no regression was found. But its slow reads fell in the very seconds in which a server was stopped. The deoptimisation log showed two causes.
+
+- The rehearsal's own end closed connections and threads for the first time, and the first probes and real reads took branches of their own. Some 30 compiled methods, Netty's read and flush among
+  them, were thrown away within 0.5 s. At that moment the server became ready, the next was stopped, and it got half of all reads.
+- A neighbour's closing connections threw away three of Netty's methods in the servers that stayed, just as these took its reads.
+
+| Option | Result |
+|---|---|
+| `-XX:PerMethodTrapLimit=0` | Rejected earlier for its [cost](read-path.md) |
+| [Send a warming server copies of real gets](trials/practice-gets.patch) | 52 reads failed, and p99 was 21 ms at a lower rate. It leaves both causes' timing as it is |
+| The server names its share in its replies | Not built. A fixed ramp needs no change of the wire |
+| **One read in 128 considers a warming server, and that share then doubles each second** | Chosen. The server is ready only after those 7 s |
+| **The rehearsal has acts, each with its own connections and threads, and a caller that hangs up** | Chosen |
+| **A server that is to stop first reports that it is warming, and answers for 2 s more** | Chosen. The load moves before the connections close |
+
+These are `tarn bench clients restarts --regions 1 --peak 22900` on half of a quiet 32-core virtual machine, with a scenario running on the other half.
+
+| Code | Failed reads | Worst p99, ms |
+|---|--:|--:|
+| Before | 0 | 12.7 |
+| The ramp and the acts, two runs | 0 and 65 | 10.6 and 11.4 |
+
+So those two **showed no gain by themselves**. In the second run the slow seconds were again those of the stops, while `kill -9` at the same rate gave 2.3 ms. That led to the last option.
