@@ -36,3 +36,11 @@ slice's usual load, so the threshold is now under 1%.
 | A check of the manifest | Too late: servers load a push while it is written |
 | The existing abort when regions are full | By then every dataset on those servers has stalled, and the regions count as unhealthy |
 | **The controller watches each partition's bytes as they arrive** | Chosen. It stops at half of the free disk, since the next version couldn't be loaded beside a larger one |
+
+## The scenario itself
+
+With servers in control of overload, `hot-prefix` failed 727 reads of other prefixes, broke Fresh, and gave another dataset a p99 of 122 ms. Two faults were the scenario's. Its four servers were started for the whole
+machine and then pinned to one core, so 64 network threads starved each other and the stream. And its readers of other prefixes also drew the two popular ones, whose refusals are intended: that explains up to 8 failures a run.
+
+The product's faults were [one cutoff for all](overload.md#quiet-datasets-beside-a-loud-one), and a limit that let half of the keys queue. It now tightens while a twentieth do. These were tried only together.
+In one run on 16 quiet cores no other read failed, and all promises held. The others' p99 was 9.0 and 11.1 ms, which **misses** 5. On that shared core `overload` shows 3.7 to 5.2 ms with no overload at all, and 7.3 at the rate that the prefix was left.

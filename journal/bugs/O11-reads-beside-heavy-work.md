@@ -78,3 +78,6 @@ So did `aRouteThatHasGrownALittleLongerCostsABusyClientNoRead` and `aRouteThatGr
 `aRouteThatHasBarelyGrownCostsABusyClientNoRead` showed what was left.
 
 **In 0.4.0** [servers control overload](../overload.md), and the client no longer judges it by latency. So the guessing of routes and the limits by prefix, described above, are gone, and that last test passes.
+
+The scenarios were then run on 16 cores of a quiet virtual machine. In the last run of each, `hot-prefix`, `overload`, `shift-away`, `shift-back` and `crowd-sick-server` failed no read that they must answer,
+nor did a rebuild at 55% of the peak in `tarn bench clients faults`. An earlier run of `shift-away`, at a higher rate, had failed 19 of 838,113. All but `shift-back` still missed a limit of 5 ms somewhere.

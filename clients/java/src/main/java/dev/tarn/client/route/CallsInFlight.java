@@ -34,6 +34,10 @@ public final class CallsInFlight {
         sinceMs = sentMs;
     }
 
+    boolean any() {
+        return count.get() > 0;
+    }
+
     /** Of servers that are otherwise equal, the one with the lowest gets the next call. Never negative. */
     public int burden(long nowMs) {
         int calls = count.get();

@@ -120,7 +120,7 @@ public final class Peer {
 
     /** Whether a call is overdue, and no later one has been answered. */
     public boolean isLate() {
-        return answeredUpToMs < overdueUpToMs;
+        return answeredUpToMs < overdueUpToMs && inFlight.any();
     }
 
     /** Whether its answers, if any come, are to calls of long ago. */

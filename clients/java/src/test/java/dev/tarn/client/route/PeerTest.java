@@ -7,6 +7,16 @@ import org.junit.jupiter.api.Test;
 
 class PeerTest {
     @Test
+    void anOverdueCallThatIsLostLeavesNoBacklog() {
+        Peer peer = new Peer(0, Server.getDefaultInstance(), false, new Latency(true), suspect -> {});
+        peer.inFlight.onSent(0);
+        peer.onOverdue(0);
+        assertThat(peer.isBacklogged(100)).isTrue();
+        peer.inFlight.onEnded(0);
+        assertThat(peer.isBacklogged(3000)).isFalse();
+    }
+
+    @Test
     void aServerWhoseFirstAnswerAfterAnOutageIsLateIsSoonProbedAgain() {
         Peer peer = new Peer(0, Server.getDefaultInstance(), false, new Latency(true), suspect -> {});
         peer.suspect(Health.DOWN, 0);
