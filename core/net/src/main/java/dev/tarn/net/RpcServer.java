@@ -50,7 +50,17 @@ public final class RpcServer implements AutoCloseable {
 
     /** For a node that takes calls alone. On a log node, Kafka needs most of the file descriptors. */
     public static RpcServer start(ClusterConfig cluster, String listen, int port, CallHandler calls) {
-        return start(cluster, listen, port, new Services(calls, NO_GETS, id -> null), 1, Capacity.forThisProcess(8));
+        return start(cluster, listen, port, calls, id -> null);
+    }
+
+    /** The same for a node whose callers name datasets by id. */
+    public static RpcServer start(
+            ClusterConfig cluster,
+            String listen,
+            int port,
+            CallHandler calls,
+            LongFunction<@Nullable String> datasetNames) {
+        return start(cluster, listen, port, new Services(calls, NO_GETS, datasetNames), 1, Capacity.forThisProcess(8));
     }
 
     public static RpcServer start(ClusterConfig cluster, String listen, int port, Services services) {

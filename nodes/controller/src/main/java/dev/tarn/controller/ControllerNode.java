@@ -13,6 +13,7 @@ import dev.tarn.protocol.NoteFile;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.RunningNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -77,7 +78,8 @@ public final class ControllerNode implements RunningNode {
         refuseUnfitLog(cluster);
         ControllerNode started = new ControllerNode(cluster, node, meters);
         try {
-            started.server = RpcServer.start(cluster, node.listen(), node.port(), started.controller);
+            started.server =
+                    RpcServer.start(cluster, node.listen(), node.port(), started.controller, started::datasetName);
         } catch (RuntimeException e) {
             started.close();
             throw e;
@@ -95,6 +97,12 @@ public final class ControllerNode implements RunningNode {
                 throw failure;
             }
         }
+    }
+
+    private @Nullable String datasetName(long id) {
+        return States.dataset(controller.state(), id)
+                .map(dataset -> dataset.getSpec().getName())
+                .orElse(null);
     }
 
     @Override

@@ -147,6 +147,24 @@ class SecurityIT {
     }
 
     @Test
+    void aDatasetsOwnAdminErasesKeys(@TempDir Path dir) {
+        cluster.tarn("--user", "owner", "dataset", "create", "ads.erased", "--bytes", "--partitions=1");
+        cluster.tarn("--user", "owner", "erase", "ads.erased", "a");
+        assertThat(cluster.tarn(
+                                "--user",
+                                "owner",
+                                "erase",
+                                "ads.erased",
+                                "--save-ledger",
+                                dir.resolve("ledger").toString())
+                        .get("saved")
+                        .asInt())
+                .isEqualTo(1);
+        assertThat(cluster.run("--user", "writer", "erase", "ads.erased", "b").stderr())
+                .contains("admin");
+    }
+
+    @Test
     void aUserCantActAsANode() {
         String server = node(Role.SERVER).address();
         NodeConfig log = node(Role.LOG);
