@@ -20,17 +20,18 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * whole, so that a new cursor on it need not wait for an answer. The fetcher's thread owns it.
  */
 final class CursorMetadata extends Metadata {
-    private final MetadataPace pace = new MetadataPace();
+    private final MetadataPace pace;
     private Set<TopicPartition> read = Set.of();
     private Set<String> topics = Set.of();
 
-    CursorMetadata(ConsumerConfig settings, LogContext context) {
+    CursorMetadata(ConsumerConfig settings, LogContext context, boolean bulk) {
         super(
                 settings.getLong(ConsumerConfig.RETRY_BACKOFF_MS_CONFIG),
                 settings.getLong(ConsumerConfig.RETRY_BACKOFF_MAX_MS_CONFIG),
                 settings.getLong(ConsumerConfig.METADATA_MAX_AGE_CONFIG),
                 context,
                 new ClusterResourceListeners());
+        pace = new MetadataPace(bulk);
     }
 
     /** Returns whether one of them is new and unknown, so that it needs an answer at once. */

@@ -60,8 +60,12 @@ final class Fetcher implements AutoCloseable {
     private static final int UNSETTLED_WAIT_MS = 100;
 
     /** The copy and the metadata disagree about a new partition or leader. It may still be the right copy. */
-    private static final Set<Errors> PASSING =
-            Set.of(Errors.FENCED_LEADER_EPOCH, Errors.UNKNOWN_LEADER_EPOCH, Errors.UNKNOWN_TOPIC_ID);
+    private static final Set<Errors> PASSING = Set.of(
+            Errors.FENCED_LEADER_EPOCH,
+            Errors.UNKNOWN_LEADER_EPOCH,
+            Errors.UNKNOWN_TOPIC_ID,
+            Errors.UNKNOWN_TOPIC_OR_PARTITION,
+            Errors.NOT_LEADER_OR_FOLLOWER);
 
     private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -87,7 +91,7 @@ final class Fetcher implements AutoCloseable {
         this.bulk = bulk;
         this.settings = settings;
         LogContext context = new LogContext();
-        metadata = new CursorMetadata(settings, context);
+        metadata = new CursorMetadata(settings, context, bulk);
         List<String> brokers = settings.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
         ClientUtils.maybeBootstrapMetadataSynchronously(settings, brokers, metadata);
         connections = FetchClient.of(settings, metadata, metrics, context);

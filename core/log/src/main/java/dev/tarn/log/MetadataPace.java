@@ -16,10 +16,18 @@ final class MetadataPace {
     private static final int GAP_PER_WAIT = 4;
     private static final int LONGEST_GAP_FOR_WAIT_MS = 5_000;
 
+    private static final int LEISURE = 10;
+
+    private final boolean leisurely;
     private long partitions;
     private long askedMs;
     private long answeredMs;
     private long waitedMs;
+
+    /** @param leisurely for the readers of a push. All of them start at once, while the brokers are still making its partitions */
+    MetadataPace(boolean leisurely) {
+        this.leisurely = leisurely;
+    }
 
     static boolean isLarge(MetadataResponseTopic topic) {
         return topic.partitions().size() > LARGE_TOPIC_PARTITIONS;
@@ -45,7 +53,9 @@ final class MetadataPace {
     }
 
     long urgentGapMs() {
-        long forSizeMs = Math.min(partitions / URGENT_PARTITIONS_PER_MS, LONGEST_GAP_FOR_SIZE_MS);
+        long forSizeMs = leisurely
+                ? Math.min(LEISURE * partitions / URGENT_PARTITIONS_PER_MS, LONGEST_GAP_FOR_WAIT_MS)
+                : Math.min(partitions / URGENT_PARTITIONS_PER_MS, LONGEST_GAP_FOR_SIZE_MS);
         return partitions == 0 ? 0 : Math.max(forSizeMs, Math.min(waitedMs * GAP_PER_WAIT, LONGEST_GAP_FOR_WAIT_MS));
     }
 }

@@ -10,7 +10,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
 
 /** A producer's metadata, asked for at the {@link MetadataPace}. */
 final class PacedProducerMetadata extends ProducerMetadata {
-    private final MetadataPace pace = new MetadataPace();
+    private final MetadataPace pace = new MetadataPace(false);
 
     private PacedProducerMetadata(ProducerConfig settings, ClusterResourceListeners listeners) {
         super(

@@ -30,7 +30,8 @@ class CursorMetadataTest {
                     ByteArrayDeserializer.class,
                     ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG,
                     ByteArrayDeserializer.class)),
-            new LogContext());
+            new LogContext(),
+            false);
 
     @Test
     void aSmallTopicIsKeptWhole() {
