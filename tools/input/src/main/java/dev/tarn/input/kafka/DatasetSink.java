@@ -119,7 +119,10 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     public void adopt(Schema producers) {
         while (true) {
             SchemaPlan plan = SchemaPlan.forWrites(
-                    dataset(), options.rules(), () -> Map.of(producers, "its schema doesn't fit the dataset"));
+                    dataset(),
+                    options.rules(),
+                    () -> Map.of(
+                            MessageKeys.withKeyColumns(producers, dataset()), "its schema doesn't fit the dataset"));
             try {
                 plan.register(client.admin());
                 return;

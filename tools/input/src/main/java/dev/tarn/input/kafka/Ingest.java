@@ -3,6 +3,7 @@ package dev.tarn.input.kafka;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
@@ -87,8 +88,11 @@ public final class Ingest {
     private long writes;
 
     public Ingest(TarnClient client, String name, Options options) {
-        Map<Schema, String> avro = Maps.toMap(options.avroSchemas, _ -> "The Avro schema");
-        SchemaPlan schemas = SchemaPlan.forWrites(await(client.admin().describe(name)), options.rules, () -> avro);
+        Dataset found = await(client.admin().describe(name));
+        Map<Schema, String> avro = Maps.toMap(
+                Lists.transform(options.avroSchemas, value -> MessageKeys.withKeyColumns(value, found)),
+                _ -> "The Avro schema");
+        SchemaPlan schemas = SchemaPlan.forWrites(found, options.rules, () -> avro);
         this.options = options;
         dataset = schemas.dataset();
         // With the id in the group's name, a dataset that is made again starts from the topic's beginning.

@@ -7,16 +7,22 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.OptionNeeded;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.KeyCodec;
+import dev.tarn.records.Names;
+import dev.tarn.records.Schemas;
 import dev.tarn.records.Typed;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -176,5 +182,27 @@ final class MessageKeys {
 
     private static TarnException invalid(String cause) {
         return new TarnException(ErrorCode.INVALID, cause);
+    }
+
+    /** A value's schema as that of a whole row. Where messages' keys name the rows, it lacks the key columns. */
+    static Schema withKeyColumns(Schema value, Dataset dataset) {
+        Schemas schemas = DatasetCodec.of(dataset).schemas();
+        if (schemas.currentId() == 0 || value.getType() != Schema.Type.RECORD) {
+            return value;
+        }
+        List<Schema.Field> lacking = schemas.keyColumns().stream()
+                .filter(column -> Names.find(value, column) == null)
+                .map(schemas.newestRow()::getField)
+                .toList();
+        return lacking.isEmpty() || schemas.find(value).isPresent()
+                ? value
+                : Schema.createRecord(
+                        value.getName(),
+                        value.getDoc(),
+                        value.getNamespace(),
+                        false,
+                        Stream.concat(lacking.stream(), value.getFields().stream())
+                                .map(field -> new Schema.Field(field, field.schema()))
+                                .toList());
     }
 }
