@@ -1,4 +1,4 @@
-# Restores in place, and why there are no generations
+# Restores in place, and generations for losses
 
 ## The problem
 
@@ -30,18 +30,22 @@ A crash leaves the feeds paused, and the command can be repeated. No message eve
 
 Partitions of a grown dataset that share a stream are scanned at different positions, and so have different marks, while the stream has one set. Such a backup is exact only if its feeds were idle. Holding the siblings at one position would cure that.
 
-## Not built: losses without padding
+## Losses without padding
 
-An accepted loss still pads the stream past every position that a cut or a halted replica names. These are the losses that the model left out, and what happens in each.
+An accepted loss used to pad the stream past every position that a cut or a halted replica named. A replica that was away could have read further, so offsets were still used twice.
+
+Now each accepted loss starts a generation in the same topic. The control state records the offset at which it starts in each partition, and a position is an offset with its generation in the higher bits. One wrapper around the log translates.
+Since the topic stays, nothing has to be closed, and a stale writer's record still counts. A reader stops at the acceptance's heartbeat until its state has the generation, so no record ever gets two positions.
+The price is that clients of 0.3.0 can't use the dataset afterwards, and that a loss can't be accepted in the middle of an upgrade. Cuts from before a loss are still refused.
+
+These are the losses that the model left out, and what happens in each.
 
 | What the log loses | What happens |
 |---|---|
-| A stream's end | The padding, a new version number, and a check of each replica against the log |
+| A stream's end | A new generation, a new version number, and a check of each replica against the log |
+| A generation's start, or all of it | The next one starts lower, and the last generation that starts at or below an offset counts |
 | A parent's stream after a growth | There is no such case, since a growth keeps the stream. The log waits for the replicas of all partitions that share it |
 | A checkpoint, or writes that it holds | The version goes back to its former layers |
 | A push's topic | Replicas copy each other, and a growth is refused, until a push replaces it |
 | Erasures or marks in a stream's end | The ledger is copied into the stream again, and feeds go back to their lowest marks |
 | The ledger | Pushes are aborted, so that no erased key returns |
-
-So an offset is used again only where a replica that was away had read further than all others. Generations would spare a session that read from that replica a wait, keep earlier cuts valid, and let caches confirm streamed values after a loss.
-Nobody gets a wrong answer for want of them. The cheapest form keeps one topic, and adds the count of losses to the offsets after each acceptance. It would still change every place that subtracts positions or compares one with a log node's offset, and shut out clients of 0.3.0.

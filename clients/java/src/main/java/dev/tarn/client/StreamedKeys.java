@@ -1,4 +1,5 @@
 package dev.tarn.client;
+import dev.tarn.protocol.control.Generations;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
@@ -74,8 +75,9 @@ public final class StreamedKeys {
         for (int partition = 0; partition < Partitions.count(dataset); partition++) {
             ReplicaReport report =
                     reports.getOrDefault(new Partition(dataset.getId(), partition), ReplicaReport.getDefaultInstance());
-            long applied = Math.max(report.getPosition(), Partitions.at(dataset.getTrimList(), partition));
-            keys += report.getStreamedKeys() + Math.max(0, Partitions.at(cut, partition) - applied);
+            int inStream = Partitions.inStream(dataset, partition);
+long applied = Math.max(report.getPosition(), Partitions.at(dataset.getTrimList(), partition));
+            keys += report.getStreamedKeys() + Math.max(0, Generations.offset(dataset, inStream, cut.get(inStream)) - Generations.offset(dataset, inStream, applied));
         }
         return keys;
     }

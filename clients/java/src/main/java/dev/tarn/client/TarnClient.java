@@ -1,4 +1,5 @@
 package dev.tarn.client;
+import dev.tarn.log.PositionedLog;
 
 import dev.tarn.client.control.Commands;
 import dev.tarn.client.control.ControlView;
@@ -68,17 +69,18 @@ public final class TarnClient implements AutoCloseable {
             Runnable closeParts) {
         this.cluster = cluster;
         this.loop = loop;
-        this.log = log;
+        
         this.closeParts = closeParts;
         this.region = region;
         control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
+this.log = NoLog.is(log) ? log : new PositionedLog(log, control::state);
         long seed = random.nextLong();
         peers = new Peers(region, loop, lanes, control::state, lifetime, (int) seed);
         router = new Router(region, loop, peers, control, seed);
         Commands commands = new Commands(control, loop, transport, lifetime, random);
         reader = new Reader(loop, lanes, control, router, new Codings(loop, transport), lifetime, random.nextInt());
         writer = new Writer(
-                loop, log, control, commands, new Handover(loop, transport, log, router, lifetime), lifetime);
+                loop, this.log, control, commands, new Handover(loop, transport, this.log, router, lifetime), lifetime);
         admin = new Admin(loop, control, commands, transport, lifetime);
         control.follower.addListener(state -> router.update());
         if (!NoLog.is(log)) {

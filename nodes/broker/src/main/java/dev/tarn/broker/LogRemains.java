@@ -1,4 +1,5 @@
 package dev.tarn.broker;
+import dev.tarn.protocol.control.Generations;
 
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
@@ -55,7 +56,7 @@ record LogRemains(NodeParts node, ToLongFunction<TopicPartition> erasedTo, Purge
         }
         return folders.stream()
                         .anyMatch(folder -> folder.topic.kind() == Topic.Kind.STREAM
-                                && hasRecordsBelow(folder, goal.trim().get(folder.copy.partition())))
+                                && hasRecordsBelow(folder, Generations.offset(dataset.get(), folder.copy.partition(), goal.trim().get(folder.copy.partition()))))
                 ? Optional.of("it has yet to delete trimmed writes")
                 : Optional.empty();
     }

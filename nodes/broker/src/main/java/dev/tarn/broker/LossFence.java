@@ -1,4 +1,5 @@
 package dev.tarn.broker;
+import dev.tarn.protocol.control.Generations;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
@@ -212,7 +213,7 @@ final class LossFence {
     /** The copy may be as long as the replica by records of an earlier epoch, which were never saved. */
     private static boolean isAhead(ReplicaReport replica, Tail own) {
         return replica.getLogLost()
-                || replica.getPosition() > own.end()
+                || Generations.ownOffset(replica.getPosition()) > own.end()
                 || (own.epoch() != Tail.NO_EPOCH && replica.getEpoch() > own.epoch());
     }
 

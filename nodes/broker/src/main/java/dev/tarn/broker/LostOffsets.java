@@ -1,4 +1,5 @@
 package dev.tarn.broker;
+import dev.tarn.protocol.control.Generations;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -86,7 +87,7 @@ final class LostOffsets {
         Known known = datasets().get(datasetId);
         if (known != null && partition.partition() < known.dataset().getSpec().getPartitions()) {
             long cut = States.reached(known.dataset(), partition.partition());
-            if (end < cut && !areAll(records, StreamRecord::hasHeartbeat)) {
+            if (Generations.position(known.dataset(), partition.partition(), end) < cut && !areAll(records, StreamRecord::hasHeartbeat)) {
                 return Optional.of(refusal(partition, cut));
             }
             Optional<ApiException> unshown = known.unshown().objection(records);

@@ -1,4 +1,5 @@
 package dev.tarn.broker;
+import dev.tarn.protocol.control.Generations;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -121,7 +122,7 @@ record Testimony(KafkaLayout layout, KnownWitnesses.View witnesses, Map<Server, 
         positions.put(new TopicPartition(layout.name(Topic.CONTROL), 0), report.getControlOffset());
         report.getReplicasList().stream()
                 .filter(counts)
-                .forEach(replica -> positions.put(partitionOf(replica), replica.getPosition()));
+                .forEach(replica -> positions.put(partitionOf(replica), Generations.ownOffset(replica.getPosition())));
         return positions;
     }
 

@@ -1,4 +1,5 @@
 package dev.tarn.broker;
+import dev.tarn.protocol.control.Generations;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.Topic;
@@ -37,7 +38,7 @@ record Trims(NodeParts node, Optional<Supplier<ClusterState>> state) {
             case STREAM ->
                 States.dataset(state.get().get(), topic.get().datasetId())
                         .filter(dataset -> partition.partition() < dataset.getTrimCount())
-                        .map(dataset -> Math.min(asked, dataset.getTrim(partition.partition())))
+                        .map(dataset -> Math.min(asked, Generations.offset(dataset, partition.partition(), dataset.getTrim(partition.partition()))))
                         .orElse(0L);
             case BATCH, LEDGER -> 0;
         };

@@ -37,7 +37,7 @@ final class Commands {
 
     private final Loop loop;
     private final Cuts cuts;
-    private final Padding padding;
+    private final StreamMarker marker;
     private final LastCopies lastCopies;
     private final ControlLog log;
     private final LogAdmin admin;
@@ -49,14 +49,14 @@ final class Commands {
     Commands(
             Loop loop,
             Cuts cuts,
-            Padding padding,
+            StreamMarker marker,
             LastCopies lastCopies,
             ControlLog log,
             LogAdmin admin,
             Executor schemaChecks) {
         this.loop = loop;
         this.cuts = cuts;
-        this.padding = padding;
+        this.marker = marker;
         this.lastCopies = lastCopies;
         this.log = log;
         this.admin = admin;
@@ -131,54 +131,12 @@ final class Commands {
                 }));
     }
 
-    /**
-     * Padding lets the log go on, and no writer may get in that hasn't heard of the acceptance. Halted replicas, and then the
-     * control state, keep writes out until then, so it comes first. Without any, only the log does, so it waits until the news has spread. Either way
-     * a heartbeat follows the control record, as a replica waits at one only for what was recorded before it.
-     */
     private CompletableFuture<Long> acceptLoss(Command command) {
-        return log.catchUp().thenCompose(_ -> {
-            // A command that is sent again has been counted.
-            int losses = States.requireDataset(rehearse(command), command.getDataset(), command.getDatasetId())
-                    .getLossesAccepted();
-            ClusterState before = log.state();
-            Dataset dataset = dataset(command);
-            boolean padsFirst = States.lossReported(before, dataset.getId()) || !States.inFormat(before, 3);
-            CompletableFuture<Long> recorded = padsFirst
-                    ? padding.padStream(before, dataset, losses)
-                            .thenComposeAsync(
-                                    _ -> append(command.toBuilder()
-                                            .setStreamPadded(true)
-                                            .build()),
-                                    loop)
-                    : append(command);
-            return recorded.thenCompose(offset -> after(padsFirst ? 0 : States.LOSS_NEWS_MS)
-                    .thenCompose(_ -> dataset(command).getLossUnmarked()
-                            ? padding.markLoss(log, dataset(command))
-                            : padding.padStream(
-                                            before, dataset, dataset(command).getLossesAccepted())
-                                    .thenApply(_ -> offset)));
-        });
-    }
-
-    private CompletableFuture<Long> openStream(Command command) {
-        boolean opens = States.dataset(log.state(), command.getDataset())
-                .filter(Dataset::getStreamed)
-                .isEmpty();
-        return append(command).thenApply(offset -> {
-            // Many writers may have asked at once.
-            States.dataset(log.state(), command.getDataset())
-                    .filter(dataset -> opens && opened.add(dataset.getId()))
-                    .ifPresent(padding::markOpening);
-            return offset;
-        });
-    }
-
-    private CompletableFuture<Void> after(long delayMs) {
-        CompletableFuture<Void> due = new CompletableFuture<>();
-        loop.schedule(delayMs, () -> due.complete(null));
-        return due;
-    }
+return log.catchUp().thenCompose(_ -> {
+States.requireFormat(log.state(), 4, "Accepting a loss");
+return append(command);
+}).thenCompose(_ -> marker.markLoss(log, dataset(command)));
+}
 
     /** A refusal from this controller's state may only mean that the state is behind, so it catches up and asks again. */
     private CompletableFuture<Long> prepared(Supplier<CompletableFuture<Command>> prepare) {
@@ -370,4 +328,20 @@ final class Commands {
         }
         return outcome.state();
     }
+
+
+    private CompletableFuture<Long> openStream(Command command) {
+        boolean opens = States.dataset(log.state(), command.getDataset())
+                .filter(Dataset::getStreamed)
+                .isEmpty();
+        return append(command).thenApply(offset -> {
+            // Many writers may have asked at once.
+            States.dataset(log.state(), command.getDataset())
+                    .filter(dataset -> opens && opened.add(dataset.getId()))
+                    .ifPresent(marker::markOpening);
+            return offset;
+        });
+    }
+
+    
 }

@@ -1,4 +1,7 @@
 package dev.tarn.controller;
+import java.util.function.Supplier;
+import dev.tarn.log.PositionedAdmin;
+import dev.tarn.log.PositionedLog;
 
 import com.google.common.collect.Lists;
 import dev.tarn.controller.plan.RebuildBudget;
@@ -64,7 +67,7 @@ public final class Controller implements CallHandler, AutoCloseable {
     private final DatasetMeters datasetMeters;
     private final ControlLog log;
     private final Commands commands;
-    private final Padding padding;
+    private final StreamMarker marker;
     private final Erasures erasures;
     private final Purges purges;
     private final Standby standby;
@@ -86,15 +89,14 @@ public final class Controller implements CallHandler, AutoCloseable {
             Transport transport,
             Log log,
             LogAdmin admin,
-            Executor schemaChecks,
-            MeterRegistry meters) {}
+            Executor schemaChecks, MeterRegistry meters) {
+Environment positionedBy(Supplier<ClusterState> state) {
+return new Environment(loop, wallClock, clockDoubts, transport, new PositionedLog(log, state), new PositionedAdmin(admin, state), schemaChecks, meters);
+}
+}
 
-    private Controller(
-            ClusterConfig cluster,
-            NodeConfig node,
-            Environment environment,
-            RebuildBudget budget,
-            Witnesses witnesses) {
+    private Controller(ClusterConfig cluster, NodeConfig node, Environment given, RebuildBudget budget, Witnesses witnesses) {
+Environment environment = given.positionedBy(this::controlState);
         this.cluster = cluster;
         this.node = node;
         this.budget = budget;
@@ -109,13 +111,13 @@ public final class Controller implements CallHandler, AutoCloseable {
                 admin,
                 new Founding(environment.log(), admin, witnesses, Memberships.of(cluster), new CompletableFuture<>()));
         wallClock = environment.wallClock();
-        padding = new Padding(loop, environment.log());
+        marker = new StreamMarker(loop, environment.log());
         erasures = new Erasures(environment, log);
         purges = new Purges(cluster, erasures);
         commands = new Commands(
                 loop,
                 new Cuts(cluster, environment, log),
-                padding,
+                marker,
                 new LastCopies(loop, environment.log()),
                 log,
                 admin,
@@ -331,7 +333,7 @@ public final class Controller implements CallHandler, AutoCloseable {
                         term,
                         loop,
                         log,
-                        new Janitor(term, loop, log, admin, auditor, padding, new LedgerKeeper(term, erasures)),
+                        new Janitor(term, loop, log, admin, auditor, marker, new LedgerKeeper(term, erasures)),
                         budget,
                         servers);
             } else if (States.upgraded(state())) {
@@ -357,4 +359,8 @@ public final class Controller implements CallHandler, AutoCloseable {
     RegionReport report() {
         return report;
     }
+
+private ClusterState controlState() {
+return log.state();
+}
 }

@@ -1,4 +1,5 @@
 package dev.tarn.controller;
+import dev.tarn.protocol.control.Generations;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
@@ -70,7 +71,7 @@ final class DatasetCensus {
             if (replica.getServing()) {
                 vitals.setLagMs(Math.max(vitals.getLagMs(), replica.getLagMs()));
                 int inStream = replica.getPartition() % positions.length;
-                positions[inStream] = Math.max(positions[inStream], replica.getPosition());
+                positions[inStream] = Math.max(positions[inStream], Generations.ownOffset(replica.getPosition()));
             }
             return this;
         }

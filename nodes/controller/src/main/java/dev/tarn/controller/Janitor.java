@@ -42,7 +42,7 @@ final class Janitor {
     private final Map<Topic, Long> unknownSinceMs = new HashMap<>();
     private final Set<Topic> strays = new HashSet<>();
     private final Auditor auditor;
-    private final Padding padding;
+    private final StreamMarker marker;
     private final LedgerKeeper ledgers;
     private long sweptMs;
 
@@ -59,10 +59,10 @@ final class Janitor {
             ControlLog log,
             LogAdmin admin,
             Auditor auditor,
-            Padding padding,
+            StreamMarker marker,
             LedgerKeeper ledgers) {
         this.ledgers = ledgers;
-        this.padding = padding;
+        this.marker = marker;
         this.auditor = auditor;
         this.term = term;
         this.loop = loop;
@@ -118,7 +118,7 @@ final class Janitor {
     /** The controller that recorded it may have died. */
     private void finishAcceptance(Dataset dataset) {
         if (dataset.getLossUnmarked()) {
-            term.once(new Job("mark", Topic.stream(dataset.getId())), () -> padding.markLoss(log, dataset));
+            term.once(new Job("mark", Topic.stream(dataset.getId())), () -> marker.markLoss(log, dataset));
         }
     }
 

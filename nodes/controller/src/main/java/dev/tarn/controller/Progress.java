@@ -106,17 +106,7 @@ final class Progress {
                     && live.stream()
                             .filter(ReplicaReport::getServing)
                             .allMatch(replica -> replica.getLagMs() > LAGGING_MS);
-            OptionalLong held = live.stream()
-                    .filter(ReplicaReport::getLogLost)
-                    .mapToLong(ReplicaReport::getPosition)
-                    .max();
-            if (held.isPresent()) {
-                lost = true;
-                progress.addLostPositionsBuilder()
-                        .setDatasetId(dataset.getId())
-                        .setPartition(Partitions.inStream(dataset, partition))
-                        .setPosition(held.getAsLong());
-            }
+            lost |= live.stream().anyMatch(ReplicaReport::getLogLost);
             Shortages.add(dataset, live, progress);
         }
         if (behind) {

@@ -1,4 +1,5 @@
 package dev.tarn.server;
+import dev.tarn.log.PositionedLog;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
@@ -112,15 +113,12 @@ public final class ServerCore implements CallHandler {
     private long savedOffset;
     private boolean usingDisk;
 
-    private ServerCore(
-            ClusterConfig cluster,
-            NodeConfig node,
-            Resources resources,
+    private ServerCore(ClusterConfig cluster, NodeConfig node, Resources given,
             ServerDisk disk,
             Catalog catalog,
             LongSupplier readP99Micros) {
         this.node = node;
-        this.resources = resources;
+        resources = given.withLog(new PositionedLog(given.log(), this::controlState));
         this.disk = disk;
         this.catalog = catalog;
         this.readP99Micros = readP99Micros;
@@ -470,4 +468,8 @@ public final class ServerCore implements CallHandler {
                 .thenComposeAsync(_ -> CompletableFuture.allOf(activity.stop(), replicas.close()), resources.loop())
                 .whenComplete((done, failure) -> disk.close());
     }
+
+private ClusterState controlState() {
+return control.state();
+}
 }

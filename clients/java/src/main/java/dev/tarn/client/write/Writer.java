@@ -282,7 +282,7 @@ public final class Writer {
         CompletableFuture<Void> handedOver =
                 session.awaitsHandover() ? handover.await(dataset, key, position) : completedFuture(null);
         return handedOver.thenAcceptBoth(
-                losses.versionFloor(dataset, partition),
+                losses.versionFloor(dataset, partition, position),
                 (done, version) -> session.observe(version, partition, position));
     }
 

@@ -1,4 +1,5 @@
 package dev.tarn.push.write;
+import dev.tarn.log.PositionedAdmin;
 
 import static dev.tarn.client.TarnClient.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -49,7 +50,7 @@ public final class StreamScan {
         Topic topic = Topic.stream(dataset);
         List<Long> ends = await(Cut.take(client, dataset.getSpec().getName(), Duration.ZERO))
                 .offsets();
-        try (LogAdmin log = new KafkaLogAdmin(client.cluster())) {
+        try (LogAdmin log = new PositionedAdmin(new KafkaLogAdmin(client.cluster()), client.admin()::state)) {
             log.follow(client.admin().state().getMembers());
             List<Long> firsts = await(log.offsetsAt(topic, count, fromMs - CLOCK_SLACK_MS));
             List<Long> starts = await(log.startOffsets(topic, count));

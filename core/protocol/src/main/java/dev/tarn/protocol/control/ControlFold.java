@@ -1,4 +1,5 @@
 package dev.tarn.protocol.control;
+import dev.tarn.protocol.Limits;
 
 import dev.tarn.proto.ClaimRegion;
 import dev.tarn.proto.ClusterState;
@@ -218,13 +219,12 @@ public final class ControlFold {
                     RollbackRules.renewAfterLoss(dataset, offset);
                     HorizonRules.reset(dataset, offset);
                 }
-                if (States.inFormat(state, 4) && command.getStreamPadded()) {
+                if (States.inFormat(state, 4)) {
+Limits.check("The number of a dataset's accepted losses", dataset.getGenerationsCount() + 1L, Generations.MOST);
                     dataset.setLossUnmarked(true);
                 }
             }
-            case LOSS_MARKED ->
-                dataset.setLossUnmarked(
-                        dataset.getLossUnmarked() && command.getLossMarked() != dataset.getLossesAccepted());
+            case LOSS_MARKED -> Generations.begin(dataset, command);
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
             case SET_SETTINGS -> DatasetSettings.set(state, dataset, command.getSetSettings());
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());

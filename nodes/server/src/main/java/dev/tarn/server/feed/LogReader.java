@@ -1,4 +1,5 @@
 package dev.tarn.server.feed;
+import dev.tarn.protocol.control.Generations;
 
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
@@ -170,6 +171,7 @@ public final class LogReader {
         appending = true;
         long sentMs = host.nowMs();
         long held = replica.position();
+int generations = replica.dataset().getGenerationsCount();
         Topic topic = Topic.stream(replica.dataset());
         StreamRecord.Builder beat = StreamRecords.HEARTBEAT.toBuilder();
         if (States.limitsExpiry(replica.dataset())) {
@@ -187,7 +189,8 @@ public final class LogReader {
                         .log()
                         .append(topic, replica.streamPartition(), beat.build().toByteArray()),
                 offset -> {
-                    if (offset < held) {
+                    // A peer may have fed it a generation that the control state lacks.
+if (offset < held && Generations.of(held) <= generations) {
                         replica.halt(Halt.logLost(
                                 replica,
                                 "it took a new record at offset " + offset
@@ -251,7 +254,8 @@ public final class LogReader {
                 || (StreamMarks.areCostlyForServers(replica.dataset()) && ends.unprovenMs() < COSTLY_PATIENCE_MS);
     }
 
-    private void proven(long end, long asOfMs) {
+    private void proven(long offset, long asOfMs) {
+long end = Generations.position(replica.dataset(), replica.streamPartition(), offset);
         logSeemsShort = end < heldAtAsk;
         if (!logSeemsShort && asOfMs > provenMs) {
             if (asOfMs - provenMs > HEARTBEAT_MS / 2) {

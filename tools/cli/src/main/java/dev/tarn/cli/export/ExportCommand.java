@@ -1,4 +1,5 @@
 package dev.tarn.cli.export;
+import dev.tarn.log.PositionedAdmin;
 
 import static dev.tarn.client.TarnClient.await;
 
@@ -138,7 +139,7 @@ public final class ExportCommand extends Subcommand {
                 .setTakesEventTimes(States.mayTakeEventTimes(client.admin().state(), dataset));
         wantedPart().ifPresent(wanted -> age.setPart(fitting(wanted, dataset)));
         try (ExportFile out = new ExportFile(file, dataset, age.build())) {
-            ServerScan scan = new ServerScan(client, dataset, streamEnds(dataset), out);
+            ServerScan scan = new ServerScan(client, dataset, streamEnds(client, dataset), out);
             try {
                 scan.run();
             } catch (TarnException e) {
@@ -286,9 +287,9 @@ public final class ExportCommand extends Subcommand {
     }
 
     /** Null if the log doesn't say. */
-    private ServerScan.@Nullable StreamEnds streamEnds(Dataset dataset) {
+    private ServerScan.@Nullable StreamEnds streamEnds(TarnClient client, Dataset dataset) {
         long askedNanos = ElapsedClock.nowNanos();
-        try (LogAdmin log = new KafkaLogAdmin(cluster())) {
+        try (LogAdmin log = new PositionedAdmin(new KafkaLogAdmin(cluster()), client.admin()::state)) {
             if (dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
                 throw new TarnException(ErrorCode.CORRUPT, dataset.getLogFault().getMessage());
             }

@@ -1,4 +1,5 @@
 package dev.tarn.cli.load;
+import dev.tarn.log.PositionedAdmin;
 
 import static dev.tarn.client.TarnClient.await;
 
@@ -31,7 +32,7 @@ final class ExportedAdditions {
         Push push = States.push(dataset, job.target().pushId()).orElseThrow();
         long endMs = export.hasAsOfMs() ? export.getAsOfMs() : Long.MAX_VALUE;
         List<Long> ends;
-        try (LogAdmin log = new KafkaLogAdmin(client.cluster())) {
+        try (LogAdmin log = new PositionedAdmin(new KafkaLogAdmin(client.cluster()), client.admin()::state)) {
             log.follow(client.admin().state().getMembers());
             ends = await(log.endOffsets(Topic.stream(dataset), push.getCutCount()));
         }
