@@ -1,5 +1,4 @@
 package dev.tarn.client;
-import dev.tarn.protocol.control.Generations;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
@@ -7,6 +6,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Server;
+import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
@@ -76,8 +76,12 @@ public final class StreamedKeys {
             ReplicaReport report =
                     reports.getOrDefault(new Partition(dataset.getId(), partition), ReplicaReport.getDefaultInstance());
             int inStream = Partitions.inStream(dataset, partition);
-long applied = Math.max(report.getPosition(), Partitions.at(dataset.getTrimList(), partition));
-            keys += report.getStreamedKeys() + Math.max(0, Generations.offset(dataset, inStream, cut.get(inStream)) - Generations.offset(dataset, inStream, applied));
+            long applied = Math.max(report.getPosition(), Partitions.at(dataset.getTrimList(), partition));
+            keys += report.getStreamedKeys()
+                    + Math.max(
+                            0,
+                            Generations.offset(dataset, inStream, cut.get(inStream))
+                                    - Generations.offset(dataset, inStream, applied));
         }
         return keys;
     }

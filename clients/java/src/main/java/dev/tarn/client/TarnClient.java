@@ -1,5 +1,4 @@
 package dev.tarn.client;
-import dev.tarn.log.PositionedLog;
 
 import dev.tarn.client.control.Commands;
 import dev.tarn.client.control.ControlView;
@@ -12,6 +11,7 @@ import dev.tarn.client.write.Handover;
 import dev.tarn.client.write.NoLog;
 import dev.tarn.client.write.Writer;
 import dev.tarn.log.Log;
+import dev.tarn.log.PositionedLog;
 import dev.tarn.net.NettyLanes;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.proto.Dataset;
@@ -69,11 +69,11 @@ public final class TarnClient implements AutoCloseable {
             Runnable closeParts) {
         this.cluster = cluster;
         this.loop = loop;
-        
+
         this.closeParts = closeParts;
         this.region = region;
         control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
-this.log = NoLog.is(log) ? log : new PositionedLog(log, control::state);
+        this.log = NoLog.is(log) ? log : new PositionedLog(log, control::state);
         long seed = random.nextLong();
         peers = new Peers(region, loop, lanes, control::state, lifetime, (int) seed);
         router = new Router(region, loop, peers, control, seed);

@@ -1,8 +1,4 @@
 package dev.tarn.simulation;
-import java.time.Duration;
-import dev.tarn.proto.SetSettings;
-import dev.tarn.proto.Command;
-import dev.tarn.proto.DatasetSpec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,8 +8,12 @@ import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.SetSettings;
 import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Keys;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,39 +158,45 @@ class AcceptedLossTest {
     }
 
     @Test
-void noPositionIsUsedAgain() {
-Quiet.play(quiet -> {
-loseAndAcceptWithout(quiet, quiet.world.line("east", 0).getLast());
-Session session = new Session();
-quiet.tryPut(1, 11, session).requireSaved();
-assertThat(session.position(0)).as("past the 400 lost writes").isGreaterThan(400);
-assertThat(quiet.logEnd()).as("without padding").isLessThan(200);
-});
-}
+    void noPositionIsUsedAgain() {
+        Quiet.play(quiet -> {
+            loseAndAcceptWithout(quiet, quiet.world.line("east", 0).getLast());
+            Session session = new Session();
+            quiet.tryPut(1, 11, session).requireSaved();
+            assertThat(session.position(0)).as("past the 400 lost writes").isGreaterThan(400);
+            assertThat(quiet.logEnd()).as("without padding").isLessThan(200);
+        });
+    }
 
-@Test
-void aLossOfAWholeGenerationIsOutlastedByCheckpointsTrimsAndGrowth() {
-Quiet.play(DatasetSpec.newBuilder().setRetireMs(2_000), quiet -> {
-long kept = writeWhatWillBeLost(quiet);
-loseAndAccept(quiet, kept + 100);
-quiet.put(3, 30);
-quiet.runFor(2_000);
-loseAndAccept(quiet, kept);
-Session session = new Session();
-quiet.tryPut(4, 40, session).requireSaved();
-quiet.await(quiet.admin().submit(Command.newBuilder().setDataset(Rows.DATASET).setSetSettings(SetSettings.newBuilder().setCheckpointMs(5_000)).build()));
-quiet.runFor(20_000);
-assertThat(quiet.dataset().getTrim(0)).isGreaterThanOrEqualTo(session.position(0));
-quiet.tryPut(5, 50, session).requireSaved();
-quiet.await(quiet.admin().grow(Rows.DATASET, 4, Duration.ofMinutes(1)));
-quiet.runFor(10_000);
+    @Test
+    void aLossOfAWholeGenerationIsOutlastedByCheckpointsTrimsAndGrowth() {
+        Quiet.play(DatasetSpec.newBuilder().setRetireMs(2_000), quiet -> {
+            long kept = writeWhatWillBeLost(quiet);
+            loseAndAccept(quiet, kept + 100);
+            quiet.put(3, 30);
+            quiet.runFor(2_000);
+            loseAndAccept(quiet, kept);
+            Session session = new Session();
+            quiet.tryPut(4, 40, session).requireSaved();
+            quiet.await(quiet.admin()
+                    .submit(Command.newBuilder()
+                            .setDataset(Rows.DATASET)
+                            .setSetSettings(SetSettings.newBuilder().setCheckpointMs(5_000))
+                            .build()));
+            quiet.runFor(20_000);
+            assertThat(quiet.dataset().getTrim(0)).isGreaterThanOrEqualTo(session.position(0));
+            quiet.tryPut(5, 50, session).requireSaved();
+            quiet.await(quiet.admin().grow(Rows.DATASET, 4, Duration.ofMinutes(1)));
+            quiet.runFor(10_000);
 
-assertThat(quiet.dataset().hasLogFault()).isFalse();
-assertThat(List.of(1, 2, 3, 4, 5)).map(key -> quiet.read(key, ReadOptions.in(session))).containsExactly(10L, Quiet.ABSENT, Quiet.ABSENT, 40L, 50L);
-});
-}
+            assertThat(quiet.dataset().hasLogFault()).isFalse();
+            assertThat(List.of(1, 2, 3, 4, 5))
+                    .map(key -> quiet.read(key, ReadOptions.in(session)))
+                    .containsExactly(10L, Quiet.ABSENT, Quiet.ABSENT, 40L, 50L);
+        });
+    }
 
-@Test
+    @Test
     void aServerThatHasNoneOfThemGoesOn() {
         Quiet.play(quiet -> {
             SimServer away = quiet.world.line("east", 0).getLast();

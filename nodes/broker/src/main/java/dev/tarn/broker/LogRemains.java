@@ -1,10 +1,10 @@
 package dev.tarn.broker;
-import dev.tarn.protocol.control.Generations;
 
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.FindRemains;
+import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.PurgeGoals;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
@@ -56,7 +56,12 @@ record LogRemains(NodeParts node, ToLongFunction<TopicPartition> erasedTo, Purge
         }
         return folders.stream()
                         .anyMatch(folder -> folder.topic.kind() == Topic.Kind.STREAM
-                                && hasRecordsBelow(folder, Generations.offset(dataset.get(), folder.copy.partition(), goal.trim().get(folder.copy.partition()))))
+                                && hasRecordsBelow(
+                                        folder,
+                                        Generations.offset(
+                                                dataset.get(),
+                                                folder.copy.partition(),
+                                                goal.trim().get(folder.copy.partition()))))
                 ? Optional.of("it has yet to delete trimmed writes")
                 : Optional.empty();
     }

@@ -1,5 +1,4 @@
 package dev.tarn.broker;
-import dev.tarn.protocol.control.Generations;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
@@ -11,6 +10,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
 import java.io.UncheckedIOException;

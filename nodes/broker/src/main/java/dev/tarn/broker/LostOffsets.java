@@ -1,5 +1,4 @@
 package dev.tarn.broker;
-import dev.tarn.protocol.control.Generations;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -8,6 +7,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.States;
 import java.util.Map;
 import java.util.Optional;
@@ -87,7 +87,8 @@ final class LostOffsets {
         Known known = datasets().get(datasetId);
         if (known != null && partition.partition() < known.dataset().getSpec().getPartitions()) {
             long cut = States.reached(known.dataset(), partition.partition());
-            if (Generations.position(known.dataset(), partition.partition(), end) < cut && !areAll(records, StreamRecord::hasHeartbeat)) {
+            if (Generations.position(known.dataset(), partition.partition(), end) < cut
+                    && !areAll(records, StreamRecord::hasHeartbeat)) {
                 return Optional.of(refusal(partition, cut));
             }
             Optional<ApiException> unshown = known.unshown().objection(records);

@@ -1,5 +1,4 @@
 package dev.tarn.broker;
-import dev.tarn.protocol.control.Generations;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -10,6 +9,7 @@ import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.LogNotes;
+import dev.tarn.protocol.control.Generations;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.tarn.broker;
-import dev.tarn.protocol.control.Generations;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
+import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.Snapshots;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
@@ -38,7 +38,10 @@ record Trims(NodeParts node, Optional<Supplier<ClusterState>> state) {
             case STREAM ->
                 States.dataset(state.get().get(), topic.get().datasetId())
                         .filter(dataset -> partition.partition() < dataset.getTrimCount())
-                        .map(dataset -> Math.min(asked, Generations.offset(dataset, partition.partition(), dataset.getTrim(partition.partition()))))
+                        .map(dataset -> Math.min(
+                                asked,
+                                Generations.offset(
+                                        dataset, partition.partition(), dataset.getTrim(partition.partition()))))
                         .orElse(0L);
             case BATCH, LEDGER -> 0;
         };

@@ -132,11 +132,13 @@ final class Commands {
     }
 
     private CompletableFuture<Long> acceptLoss(Command command) {
-return log.catchUp().thenCompose(_ -> {
-States.requireFormat(log.state(), 4, "Accepting a loss");
-return append(command);
-}).thenCompose(_ -> marker.markLoss(log, dataset(command)));
-}
+        return log.catchUp()
+                .thenCompose(_ -> {
+                    States.requireFormat(log.state(), 4, "Accepting a loss");
+                    return append(command);
+                })
+                .thenCompose(_ -> marker.markLoss(log, dataset(command)));
+    }
 
     /** A refusal from this controller's state may only mean that the state is behind, so it catches up and asks again. */
     private CompletableFuture<Long> prepared(Supplier<CompletableFuture<Command>> prepare) {
@@ -329,7 +331,6 @@ return append(command);
         return outcome.state();
     }
 
-
     private CompletableFuture<Long> openStream(Command command) {
         boolean opens = States.dataset(log.state(), command.getDataset())
                 .filter(Dataset::getStreamed)
@@ -342,6 +343,4 @@ return append(command);
             return offset;
         });
     }
-
-    
 }

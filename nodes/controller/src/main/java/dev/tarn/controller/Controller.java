@@ -1,12 +1,11 @@
 package dev.tarn.controller;
-import java.util.function.Supplier;
-import dev.tarn.log.PositionedAdmin;
-import dev.tarn.log.PositionedLog;
 
 import com.google.common.collect.Lists;
 import dev.tarn.controller.plan.RebuildBudget;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
+import dev.tarn.log.PositionedAdmin;
+import dev.tarn.log.PositionedLog;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClaimRegion;
@@ -41,6 +40,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,14 +89,24 @@ public final class Controller implements CallHandler, AutoCloseable {
             Transport transport,
             Log log,
             LogAdmin admin,
-            Executor schemaChecks, MeterRegistry meters) {
-Environment positionedBy(Supplier<ClusterState> state) {
-return new Environment(loop, wallClock, clockDoubts, transport, new PositionedLog(log, state), new PositionedAdmin(admin, state), schemaChecks, meters);
-}
-}
+            Executor schemaChecks,
+            MeterRegistry meters) {
+        Environment positionedBy(Supplier<ClusterState> state) {
+            return new Environment(
+                    loop,
+                    wallClock,
+                    clockDoubts,
+                    transport,
+                    new PositionedLog(log, state),
+                    new PositionedAdmin(admin, state),
+                    schemaChecks,
+                    meters);
+        }
+    }
 
-    private Controller(ClusterConfig cluster, NodeConfig node, Environment given, RebuildBudget budget, Witnesses witnesses) {
-Environment environment = given.positionedBy(this::controlState);
+    private Controller(
+            ClusterConfig cluster, NodeConfig node, Environment given, RebuildBudget budget, Witnesses witnesses) {
+        Environment environment = given.positionedBy(this::controlState);
         this.cluster = cluster;
         this.node = node;
         this.budget = budget;
@@ -360,7 +370,7 @@ Environment environment = given.positionedBy(this::controlState);
         return report;
     }
 
-private ClusterState controlState() {
-return log.state();
-}
+    private ClusterState controlState() {
+        return log.state();
+    }
 }

@@ -1,5 +1,4 @@
 package dev.tarn.controller;
-import dev.tarn.protocol.control.Generations;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
@@ -9,6 +8,7 @@ import dev.tarn.proto.HotKey;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.LatencyBuckets;
+import dev.tarn.protocol.control.Generations;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;

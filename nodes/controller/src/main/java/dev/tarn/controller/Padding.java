@@ -3,14 +3,8 @@ package dev.tarn.controller;
 import dev.tarn.log.Log;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
-import dev.tarn.proto.ClusterState;
-import dev.tarn.proto.Command;
-import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.control.ControlFold;
-import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Fills the offsets that the control log has lost with records that change nothing, so that no new record takes one of them. */

@@ -1,9 +1,4 @@
 package dev.tarn.controller;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import dev.tarn.proto.Command;
-import dev.tarn.proto.ClusterState;
-import dev.tarn.log.Topic;
 
 import dev.tarn.log.Log;
 import dev.tarn.log.StreamMarks;
@@ -17,14 +12,22 @@ import java.util.concurrent.CompletableFuture;
 
 /** Appends the heartbeats that open a stream, and those that start its {@linkplain Generations generation} after an accepted loss. */
 record StreamMarker(Loop loop, Log log) {
-/** Its heartbeats let a log go on that holds the stream back, so they wait until writers have heard of the loss. Call it on the loop. */
-CompletableFuture<Long> markLoss(ControlLog control, Dataset dataset) {
-CompletableFuture<Void> heard = new CompletableFuture<>();
-loop.schedule(States.LOSS_NEWS_MS, () -> heard.complete(null));
-return heard.thenCompose(_ -> StreamMarks.all(StreamMarks.acceptLoss(log, dataset, dataset.getLossesAccepted())))
-.thenComposeAsync(marks -> control.append(ControlFold.record(Pushes.about(dataset).setLossMarked(dataset.getLossesAccepted())
-.setGeneration(Generation.newBuilder().addAllStarts(marks.stream().map(mark -> Generations.ownOffset(mark.offset())).toList())).build())), loop);
-}
+    /** Its heartbeats let a log go on that holds the stream back, so they wait until writers have heard of the loss. Call it on the loop. */
+    CompletableFuture<Long> markLoss(ControlLog control, Dataset dataset) {
+        CompletableFuture<Void> heard = new CompletableFuture<>();
+        loop.schedule(States.LOSS_NEWS_MS, () -> heard.complete(null));
+        return heard.thenCompose(
+                        _ -> StreamMarks.all(StreamMarks.acceptLoss(log, dataset, dataset.getLossesAccepted())))
+                .thenComposeAsync(
+                        marks -> control.append(ControlFold.record(Pushes.about(dataset)
+                                .setLossMarked(dataset.getLossesAccepted())
+                                .setGeneration(Generation.newBuilder()
+                                        .addAllStarts(marks.stream()
+                                                .map(mark -> Generations.ownOffset(mark.offset()))
+                                                .toList()))
+                                .build())),
+                        loop);
+    }
 
     /** Gives each partition of a large stream the first record that it needs. Leaders append what is still missing after a while. */
     void markOpening(Dataset dataset) {
@@ -32,5 +35,4 @@ return heard.thenCompose(_ -> StreamMarks.all(StreamMarks.acceptLoss(log, datase
             StreamMarks.append(log, dataset, dataset.getSpec().getPartitions());
         }
     }
-
 }

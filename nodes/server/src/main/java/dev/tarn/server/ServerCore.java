@@ -1,6 +1,6 @@
 package dev.tarn.server;
-import dev.tarn.log.PositionedLog;
 
+import dev.tarn.log.PositionedLog;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNote;
@@ -113,7 +113,10 @@ public final class ServerCore implements CallHandler {
     private long savedOffset;
     private boolean usingDisk;
 
-    private ServerCore(ClusterConfig cluster, NodeConfig node, Resources given,
+    private ServerCore(
+            ClusterConfig cluster,
+            NodeConfig node,
+            Resources given,
             ServerDisk disk,
             Catalog catalog,
             LongSupplier readP99Micros) {
@@ -469,7 +472,7 @@ public final class ServerCore implements CallHandler {
                 .whenComplete((done, failure) -> disk.close());
     }
 
-private ClusterState controlState() {
-return control.state();
-}
+    private ClusterState controlState() {
+        return control.state();
+    }
 }

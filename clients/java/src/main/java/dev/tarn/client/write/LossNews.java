@@ -1,5 +1,4 @@
 package dev.tarn.client.write;
-import dev.tarn.protocol.control.Generations;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,6 +10,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.HashMap;
@@ -44,10 +44,13 @@ final class LossNews {
 
     /** The lowest version at which a write that has just been saved may be read. Fails with OUTCOME_UNKNOWN. */
     CompletableFuture<Long> versionFloor(Dataset dataset, int partition, long position) {
-Dataset now = latest(dataset);
-if (now.getLossUnmarked() || Generations.position(now, partition, Generations.ownOffset(position)) != position) {
-return CompletableFuture.failedFuture(new TarnException(ErrorCode.OUTCOME_UNKNOWN, "The log took the write while a loss was being accepted, so it is not part of the session"));
-}
+        Dataset now = latest(dataset);
+        if (now.getLossUnmarked()
+                || Generations.position(now, partition, Generations.ownOffset(position)) != position) {
+            return CompletableFuture.failedFuture(new TarnException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The log took the write while a loss was being accepted, so it is not part of the session"));
+        }
         boolean recent = control.follower.freshness().asOfMs() > loop.nowMs() - States.LOSS_NEWS_MS;
         if (recent || !States.inFormat(control.state(), 3)) {
             return completedFuture(latest(dataset).getLossVersion());

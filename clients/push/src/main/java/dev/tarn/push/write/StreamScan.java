@@ -1,5 +1,4 @@
 package dev.tarn.push.write;
-import dev.tarn.log.PositionedAdmin;
 
 import static dev.tarn.client.TarnClient.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,6 +10,7 @@ import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.LogRecord;
+import dev.tarn.log.PositionedAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;

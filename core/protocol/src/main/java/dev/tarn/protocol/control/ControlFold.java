@@ -1,5 +1,4 @@
 package dev.tarn.protocol.control;
-import dev.tarn.protocol.Limits;
 
 import dev.tarn.proto.ClaimRegion;
 import dev.tarn.proto.ClusterState;
@@ -10,6 +9,7 @@ import dev.tarn.proto.Decision;
 import dev.tarn.proto.Found;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.Formats;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.protocol.migrate.OldPushes;
@@ -220,7 +220,10 @@ public final class ControlFold {
                     HorizonRules.reset(dataset, offset);
                 }
                 if (States.inFormat(state, 4)) {
-Limits.check("The number of a dataset's accepted losses", dataset.getGenerationsCount() + 1L, Generations.MOST);
+                    Limits.check(
+                            "The number of a dataset's accepted losses",
+                            dataset.getGenerationsCount() + 1L,
+                            Generations.MOST);
                     dataset.setLossUnmarked(true);
                 }
             }

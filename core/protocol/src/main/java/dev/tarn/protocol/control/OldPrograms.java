@@ -28,9 +28,9 @@ public final class OldPrograms {
     /** What the dataset has that a client of 0.3.0 would misread, if anything. */
     public static @Nullable String newerFeature(DatasetOrBuilder dataset) {
         if (dataset.getGenerationsCount() > 0) {
-return "had a loss accepted";
-}
-if (dataset.getSpec().getDoublings() > 0) {
+            return "had a loss accepted";
+        }
+        if (dataset.getSpec().getDoublings() > 0) {
             return "partitions that were added later";
         }
         return dataset.getGroup().isEmpty() ? null : "a group";

@@ -1,5 +1,4 @@
 package dev.tarn.server.feed;
-import dev.tarn.protocol.control.Generations;
 
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
@@ -11,6 +10,7 @@ import dev.tarn.proto.StreamPartition;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.records.StreamRecords;
@@ -171,7 +171,7 @@ public final class LogReader {
         appending = true;
         long sentMs = host.nowMs();
         long held = replica.position();
-int generations = replica.dataset().getGenerationsCount();
+        int generations = replica.dataset().getGenerationsCount();
         Topic topic = Topic.stream(replica.dataset());
         StreamRecord.Builder beat = StreamRecords.HEARTBEAT.toBuilder();
         if (States.limitsExpiry(replica.dataset())) {
@@ -190,7 +190,7 @@ int generations = replica.dataset().getGenerationsCount();
                         .append(topic, replica.streamPartition(), beat.build().toByteArray()),
                 offset -> {
                     // A peer may have fed it a generation that the control state lacks.
-if (offset < held && Generations.of(held) <= generations) {
+                    if (offset < held && Generations.of(held) <= generations) {
                         replica.halt(Halt.logLost(
                                 replica,
                                 "it took a new record at offset " + offset
@@ -255,7 +255,7 @@ if (offset < held && Generations.of(held) <= generations) {
     }
 
     private void proven(long offset, long asOfMs) {
-long end = Generations.position(replica.dataset(), replica.streamPartition(), offset);
+        long end = Generations.position(replica.dataset(), replica.streamPartition(), offset);
         logSeemsShort = end < heldAtAsk;
         if (!logSeemsShort && asOfMs > provenMs) {
             if (asOfMs - provenMs > HEARTBEAT_MS / 2) {

@@ -46,9 +46,9 @@ public record Resources(
         return new Resources(loop, log, lane, bulk, slowWork, meters, unlimitedBudgets, sizes, machine, clockWitness);
     }
 
-public Resources withLog(Log other) {
-return new Resources(loop, other, live, bulk, slowWork, meters, unlimitedBudgets, sizes, machine, clockWitness);
-}
+    public Resources withLog(Log other) {
+        return new Resources(loop, other, live, bulk, slowWork, meters, unlimitedBudgets, sizes, machine, clockWitness);
+    }
 
     /**
      * The process, and what it may use.

@@ -1,5 +1,4 @@
 package dev.tarn.cli.export;
-import dev.tarn.log.PositionedAdmin;
 
 import static dev.tarn.client.TarnClient.await;
 
@@ -11,6 +10,7 @@ import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.LogAdmin;
+import dev.tarn.log.PositionedAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.net.ElapsedClock;
 import dev.tarn.proto.ClusterState;

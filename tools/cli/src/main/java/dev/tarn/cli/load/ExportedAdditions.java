@@ -1,11 +1,11 @@
 package dev.tarn.cli.load;
-import dev.tarn.log.PositionedAdmin;
 
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.LogAdmin;
+import dev.tarn.log.PositionedAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
