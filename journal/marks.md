@@ -60,6 +60,11 @@ An unfinished batch of 0.3.0 is still looked up in the log (`OldBatch`, `Counted
 instead. That counts a write twice only if a frozen executor of 0.3.0 wakes after the look-up and the new task then stalls for ten minutes. Plain `tarn write --id` and `Write.within` are unchanged, as programs use them.
 So the code has grown: the old batches' part can go only with the support for 0.3.0's notes.
 
+## Cost
+
+`ingest --once` read 400,000 messages with uneven keys into the same cluster, on three shared cores that also held its nodes. Additions took 18.3 and 15.4 s with the command of 0.3.0, and 14.5 s twice with marks. The busiest key's sum was right each time.
+Puts took 13.2 and 13.3 s in one run each, though 0.3.0 appended 137,251 records and this release all 400,000. So the command is no slower, but such a stream of puts takes three times the log. The servers' share was not measured.
+
 ## Tests
 
 `TopicFeedTest` crashes a feed between any two actions, lets old writes land at any time, loses a partition's end, and replays. `UserSchedulesTest` has a feed with crashes, gaps, replays and replaced senders among pushes, patches, checkpoints and faults,
