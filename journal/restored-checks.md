@@ -8,9 +8,9 @@ a failure, and each could therefore hide a bug.
 | Expiry under clock skew | With any skew, no value had to expire | After recovery the simulation runs on for the skew and one time to live, and every value must then have expired | Leaders expire nothing while the log's time is in doubt. 16 of 400 schedules broke Lag |
 | Fresh in `RandomSchedule` | Excused everywhere, for the whole of any schedule with a fault | Excused only in the regions that faults may strike, while a fault is in force, and everywhere while the whole log is stopped | Leaders stop reading the log while any region is dead. 6 of 100 long schedules broke Fresh, and 9 broke Served |
 | `Shape.TINY` in `EventTimesTest` | The writes were stopped before recovery was demanded | Recovery under writes, for every shape | None was needed: 13 of 100 schedules failed on [H143](bugs/H143-copy-from-abroad-never-ends.md) |
-| `slow-region` | Served and Fresh were excused in the slow region | Neither is, until the region is lost | None was planted. `CheckerTest` shows that an unexcused failed or stale read breaks the promise |
-| `overload`, `hot-prefix` | Served was excused in the whole region | It isn't | None was planted. These scenarios measure speed, and don't run in CI |
-| `region-and-node` | Left out of CI, with Fresh excused everywhere | In CI. Only writes saved within 2 s of the second failure may stay unseen | None was planted |
+| `slow-region` | Served and Fresh were excused in the slow region | Neither is, until the region is lost | Clients fail a read whose lag is between 2.5 and 9 s. 1,931 reads broke Served, in the slow region too |
+| `overload`, `hot-prefix` | Served was excused in the whole region | It isn't | An overloaded server refuses the quiet datasets. 3,196 and 516 reads broke Served. CI runs these short forms, which have slowed servers and no limit of 5 ms |
+| `region-and-node` | Left out of CI, with Fresh excused everywhere | In CI. Only writes saved within 2 s of the second failure may stay unseen | Leaders read nothing from the log for 18 s, from 8 s after a region is lost. The demand counted 154 stale reads, and nothing else failed |
 | `CompressionIT` | Three groups of checks, exports included, were retried for a minute | No retry | The first export fails. The test failed |
 
 **Fresh needed longer schedules.** The promise allows 10 s, and 19 schedules in 20 last under 14 s. So `longFaultsLeaveTheOtherRegionsFresh` adds 100 of 40 s.
