@@ -31,6 +31,9 @@ The drill now excuses those servers' silence, and only that.
 |---|---|
 | 3 × 200; 300; 2,000 | **Failed.** The first push hadn't ended after 90 s. This led to the changes to cursors in [thousands of partitions](thousands-of-partitions.md) |
 | 3 × 200; 300; 200 | **Failed.** Other programs took 9 cores, and the rest were full. Served broke 3,892 times, and 5,433 writes were not confirmed. The other seven promises were kept. Once the region had died and freed its cores, p99 was about 50 ms |
+| 3 × 200; 300; 2,000, on quiet cores | **Stopped** after 35 s, since its 330 writes a second already filled all cores. Each such lone write makes a round of fetches and polls in every region |
+| The same with 60 writes a second | **Failed.** It was steady at a p99 of 21 ms. The rollout then filled all cores for 78 s, into the pause: 22 reads and a write failed, one read lacked a write 17 s old, and 15 of 1,214 paused leaders kept their place. Six promises were kept. Nothing failed in the drain, with its 2,158 rebuilds, or in the loss |
+| 3 × 4, as separate programs with faults from outside | All promises were kept, but 1,448 writes were not confirmed while a build and another test took the same five cores |
 
 The second run showed two faults of the drill itself. The recorded push had a buffer of 256 KB, so it wrote tiny blocks for 160 s. And all twelve generators
 were in one session, to which Linux gave the CPU of a single node.

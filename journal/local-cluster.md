@@ -74,3 +74,5 @@ Lean clusters were then run once each on a quiet 32-core virtual machine:
 - 3 × 200 with 200 partitions passed all steps. It started in 31 s, and idled on 9.0 cores and 34 GB with data.
 - 3 × 300 started in 32 s, but its push failed. The machine had 32,626 tasks, so a limit on threads is the guess. The exception was not kept.
 - 100 datasets were created, pushed and streamed to. The run's time limit cut off their swap.
+
+With 16 fewer threads for each server, 3 × 300 passed, and so did 7,500 partitions and the 100 datasets. See [thousands of partitions](thousands-of-partitions.md).

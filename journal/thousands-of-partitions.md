@@ -19,6 +19,7 @@ The machine's limit is wake-ups. Saturated, it made 100,000 to 140,000 context s
 | The first write makes every leader append a first record, and so start a producer | The producers' threads appeared at that step | The controller appends them for a large dataset |
 | Followers leave stale leaders for the log. Then each replica asks its eight peers every second | 62,000 warnings came from readers of the log, though there were 22,500 leaders | `LogStall`. In the unit test, questions fell from 5,400 to 360 |
 | Every 10 s each cursor asked its leader again. One cursor on its way made all of a server's fetches last 100 ms, and closed the idle ones' connections | 43,000 descriptors on 15 log nodes, and 5 cores in the servers' readers | A cursor that keeps up stays. On a large topic it starts at its own region's copy, and waits its turn |
+| While brokers make a push's logs, each reader is refused, asks for metadata, and turns to the leader | A push of 2,000 partitions filled 32 cores for 78 s under 600 servers and their clients. One of 7,500 took 20 s with 108 servers | A push's readers wait ten times as long, and stay with their region's copy |
 | A client asked a second controller to begin a push after 4 s, which did all the work again | Read in the code, after a begin had timed out | Its patience grows by 4 ms for each partition |
 | Servers that seem to come and go change the control state. Each server then saved it, and reviewed every replica's bases | 12% and 6 to 10% of the servers | Saves are paced at 32 KB/s. A change that only moves replicas skips the review |
 
@@ -40,6 +41,19 @@ These are single runs of 80 servers and two log nodes, with 2,000 partitions, on
 | Before | 23 s | 28 s | 55 s | 1,592 | 1.13 |
 | Paced metadata, the window, the controller's first records, cursors that stay | 33 s | 19 s | Cut off | None until then | |
 | `LogStall`, patience, and the steady costs | 20 s | 13 s | 24 s | None | 0.78 and 0.89 |
+
+With all of it, and the log nodes' own cheaper partitions, these passed once each. The first two had 32 quiet cores, and the last five shared ones.
+
+| Cluster; partitions | Create | Push | Write | Push and swap | Idle afterwards |
+|---|--:|--:|--:|--:|---|
+| 3 × 36 servers and 15 log nodes; 7,500 | 10 s | 17 s | 9 s | 20 s | Servers 3.3 cores, the log 4.8; 33 GB |
+| 3 × 300; 300 | 9 s | 14 s | 13 s | 9 s | Servers 6.5 cores, the log 5.8; 39 GB, and 22,450 threads |
+| 3 × 4; 100 datasets of 12 | 31 s | 57 s | 16 s | 58 s | A server with 900 replicas took 4.8% of a core |
+
+    LOG_NODES=5 TARN_JAVA_OPTS=-Xmx2g large.py 3 36 7500 1;  large.py 3 300 300 1;  SmallDatasets.java
+
+A server with a JVM of its own, under a minute old, idled on 1.24 to 1.54% of a shared core, against 1.42 to 1.63% for the earlier build beside it (`cost.py`, one run).
+Its wake-ups fell from 40 to 32 a second. **That still misses 1%.** Servers that share a process, and so run compiled code, took 0.72%.
 
 ## Wrong guesses, and what failed
 
