@@ -187,3 +187,17 @@ A model that wrote none of the changes read each removed or changed line of the 
 After that check, `PlannerTest` got its original bound back, as the open bug H155. `ShedTurnsTest` got the open bug H154, and `BaseTest` now damages a resumed base that has its notes.
 `EntryCacheTest` demands 450 hits again, as a dropped shard now hands its entries on. H115's test demands a slot's bytes for each changed key. `Rebuilds.storm` bounds
 what is read in turns by the lost bytes and by the turns' rate, and the saves' p99 by 1.5 times that of its first window.
+
+## From e958c8f7 on
+
+Each change was read by a model that didn't make it.
+
+| Tests | Verdict | Why |
+|---|---|---|
+| `overload`, `crowd-overload` and `hot-prefix`, in their full forms | As strict | Both changes followed failures. Servers that share a core now start as one-core servers, where each had a thread for every core of the machine. The reads of "other prefixes" no longer include the two popular ones. Rates, limits and timing are the same |
+| The short forms of `overload` and `hot-prefix`, which are new in CI | Much weaker than the full forms | They demand every promise and no failed read, but 40% goodput in place of 85%, and no limit of 5 ms |
+| `PacerTest` | A limit changed with the design | The queue of 0.8 s now holds only for an existing Kafka. On Tarn's own log a push keeps 1.5 to 3 s in flight, and a new case bounds that at 5 s |
+| `TopicFeedTest`, `BatchNotesTest`, `SparkStreamIT`, `MergingFeedsIT` | As strict, judged by names and removed assertions | Marks took the place of windows and ids, with the same crashes and seeds |
+| `CheckpointIT`, `CompressionIT`, `ReleasesTest`, `WayBackTest`, `BackupIT` | As strict | Checkpoints keep their number, and a refused restore became one that must work |
+| `NineLogNodesIT`, `Rebuilds.storm`, `EntryCacheTest` | Stricter | They have their earlier demands back |
+| The oracle | As strict | It gained erasures, and the guide's rule for a patch and a push with the same cut |
