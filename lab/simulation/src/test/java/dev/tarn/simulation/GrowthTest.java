@@ -94,6 +94,19 @@ class GrowthTest {
     }
 
     @Test
+    void anotherCanFollowOnceThePushIsSplit() {
+        Quiet.play(spec(1_000), quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            grow(quiet, 2);
+            quiet.runFor(30_000);
+            assertThat(Rewrites.unsplit(quiet.dataset())).isEmpty();
+
+            grow(quiet, 4);
+            assertThat(read(quiet, new Session())).containsOnly(1L);
+        });
+    }
+
+    @Test
     void aServerThatHasNotHeardOfItTakesNoFeedThatLacksItsKeys() {
         Quiet.play(spec(1_000), quiet -> {
             quiet.put(0, 1);

@@ -7,6 +7,7 @@ import dev.tarn.proto.RegionProgress;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.control.Partitions;
+import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -126,9 +127,16 @@ final class Progress {
                             && replica.getLagMs() <= LAGGING_MS
                             && dataset.getVersionsList().stream()
                                     .allMatch(version -> version.getPushId() == 0
-                                            || replica.getReadyPushesList().contains(version.getPushId()));
+                                            || replica.getReadyPushesList()
+                                                    .contains(storedId(dataset, version.getPushId())));
                 })
                 != Coverage.TOO_FEW;
+    }
+
+    private static long storedId(Dataset dataset, long pushId) {
+        return States.push(dataset, pushId)
+                .map(push -> Rewrites.storage(dataset, push).getId())
+                .orElse(pushId);
     }
 
     private Coverage coverage(Dataset dataset, long pushId) {
