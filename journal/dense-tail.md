@@ -120,3 +120,19 @@ object. Such heaps now get regions of 8 MiB.
 | Replacing a cached entry as its key is overwritten | Replicas show a write some 100 ms late, so the hottest keys would fetch the old entry back. The rest would save under 3 misses in 100 |
 | Copying a cache hit straight into the reply | The spared copy is about 1.5% of the CPU, and the entry may be gone once the disk has answered |
 | Rebuilding streams from the log too | The log isn't compacted. It can hold six times what a peer has, so a turn would equal 85 MB/s from peers |
+
+## With all of those
+
+Three runs of `--gigabytes 3 --steps updates,push,rebuild,rocksdb` on the quiet machine, at `84934732`. Larger sizes were not run, and neither was the old build in turn.
+
+| The disk alone, reads/s | Times RocksDB | p99 through the push, ms | As a rebuild's source | The rebuild, MB/s |
+|--:|--:|---|---|--:|
+| 87,000 | **2.11** | **5.1, 5.2, 6.9**, 3.9, 4.1 | 3.9, 3.5 | 439 |
+| 94,000 | 2.48 | 3.2, 3.8, 2.8, 2.4, 2.8 | **21.6**, 2.8, 1.8 | **276** |
+| 115,000 | 2.61 | 2.8, 2.4, 2.7, 2.7, 2.6 | 3.5, 1.8 | 456 |
+
+The first run was on a fresh machine, and its writing threads took up to twice the CPU of the later ones'. Pages that the host had yet to supply are the guess.
+The 21.6 ms is not explained.
+
+The log's pause after four partitions was no fault of the turns. Those four waited for their streams, which the busy source sent slowly
+([H330](bugs/H330-spare-work-starves.md)). Admitting more at once would not help, since the streams decide when the whole rebuild ends.

@@ -16,6 +16,9 @@ came at 1 to 10 MB/s, and compaction at 0 to 1.
 Raising a thread's rank while it holds a lock would be simpler, but Linux refuses that without `CAP_SYS_NICE`. Running all compaction
 live was not tried. Each live thread can hold a lone core for a tick while a read waits.
 
+Without the rests, the other cures left the push at 1 to 10 MB/s. With the rests too, two runs had 13 to 25 and 10 to 35 MB/s, compaction at 1 to 5, and a lag of at most 1.5 and 4.6 s.
+All were on shared cores, and their caches differed.
+
 The second cause was found by reading the code. Lag reached 2.8 s in the overload before any cure, so Fresh was not seen to break.
 
 **Tests.** `SchedulingTest`, `CompactionRankTest`, `RestsTest.aStandingQueueAtTheDiskIsAnOverloadToo`, and `ColdReadTest.theCacheGivesWayWhileNoBackgroundJobRuns`.
