@@ -2,6 +2,8 @@
 
 **Cause.** The controller waited for the new partitions to report each version's push. After an earlier growth or a purge they hold, and report, its rewrite. No release had it.
 
-**Fix.** It waits for the push that has the rows.
+The planner had the same fault, so no move of such a replica ever ended, and no server could be drained.
 
-**Test.** `GrowthTest.anotherCanFollowOnceThePushIsSplit`.
+**Fix.** Both wait for the push that has the rows.
+
+**Tests.** `GrowthTest.anotherCanFollowOnceThePushIsSplit` and `replicasStillMoveOnceThePushIsSplit`.

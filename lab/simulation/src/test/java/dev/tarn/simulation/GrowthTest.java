@@ -107,6 +107,20 @@ class GrowthTest {
     }
 
     @Test
+    void replicasStillMoveOnceThePushIsSplit() {
+        Quiet.play(Shape.of(4, 1), spec(1_000), quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            grow(quiet, 2);
+            quiet.runFor(30_000);
+            SimServer leaving = quiet.world.line("east", 0).getFirst();
+
+            quiet.await(quiet.admin().setServerDrained(leaving.config.name(), true));
+            quiet.runFor(60_000);
+            assertThat(quiet.world.line("east", 0)).hasSize(3).doesNotContain(leaving);
+        });
+    }
+
+    @Test
     void aServerThatHasNotHeardOfItTakesNoFeedThatLacksItsKeys() {
         Quiet.play(spec(1_000), quiet -> {
             quiet.put(0, 1);

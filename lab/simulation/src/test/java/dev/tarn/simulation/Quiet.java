@@ -44,7 +44,10 @@ final class Quiet {
     }
 
     static void play(DatasetSpec.Builder spec, Consumer<Quiet> script) {
-        Shape shape = Shape.of(3, 1);
+        play(Shape.of(3, 1), spec, script);
+    }
+
+    static void play(Shape shape, DatasetSpec.Builder spec, Consumer<Quiet> script) {
         try (World world = new World(new Scheduler(false), new SplittableRandom(1), shape)) {
             Quiet quiet = new Quiet(world);
             spec.setName(Rows.DATASET).addKeyColumns("id").setPartitions(shape.partitions());

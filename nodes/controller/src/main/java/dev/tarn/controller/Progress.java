@@ -128,15 +128,9 @@ final class Progress {
                             && dataset.getVersionsList().stream()
                                     .allMatch(version -> version.getPushId() == 0
                                             || replica.getReadyPushesList()
-                                                    .contains(storedId(dataset, version.getPushId())));
+                                                    .contains(Rewrites.storedId(dataset, version.getPushId())));
                 })
                 != Coverage.TOO_FEW;
-    }
-
-    private static long storedId(Dataset dataset, long pushId) {
-        return States.push(dataset, pushId)
-                .map(push -> Rewrites.storage(dataset, push).getId())
-                .orElse(pushId);
     }
 
     private Coverage coverage(Dataset dataset, long pushId) {

@@ -23,6 +23,13 @@ public final class Rewrites {
                 : States.push(dataset, push.getStoredAs()).orElseThrow();
     }
 
+    /** The id under which a replica reports that it holds the push. */
+    public static long storedId(DatasetOrBuilder dataset, long pushId) {
+        return States.push(dataset, pushId)
+                .map(push -> storage(dataset, push).getId())
+                .orElse(pushId);
+    }
+
     /** The pushes of rows that the dataset needs. A checkpoint's keys come from the stream, and so go with a trim. */
     public static List<Push> layers(DatasetOrBuilder dataset) {
         return States.neededPushes(dataset).stream()

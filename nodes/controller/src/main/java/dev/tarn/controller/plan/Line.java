@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import dev.tarn.controller.plan.Readiness.Standing;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.Rewrites;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -139,6 +140,7 @@ final class Line {
         return serving(node)
                 && layout.dataset.getVersionsList().stream()
                         .map(Version::getPushId)
+                        .map(push -> Rewrites.storedId(layout.dataset, push))
                         .allMatch(push ->
                                 push == 0 || readiness.holds(node.name(), layout.dataset.getId(), partition, push));
     }
