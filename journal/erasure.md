@@ -35,3 +35,12 @@ So the original keeps its id and only names the push whose files it now uses, an
 
 - **A purge that never ended.** A node first had to have no unneeded file at all. With a checkpoint every 3 s, and Kafka's minute before it deletes a topic, a log node always had one. A node now fixes what it must delete when it is first asked.
 - **An undocumented tie.** The oracle and the product disagreed on a patch and a full push with the same cut. The one that began later counts as newer, and the guide and the oracle now say so.
+
+An independent tester (a model) then found seven more: W410, W411, H414, W416, H422, H423 and H425. With H428 it turned out that no replica's move ended after any rewrite. `bugs/` has each.
+
+## What it costs
+
+`trials/ErasureCost.java` ran once, on three cores of a machine that was full of other work, so its times are rough. A million erasures took 4.3 s in calls of 10,000, and the next push of 2 million rows, which carried them, 11.3 s.
+A read then took 759 ns of CPU a key, against 481 in a dataset without erasures, whose rounds ranged from 379 to 700 between their quartiles. Every answer was right.
+
+The extra search is not prefetched with the batch's other look-ups. That is the first thing to try if the cost holds on a quiet machine.

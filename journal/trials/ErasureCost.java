@@ -53,7 +53,7 @@ public final class ErasureCost {
         for (int[] batch : ids) {
             // Uneven: a hundredth of the keys gets a fifth of the reads.
             Arrays.setAll(batch, i -> (int) ((long) (KEYS * Math.pow(random.nextDouble(), 3)) * 7919 % KEYS));
-            batches.add(Arrays.stream(batch).mapToObj(PatchCost::key).toList());
+            batches.add(Arrays.stream(batch).mapToObj(ErasureCost::key).toList());
         }
         double[] nanos = new double[25];
         for (int round = -8; round < nanos.length; round++) {
