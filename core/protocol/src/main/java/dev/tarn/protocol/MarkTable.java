@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.control.Generations;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,11 @@ public final class MarkTable {
         return follows && raise(write);
     }
 
+    /** The same for the record at a position of the stream. */
+    public boolean admit(Mark write, long position) {
+        return (!write.hasGeneration() || write.getGeneration() >= Generations.of(position)) && admit(write);
+    }
+
     /** Empty if nothing of that source has counted in that epoch. */
     public List<Long> position(int feed, long epoch, int source) {
         Epoch known = feeds.get(feed);
@@ -73,7 +79,8 @@ public final class MarkTable {
         feeds.values()
                 .forEach(epoch -> epoch.sources
                         .values()
-                        .forEach(mark -> all.addMarks(mark.toBuilder().clearPrevious())));
+                        .forEach(mark ->
+                                all.addMarks(mark.toBuilder().clearPrevious().clearGeneration())));
         return all.build();
     }
 

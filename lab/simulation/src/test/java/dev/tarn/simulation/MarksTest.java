@@ -69,6 +69,29 @@ class MarksTest {
     }
 
     @Test
+    void aSenderThatHasMissedALossMovesNoMarkPastTheLostMessages() {
+        play((quiet, messages) -> {
+            send(quiet, messages.subList(0, 3));
+            long kept = quiet.logEnd();
+            send(quiet, messages.subList(3, 200));
+            lose(quiet, kept);
+
+            send(quiet, List.of(firstOfARun(quiet, 0, 200)));
+            assertAllRead(quiet, 2);
+            send(quiet, List.of(firstOfARun(quiet, 1, 3)));
+            assertAllRead(quiet, 3);
+        });
+    }
+
+    private static Write firstOfARun(Quiet quiet, long generation, long message) {
+        byte[] value = DatasetCodec.of(quiet.dataset()).values().fromJava(Rows.fields(message));
+        return new Marker(quiet.dataset().getSpec(), 0, 1, 0)
+                .onlyIn(generation)
+                .mark(Change.put(Keys.bytes(1), value), message)
+                .write();
+    }
+
+    @Test
     void aFeedGoesOnThoughTheLogHasLostTheNote() {
         play((quiet, messages) -> {
             send(quiet, messages.subList(0, 3));

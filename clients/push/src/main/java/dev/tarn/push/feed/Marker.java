@@ -16,7 +16,7 @@ import java.util.Optional;
  */
 public final class Marker {
     private final KeyPlacement placement;
-    private final Mark source;
+    private Mark source;
     private final Map<Integer, List<Long>> lastByPartition = new HashMap<>();
     private List<Long> last = List.of();
 
@@ -27,6 +27,12 @@ public final class Marker {
                 .setEpoch(epoch)
                 .setSource(source)
                 .build();
+    }
+
+    /** For a sender that starts over after a loss. Its first write to a partition would otherwise move the mark past the lost ones. */
+    public Marker onlyIn(long generation) {
+        source = source.toBuilder().setGeneration(generation).build();
+        return this;
     }
 
     /**

@@ -122,7 +122,7 @@ final class MarkKeeper {
             }
             Marks.Builder moved = Marks.newBuilder();
             for (Mark mark : record.getMarksList()) {
-                if (table.admit(mark)) {
+                if (table.admit(mark, offset)) {
                     moved.addMarks(mark.toBuilder().clearPrevious());
                 }
             }

@@ -110,7 +110,7 @@ public final class Explanation {
             history.ageIds(write, logged);
             boolean passedOver = false;
             for (Mark mark : write.getMarksList()) {
-                passedOver = !marks.admit(mark);
+                passedOver = !marks.admit(mark, logged.offset());
             }
             boolean ofOtherPush = write.hasRestored() && write.getRestored().getPushId() != owner.getId();
             if (write.getKey().equals(key) && !write.hasHeartbeat() && !ofOtherPush && isSound(write)) {

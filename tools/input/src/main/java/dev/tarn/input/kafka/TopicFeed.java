@@ -375,7 +375,8 @@ final class TopicFeed {
             senders.put(
                     source,
                     new Sender(
-                            new Marker(settings.dataset, epoch.index(), epoch.epoch(), source.partition()),
+                            new Marker(settings.dataset, epoch.index(), epoch.epoch(), source.partition())
+                                    .onlyIn(epoch.generation()),
                             new FeedIds(settings.rules, epoch, progress.round().number())));
             if (start.isNew()) {
                 saved.put(source, group.offset(progress));
