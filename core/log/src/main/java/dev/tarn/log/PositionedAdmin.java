@@ -81,7 +81,12 @@ public final class PositionedAdmin implements LogAdmin {
 
     @Override
     public CompletableFuture<List<Long>> startOffsets(Topic topic, int partitions) {
-        return admin.startOffsets(topic, partitions).thenApply(found -> streams.positions(topic, found));
+        // A log that starts where a generation does has all that follows the lost positions too.
+        return admin.startOffsets(topic, partitions)
+                .thenApply(found -> IntStream.range(0, found.size())
+                        .mapToObj(i ->
+                                found.get(i) <= 0 ? found.get(i) : streams.position(topic, i, found.get(i) - 1) + 1)
+                        .toList());
     }
 
     @Override

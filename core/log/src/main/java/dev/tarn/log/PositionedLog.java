@@ -59,13 +59,21 @@ public final class PositionedLog implements Log {
             return log.open(topic, partition, from, lastEpoch);
         }
         Dataset opened = streams.dataset(topic);
-        Cursor cursor = log.open(topic, partition, Generations.offset(opened, partition, from), lastEpoch);
+        long first = Generations.offset(opened, partition, from);
+        Cursor cursor = log.open(topic, partition, first, lastEpoch);
         return new Cursor() {
             @Override
             public CompletableFuture<List<LogRecord>> next() {
-                return Generations.of(from) > opened.getGenerationsCount()
+                return opened.getLossUnmarked() || Generations.of(from) > opened.getGenerationsCount()
                         ? CompletableFuture.failedFuture(unknownGeneration())
-                        : cursor.next().thenApply(records -> positioned(streams.dataset(topic), partition, records));
+                        : cursor.next().thenApply(records -> {
+                            Dataset now = streams.dataset(topic);
+                            if (now.getLossUnmarked() || Generations.offset(now, partition, from) != first) {
+                                // It may have waited at a lost offset, past the start of the new generation.
+                                throw unknownGeneration();
+                            }
+                            return positioned(now, partition, records);
+                        });
             }
 
             @Override

@@ -49,6 +49,25 @@ class AcceptedLossTest {
     }
 
     @Test
+    void aLossThatPassesTheTrimHidesNoLaterWriteAndIsNoFault() {
+        Quiet.play(DatasetSpec.newBuilder().setRetireMs(1_000), quiet -> {
+            long kept = writeWhatWillBeLost(quiet);
+            quiet.push(AsOf.NOW, 1_000);
+            quiet.lose(quiet.stream(), kept);
+            accept(quiet);
+            assertThat(quiet.dataset().getTrim(0)).isGreaterThan(quiet.logEnd());
+            quiet.put(1, 11);
+            fill(quiet, 2, 300);
+            quiet.runFor(90_000);
+
+            assertThat(quiet.world.line("east", 0))
+                    .map(server -> quiet.ask(server, 1).stamp())
+                    .containsOnly(11L);
+            assertThat(quiet.dataset().getLogFault().getMessage()).isEmpty();
+        });
+    }
+
+    @Test
     void aLossThatPassesACutHidesNoLaterWrite() {
         Quiet.play(quiet -> {
             long kept = writeWhatWillBeLost(quiet);

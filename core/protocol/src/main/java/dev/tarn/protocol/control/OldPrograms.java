@@ -3,6 +3,7 @@ package dev.tarn.protocol.control;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.LogFault;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
@@ -68,6 +69,13 @@ public final class OldPrograms {
             changed.getVersionsBuilderList().forEach(version -> keepFromEmbedded(changed, version));
             if (dataset.hasCanary()) {
                 keepFromEmbedded(changed, changed.getCanaryBuilder());
+            }
+            if (dataset.getGenerationsCount() > 0) {
+                // Its writers take offsets for positions, and this keeps them out.
+                changed.getLogFaultBuilder()
+                        .setKind(LogFault.Kind.STREAM_LOST)
+                        .setMessage(
+                                "it has accepted a loss, which a program of release 0.3.0 would misread. Upgrade that");
             }
             seen.putDatasets(name, changed.build());
         });

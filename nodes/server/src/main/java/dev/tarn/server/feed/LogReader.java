@@ -48,6 +48,7 @@ public final class LogReader {
     private final Activity activity;
     private final Log.Cursor cursor;
     private final Runnable onFailure;
+    private final int generationsAtOpening;
     private final ExpiryLimits expiry;
     private final LogEnds.Watch ends;
 
@@ -85,6 +86,7 @@ public final class LogReader {
     LogReader(HostedReplica replica, Activity activity, Runnable onFailure) {
         this.replica = replica;
         this.onFailure = onFailure;
+        generationsAtOpening = replica.dataset().getGenerationsCount();
         host = replica.host();
         this.activity = activity;
         Topic topic = Topic.stream(replica.id().datasetId());
@@ -119,6 +121,11 @@ public final class LogReader {
     }
 
     private void beat() {
+        if (replica.dataset().getGenerationsCount() != generationsAtOpening) {
+            // The cursor may be waiting at a lost offset.
+            onFailure.run();
+            return;
+        }
         followers = States.placement(
                                 replica.dataset(),
                                 host.holder().region(),

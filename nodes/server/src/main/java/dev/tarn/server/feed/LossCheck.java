@@ -9,6 +9,7 @@ import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.store.StreamState;
@@ -52,7 +53,8 @@ public record LossCheck(HostedReplica replica) {
     /** Fails if the log doesn't say. */
     private CompletableFuture<Boolean> logHas(long offset) {
         return read(offset)
-                .thenApply(first -> first.offset() == offset)
+                .thenApply(first -> Generations.ownOffset(first.offset())
+                        == Generations.offset(replica.dataset(), replica.streamPartition(), offset))
                 .exceptionallyCompose(failure -> is(failure, ErrorCode.NOT_FOUND) || is(failure, ErrorCode.CORRUPT)
                         ? completedFuture(false)
                         : failedFuture(failure));
