@@ -68,7 +68,7 @@ and non-temporal stores halve the copy, and Java has neither. The kernel's part 
 
 **Scores of streamed rows are very slow.** `score-100x15KB` saturates at 30,000 to 40,000 keys a second, where Valkey sends 170,000 whole values.
 Streamed puts are compressed, the hot keys are the streamed ones, and a view decompresses all 15 KB on every read: zstd is three quarters of the read
-thread. A cache of the decompressed excerpts should cure it.
+thread. [Keeping the excerpts](scoring.md#compressed-and-merged-rows) has since cured that.
 
 ## The main job
 
@@ -86,3 +86,20 @@ a second for each server core, and then the worst window's p99 in ms, in the ord
 
 Against Valkey's best of 520, that is 1.44 and 1.38 times, and a third run with no valid trial. **The target of 1.5 is missed.** A key costs the
 server 1,200 to 1,350 ns, where it was 1,905. Each run's first trial was its worst, so a server is probably still compiling then. At 750 the core is 91% busy.
+
+## Three runs in turn with 0.3.0
+
+One quiet 32-core virtual machine ran `d6214121` (`bench peers --shape main-job --at RATE`) and `796a142b` (`bench ladder`, with Valkey) in turn. Each run's rates followed from the last
+run's outcome. Each cell has thousand keys a second a core, and the worst window's p99 in ms.
+
+| Run | 0.3.0 | `796a142b` | Valkey |
+|--:|---|---|---|
+| 1 | 470: 10.3, void with 1.4% stolen | 840 and 910: overloaded, and reads failed | 560: 205 |
+| 2 | 430: 6.1, void with 0.5% stolen | 735: reads failed, void with 9% stolen. **805: 4.9** | 520: reads failed, void with 18% stolen |
+| 3 | **390: 2.1** | 760: 26 in the first window, then 4.5. 830: 8.2 | **480: 1.0** |
+
+A key cost the server 1,150 to 1,220 ns in the trials that weren't void, and 2,010 to 2,190 in 0.3.0's three. One of six trials held. Its rate is 1.4 to 1.7 times Valkey's limit, which lay between 480 and 560.
+**So the target of 1.5 is not shown.** The read thread takes about 1,050 ns and the other threads 130, where the bare sender needed 710 to 790.
+
+On another such machine, [an earlier build](replica-choice.md#staying-with-a-replica) held 820 through a push at 1,070 ns, and Valkey held 550 without a reload at 1,410. That build still lent replies. Valkey was cheaper
+there too, but these runs can't tell the machine from the later changes.

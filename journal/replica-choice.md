@@ -71,5 +71,6 @@ probably since a server that stalls loses its favour after a millisecond, where 
 no reads back.
 
 **Valkey's client** was given the second rule too. At 550,000 its p99 went from 1.0 ms to 12.7, or to 5.3 with three times as much allowed in flight. So it keeps the old rule.
+With the chosen rule, all its trials were void: at 560,000 it had 17 ms and 1,501 ns, against 114 ms and 1,602, and at 620,000 both were overloaded. It may gain a little, so that trial should be repeated.
 
 This helps only clients that send a slice thousands of gets a second. In a region of 1,500 servers, few do.

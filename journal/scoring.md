@@ -67,3 +67,9 @@ the compiler got no time. With a fixed limit in place of the race, the busy comp
 
 That is 40 to 80 ns more than compiled vector code. In return there is no race, no incubator module and no warning, and every server gives the same score to the last bit.
 The old code is `trials/reads/vector-api.patch`.
+
+## Where it stands
+
+On a quiet 32-core virtual machine, in single short trials, Tarn answered 750,000 keys a second at 1,200 ns. But p99 was 5.3 to 7.3 ms from 400,000 on, so it held only 300,000, where Valkey held 100,000.
+The stream's checks of 15 KB records take about 6 ms in each 100. With a sleep after each 0.7 ms of them (`trials/reads/stream-gives-way.patch`), p99 at 600,000 on shared cores was 4.6, 3.7 and 5.9 ms,
+against 15, 6.9 and 6.8. Four of those trials were void, and its cost to the stream is not measured, so it is not in yet.
