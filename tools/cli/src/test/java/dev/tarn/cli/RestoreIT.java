@@ -155,6 +155,7 @@ class RestoreIT {
                 group,
                 "--add",
                 "n",
+                "--ignore-unknown",
                 option);
     }
 

@@ -19,6 +19,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.States;
@@ -99,9 +100,10 @@ public final class Explanation {
                         version.getLabel()),
                 page.getOrigin(),
                 listed);
-        if (page.getPosition() - from >= MANY_RECORDS) {
-            progress.accept(
-                    "Reading %,d records of partition %d from the log".formatted(page.getPosition() - from, partition));
+        long records = Generations.offset(dataset, partition, page.getPosition())
+                - Generations.offset(dataset, partition, from);
+        if (records >= MANY_RECORDS) {
+            progress.accept("Reading %,d records of partition %d from the log".formatted(records, partition));
         }
         StreamScan.read(client, dataset, partition, from, page.getPosition(), (write, logged) -> {
             if (logged.offset() >= cut) {
