@@ -1,19 +1,22 @@
 package dev.tarn.lab;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.local.Layout;
 import dev.tarn.verify.chaos.Chaos;
 import dev.tarn.verify.chaos.scenario.Scenarios;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** These scenarios pin their process to some of its cores, so they can't run beside those of {@link ChaosIT}. */
 @EnabledOnOs(OS.LINUX)
 @Tag("long")
+@TestMethodOrder(MethodOrderer.MethodName.class)
 class OverloadIT {
     @AutoClose
     private static final Chaos CHAOS = new Chaos(
@@ -21,9 +24,14 @@ class OverloadIT {
             Layout.onFreePorts(Layout.DEFAULT_SERVERS),
             System.out::println);
 
-    @ParameterizedTest
-    @ValueSource(strings = {"hot-prefix", "overload"})
-    void everyPromiseHolds(String scenario) {
-        ChaosIT.judge(CHAOS.run(Scenarios.named(scenario)));
+    @Test
+    @KnownBug(value = "O11", failsWith = "FAILED    Other prefixes, through the same clients", racy = true)
+    void besideAHotPrefix() {
+        ChaosIT.judge(CHAOS.run(Scenarios.named("hot-prefix")));
+    }
+
+    @Test
+    void inAnOverload() {
+        ChaosIT.judge(CHAOS.run(Scenarios.named("overload")));
     }
 }

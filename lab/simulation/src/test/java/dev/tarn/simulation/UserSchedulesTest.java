@@ -66,7 +66,7 @@ class UserSchedulesTest {
                         .run());
         System.out.println(count + " schedules passed, with " + done);
         if (count >= 10) {
-            assertThat(done).contains("answer", "patch", "rollback", "rewrite", "doubling", "restore of deltas");
+            assertThat(done).contains("answer", "patch", "rollback", "REWRITE", "doubling", "restore of deltas");
         }
     }
 }
