@@ -44,6 +44,9 @@ One machine can't answer these, since its cores are the limit and its network is
 
 1. At 2,667 keys a second for each server, and 4,000 with a region away, does any read fail through the drill?
 2. Is every window's p99 under 5 ms, or under 1.25 times the floor of the same machines?
+3. Does the changed log keep every saved write through real power losses? A kill keeps the page cache, so one machine's tests can't show a missing `fsync`.
+
+The floor and the layout come first, on 3 × 30 servers. The third question needs only 3 × 3.
 
 `many-machines.toml` reads 100 values of one prefix, which is one message. The last such run saturated its machines' network at about 20,000 messages or 150 MB a second.
 With ten servers to a machine, and a region and a zone lost, this plan comes to 600 gets and 60 MB a second.
