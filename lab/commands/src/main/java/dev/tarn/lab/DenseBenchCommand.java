@@ -43,7 +43,7 @@ final class DenseBenchCommand extends Subcommand {
             split = ",",
             paramLabel = "STEP",
             description =
-                    "Some of updates, push, crash, peak, rebuild, overload, many_keys, rocksdb and memcached (default:"
+                    "Some of updates, push, swap, crash, peak, rebuild, overload, many_keys, rocksdb and memcached (default:"
                             + " updates, push, rebuild, rocksdb and memcached).")
     private List<Part> steps = List.of(Part.UPDATES, Part.PUSH, Part.REBUILD, Part.ROCKSDB, Part.MEMCACHED);
 

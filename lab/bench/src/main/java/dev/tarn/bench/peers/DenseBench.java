@@ -20,6 +20,7 @@ public record DenseBench(DenseShape shape, Set<Part> parts, List<Integer> pushRa
     public enum Part {
         UPDATES,
         PUSH,
+        SWAP,
         CRASH,
         PEAK,
         REBUILD,

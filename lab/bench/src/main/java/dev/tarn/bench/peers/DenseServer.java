@@ -109,6 +109,7 @@ final class DenseServer {
                 case UPDATES -> add.accept(metered(() -> driver.usual("updates")));
                 case PUSH ->
                     plan.pushRates().forEach(rate -> add.accept(step("push", rate, pushSeconds(), this::push)));
+                case SWAP -> add.accept(swap());
                 case CRASH -> add.accept(afterCrash("crash", ""));
                 case PEAK -> add.accept(peak());
                 case REBUILD -> add.accept(rebuild());
@@ -172,6 +173,12 @@ final class DenseServer {
                 false);
         String served = "Served after " + watch.elapsed().toSeconds() + " s; ";
         return served + retire();
+    }
+
+    /** A push without updates, so that its swap changes every cached key's value. */
+    private DenseStep swap() {
+        DenseStep.Driver readsAlone = new DenseStep.Driver(shape.withoutUpdates(), target, driver.server(), progress);
+        return metered(() -> readsAlone.runThrough("swap", shape.targetKeysPerSecond(), pushSeconds(), this::push));
     }
 
     /** Deletes the earlier base, and the stream below the new cut. */

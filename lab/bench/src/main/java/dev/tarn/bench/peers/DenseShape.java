@@ -7,11 +7,19 @@ import java.io.IOException;
 import java.util.List;
 
 /** What a dense server holds and is asked. Its rates grow with its cores, and are the target's on four. */
-public record DenseShape(double gigabytes, int valueBytes, int cores) {
+public record DenseShape(double gigabytes, int valueBytes, int cores, boolean updated) {
     static final double KEYS_PER_READ = 10.5;
     static final int CLIENTS = 4;
 
     private static final int DATA_OVER_CACHE = 8;
+
+    public DenseShape(double gigabytes, int valueBytes, int cores) {
+        this(gigabytes, valueBytes, cores, true);
+    }
+
+    DenseShape withoutUpdates() {
+        return new DenseShape(gigabytes, valueBytes, cores, false);
+    }
 
     int keys() {
         return (int) (gigabytes * 1e9 / valueBytes);
@@ -56,7 +64,7 @@ public record DenseShape(double gigabytes, int valueBytes, int cores) {
                 """,
                 "value_bytes = {min = " + Math.max(16, valueBytes / 3) + ", mean = " + valueBytes + ", max = "
                         + valueBytes * 5 / 3 + "}",
-                "writes_per_second = " + 750 * cores,
+                "writes_per_second = " + (updated ? 750 * cores : 0),
                 "keys = " + keys(),
                 "reads_per_second = " + keysPerSecond / KEYS_PER_READ,
                 "seconds = " + seconds);
