@@ -55,6 +55,7 @@ public final class Base implements AutoCloseable {
 
     private final ResumePoints points;
     private final KeyNotes keys;
+    private final CacheWarmer warmer = new CacheWarmer();
     private final Residence dataResidence = new Residence(this::files, () -> mapped(SealedBase::data));
     private final Residence indexResidence = new Residence(List::of, () -> mapped(SealedBase::index));
 
@@ -80,9 +81,9 @@ public final class Base implements AutoCloseable {
                         note(frame, new ArrayRange(frame.bytes(), Frame.HEADER_BYTES, frame.size()), position));
     }
 
-    private void note(Frame header, ArrayRange payload, long position) {
+    private @Nullable Block note(Frame header, ArrayRange payload, long position) {
         points.add(new ResumePoints.Point(header.from(), position, keys.size()));
-        keys.add(header, payload, position);
+        return keys.add(header, payload, position);
     }
 
     /** Creates a base, or reopens one. If it was not sealed, it resumes at its last {@link #sync} or later. */
@@ -103,7 +104,7 @@ public final class Base implements AutoCloseable {
     private static Base openFiles(Path directory) {
         ResumePoints points = new ResumePoints(directory.resolve(RESUME_POINTS));
         if (Disk.openDirectory(directory).contains(directory.resolve(INDEX))) {
-            SealedBase sealed = SealedBase.open(directory.resolve(BLOCKS), directory.resolve(INDEX));
+            SealedBase sealed = SealedBase.open(directory.resolve(BLOCKS), directory.resolve(INDEX), Mapping.newId());
             return new Base(directory, sealed.blocks(), sealed, points);
         }
         Disk.delete(directory.resolve(INDEX_DRAFT));
@@ -126,10 +127,15 @@ public final class Base implements AutoCloseable {
      * @return false if the range doesn't continue the position, or the base is sealed
      */
     public boolean append(long from, BaseFeed feed) {
-        return DamagedBaseException.naming(directory, () -> appendBlocks(from, feed));
+        return append(from, feed, null, 0);
     }
 
-    private synchronized boolean appendBlocks(long from, BaseFeed feed) {
+    /** The same for a base that is to be read beneath a stream from a cut on. If that is read through a cache, it warms that. */
+    public boolean append(long from, BaseFeed feed, @Nullable StreamStore stream, long cut) {
+        return DamagedBaseException.naming(directory, () -> appendBlocks(from, feed, stream, cut));
+    }
+
+    private synchronized boolean appendBlocks(long from, BaseFeed feed, @Nullable StreamStore stream, long cut) {
         checkOpen();
         if (from != position() || sealed()) {
             return false;
@@ -144,7 +150,11 @@ public final class Base implements AutoCloseable {
         long position = blocks.size();
         blocks.append(framed.headers, framed.parts);
         for (int i = 0; i < framed.headers.size(); i++) {
-            note(framed.headers.get(i), framed.payloads.get(i), position);
+            ArrayRange payload = framed.payloads.get(i);
+            Block block = note(framed.headers.get(i), payload, position);
+            if (block != null && stream != null) {
+                warmer.offer(block, position + Frame.HEADER_BYTES - payload.start(), stream, cut);
+            }
             position += framed.headers.get(i).size();
         }
         return true;
@@ -256,7 +266,7 @@ public final class Base implements AutoCloseable {
         }
         blocks.appender().finish();
 
-        SealedBase opened = SealedBase.open(blocks.path(), directory.resolve(INDEX));
+        SealedBase opened = SealedBase.open(blocks.path(), directory.resolve(INDEX), warmer.fileId);
         opened.blocks().appender().resideIn(dataResidence);
         sealed = opened;
     }
@@ -367,6 +377,7 @@ public final class Base implements AutoCloseable {
         if (!closed) {
             closed = true;
 
+            warmer.close();
             stopAppending();
             if (base != null) {
                 base.close();

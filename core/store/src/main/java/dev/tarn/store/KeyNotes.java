@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link BlockKeys} of a loading base, noted in a file as its blocks arrive, so that the seal needn't read those back.
@@ -34,15 +35,15 @@ final class KeyNotes {
         }
     }
 
-    /** Takes a frame that lies at a position in the base's file. */
-    void add(Frame header, ArrayRange payload, long position) {
+    /** Takes a frame that lies at a position in the base's file. Returns its block, if it has a sound one. */
+    @Nullable
+    Block add(Frame header, ArrayRange payload, long position) {
+        Block block = null;
         try {
-            byte[] note = payload.length() == 0
+            block = payload.length() == 0 ? null : Block.parse(payload.array(), payload.start(), payload.end());
+            byte[] note = block == null
                     ? new byte[Frame.HEADER_BYTES]
-                    : BlockKeys.of(
-                                    Block.parse(payload.array(), payload.start(), payload.end()),
-                                    position + Frame.HEADER_BYTES)
-                            .bytes();
+                    : BlockKeys.of(block, position + Frame.HEADER_BYTES).bytes();
             waiting.writeBytes(
                     Frame.stamp(note, note.length, header.from(), header.to()).bytes());
         } catch (TarnException _) {
@@ -51,6 +52,7 @@ final class KeyNotes {
         if (waiting.size() >= WAITING_BYTES) {
             flush();
         }
+        return block;
     }
 
     long size() {

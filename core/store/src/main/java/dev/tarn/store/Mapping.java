@@ -57,16 +57,20 @@ final class Mapping implements AutoCloseable {
 
     /** Maps {@code capacity} bytes. Those past the file's end can be read once they have been appended. */
     Mapping(FrameFile frames, long capacity) {
-        this(frames.path(), capacity, frames);
+        this(frames, capacity, newId());
+    }
+
+    Mapping(FrameFile frames, long capacity, long id) {
+        this(frames.path(), capacity, frames, id);
     }
 
     Mapping(Path path, long capacity) {
-        this(path, capacity, null);
+        this(path, capacity, null, newId());
     }
 
     @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the mapping.
-    private Mapping(Path path, long capacity, @Nullable FrameFile frames) {
-        id = LAST_ID.incrementAndGet();
+    private Mapping(Path path, long capacity, @Nullable FrameFile frames, long id) {
+        this.id = id;
         try (FileChannel channel = FileChannel.open(path, READ, WRITE)) {
             long size = channel.size();
             Arena arena = Arenas.create();
@@ -90,6 +94,10 @@ final class Mapping implements AutoCloseable {
         while (round < pollRounds) {
             round++;
         }
+    }
+
+    static long newId() {
+        return LAST_ID.incrementAndGet();
     }
 
     MemorySegment memory() {

@@ -41,7 +41,7 @@ record SealedBase(
     }
 
     /** Reads only the index's header: slots and entries are checked as they are used. */
-    static SealedBase open(Path blocksPath, Path indexPath) {
+    static SealedBase open(Path blocksPath, Path indexPath, long dataId) {
         long indexBytes = Disk.size(indexPath);
         Frame frame;
         try (FrameReader reader = new FrameReader(indexPath, 0, indexBytes)) {
@@ -63,7 +63,7 @@ record SealedBase(
             throw Failures.damaged(blocksPath);
         }
         FrameFile blocks = new FrameFile(blocksPath, FrameDirectory.decode(header), dataBytes, frame.to());
-        Mapping data = new Mapping(blocks, dataBytes);
+        Mapping data = new Mapping(blocks, dataBytes, dataId);
         Mapping index = new Mapping(indexPath, indexBytes);
         BaseSlots slots = new BaseSlots(index.memory().asSlice(slotsStart));
         return new SealedBase(blocks, endOffset, ATTEMPTS.intern(attempts.build()), data, index, slots);

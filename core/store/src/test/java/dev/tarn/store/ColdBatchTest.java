@@ -12,9 +12,14 @@ import static dev.tarn.store.Fixtures.lastEntries;
 import static dev.tarn.store.Fixtures.scrub;
 import static dev.tarn.store.Fixtures.sealedBase;
 import static dev.tarn.store.Fixtures.truncate;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tarn.proto.BaseFeed;
+import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.store.io.EntryCache;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,6 +69,37 @@ class ColdBatchTest {
         assertThat(read(4)).containsExactly(baseValue(0), baseValue(1), baseValue(2), "streamed");
         assertThat(diskReads).isZero();
         scrub(base);
+    }
+
+    @Test
+    void aSwapFindsTheNewValuesOfCachedKeysInTheCache() {
+        cache.resize(64 << 20);
+        applyPut(stream, 0, "before the cut");
+        applyPut(stream, 1, "after the cut");
+        List<String> old = read(KEYS / 2);
+        BlockBuilder rows = new BlockBuilder(Fixtures.ATTEMPT);
+        IntStream.range(0, KEYS).forEach(i -> rows.add(Fixtures.key(i), ("next-" + i).getBytes(UTF_8)));
+        byte[] block = rows.finish();
+        BaseFeed.Builder feed = BaseFeed.newBuilder().setTo(1);
+        feed.addBlocksBuilder()
+                .setBlock(UnsafeByteOperations.unsafeWrap(Bytes.concat(new byte[7], block), 7, block.length));
+
+        try (Base next = Base.open(dir.resolve("next"))) {
+            next.dataResidence().leaveMemory(cache);
+            next.append(0, feed.build(), stream, 1);
+            next.seal(Fixtures.manifest(1, block), 0);
+            assertThat(read(KEYS / 2)).isEqualTo(old);
+            assertThat(diskReads).isZero();
+
+            LookupBatch swapped = batch(stream, next, 1, KEYS);
+            swapped.locate();
+            assertThat(fetchAndRead(swapped))
+                    .isEqualTo(IntStream.range(0, KEYS)
+                            .mapToObj(i -> i == 1 ? "after the cut" : "next-" + i)
+                            .toList());
+            assertThat(diskReads).isEqualTo(KEYS / 2);
+        }
+        assertThat(read(KEYS / 2)).as("after a rollback").isEqualTo(old);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A gap moves round the ring, and new entries go into it. To widen it, the entry after it is dropped, or moved to its
  * other side if its key is read often enough. That bar adjusts itself so that most entries stay.
+ *
+ * <p>A hash has at most one present entry and one coming one, whose file number is stored inverted.
  */
 final class CacheShard {
     static final int BYTES = 8 << 20;
@@ -47,6 +50,10 @@ final class CacheShard {
     private static final double BAR_STEP = 1.0 / 256;
     /** A new key must pass the bar by this much, or keys near it would go in and out at the cost of several copies. */
     private static final int ADMISSION_MARGIN = 1;
+    /** For each coming entry that is taken, so many are refused. Their bar adjusts itself to that. */
+    private static final int REFUSED_PER_COMING = 2;
+
+    private static final double COMING_BAR_STEP = 1.0 / 8;
     /** One put gives up once it has moved so many times its own size. */
     private static final int MOST_MOVED = 8;
     /** The sketch is halved after so many reads for each entry. */
@@ -56,11 +63,13 @@ final class CacheShard {
     private final Arena arena = Arena.ofShared();
 
     private final MemorySegment memory = NativeMemory.allocateZeroed(BYTES, arena);
+    private final LongPredicate fileIsComing;
     private FrequencySketch sketch;
     private int buckets;
     private int entries;
     private int reads;
     private double bar;
+    private double comingBar;
     private boolean full;
     private boolean closed;
 
@@ -69,7 +78,8 @@ final class CacheShard {
     private int gapEnd;
     private int end;
 
-    CacheShard() {
+    CacheShard(LongPredicate fileIsComing) {
+        this.fileIsComing = fileIsComing;
         sketch = empty(FEWEST_BUCKETS);
     }
 
@@ -79,35 +89,74 @@ final class CacheShard {
         }
         int hash = (int) keyHash;
         count(hash);
-        int entry = follow(linkTo(hash));
-        if (entry == END || intAt(entry + FILE_AT) != place.file() || rangeAt(entry) != range(place)) {
-            return false;
+        int link = linkTo(hash, false);
+        int entry = follow(link);
+        if (!isAt(entry, place.file(), place)) {
+            entry = follow(linkTo(hash, true));
+            if (!isAt(entry, ~place.file(), place)) {
+                return false;
+            }
+            unlink(link);
+            setInt(entry + FILE_AT, (int) place.file());
         }
         MemorySegment.copy(memory, (long) entry + HEADER_BYTES, target, position, place.size());
         return true;
     }
 
+    synchronized boolean has(long keyHash) {
+        return !closed && follow(linkTo((int) keyHash, false)) != END;
+    }
+
     /** @param readsElsewhere how often another shard has seen the key */
     synchronized void put(long keyHash, Place place, MemorySegment source, long position, int readsElsewhere) {
-        if (closed || place.size() > MAX_ENTRY_BYTES || place.file() > Integer.MAX_VALUE) {
+        if (!takes(place)) {
             return;
         }
         int hash = (int) keyHash;
         for (int i = 0; i < readsElsewhere; i++) {
             sketch.add(hash);
         }
-        int link = linkTo(hash);
-        if (follow(link) != END) {
+        int link = linkTo(hash, false);
+        int old = follow(link);
+        if (old != END) {
             unlink(link);
+            int coming = linkTo(hash, true);
+            // A write wins over the coming version too. Compaction only moves an entry.
+            if (follow(coming) != END && bytesOf(old).mismatch(source.asSlice(position, place.size())) >= 0) {
+                unlink(coming);
+            }
         } else if (full && sketch.estimate(hash) < bar + ADMISSION_MARGIN) {
             return;
         }
+        insert(keyHash, (int) place.file(), place, source, position);
+    }
+
+    synchronized void putComing(long keyHash, Place place, MemorySegment source, long position) {
+        if (!takes(place)) {
+            return;
+        }
+        int hash = (int) keyHash;
+        unlink(linkTo(hash, true));
+        comingBar = Math.max(comingBar, bar);
+        boolean popular = sketch.estimate(hash) >= comingBar;
+        comingBar += popular ? REFUSED_PER_COMING * COMING_BAR_STEP : -COMING_BAR_STEP;
+        if (popular || !full) {
+            insert(keyHash, ~(int) place.file(), place, source, position);
+        }
+    }
+
+    private boolean takes(Place place) {
+        return !closed && place.size() <= MAX_ENTRY_BYTES && place.file() <= Integer.MAX_VALUE;
+    }
+
+    private void insert(long keyHash, int file, Place place, MemorySegment source, long position) {
+        int hash = (int) keyHash;
         fitBuckets();
         if (makeRoom(HEADER_BYTES + place.size())) {
             setLink(gapStart, follow(head(hash)));
             setInt(gapStart + HASH_AT, hash);
             memory.set(JAVA_BYTE, (long) gapStart + HIGH_HASH_AT, (byte) (keyHash >>> Integer.SIZE));
-            setInt(gapStart + FILE_AT, (int) place.file());
+            setInt(gapStart + FILE_AT, file);
             memory.set(JAVA_LONG_UNALIGNED, (long) gapStart + RANGE_AT, range(place));
             MemorySegment.copy(source, position, memory, (long) gapStart + HEADER_BYTES, place.size());
             setLink(head(hash), gapStart);
@@ -123,7 +172,9 @@ final class CacheShard {
         }
         for (int bucket = 0; heirs != null && bucket < buckets; bucket++) {
             for (int entry = follow(bucket * BUCKET_BYTES + Long.BYTES); entry != END; entry = follow(entry)) {
-                handOver(entry, heirs);
+                if (!isComing(entry)) {
+                    handOver(entry, heirs);
+                }
             }
         }
         arena.close();
@@ -142,6 +193,7 @@ final class CacheShard {
         if (++reads > READS_PER_HALVING * Math.max(entries, FEWEST_BUCKETS / 64)) {
             sketch.halve();
             bar /= 2;
+            comingBar /= 2;
             reads = 0;
         }
     }
@@ -173,15 +225,16 @@ final class CacheShard {
         int hash = intAt(entry + HASH_AT);
         gapEnd += bytes;
         boolean alive = follow(entry) != DEAD;
-        if (!alive || sketch.estimate(hash) < bar) {
+        boolean coming = isComing(entry);
+        if (!alive || sketch.estimate(hash) < bar || (coming && !fileIsComing.test(~intAt(entry + FILE_AT)))) {
             if (alive) {
-                unlink(linkTo(hash));
+                unlink(linkTo(hash, coming));
             }
             bar = Math.max(0, bar - KEPT_PER_DROPPED * BAR_STEP);
             return 0;
         }
         if (gapStart != entry) {
-            setLink(linkTo(hash), gapStart);
+            setLink(linkTo(hash, coming), gapStart);
             MemorySegment.copy(memory, entry, memory, gapStart, bytes);
         }
         gapStart += bytes;
@@ -210,10 +263,10 @@ final class CacheShard {
         return new FrequencySketch(memory, buckets, BUCKET_BYTES);
     }
 
-    /** Where the position of the hash's entry is noted, or {@link #END}. No two entries have one hash. */
-    private int linkTo(int hash) {
+    /** Where the position of the hash's present or coming entry is noted, or {@link #END}. */
+    private int linkTo(int hash, boolean coming) {
         int link = head(hash);
-        while (follow(link) != END && intAt(follow(link) + HASH_AT) != hash) {
+        while (follow(link) != END && (intAt(follow(link) + HASH_AT) != hash || isComing(follow(link)) != coming)) {
             link = follow(link);
         }
         return link;
@@ -221,9 +274,23 @@ final class CacheShard {
 
     private void unlink(int link) {
         int entry = follow(link);
-        setLink(link, follow(entry));
-        setLink(entry, DEAD);
-        entries--;
+        if (entry != END) {
+            setLink(link, follow(entry));
+            setLink(entry, DEAD);
+            entries--;
+        }
+    }
+
+    private boolean isAt(int entry, long file, Place place) {
+        return entry != END && intAt(entry + FILE_AT) == file && rangeAt(entry) == range(place);
+    }
+
+    private boolean isComing(int entry) {
+        return intAt(entry + FILE_AT) < 0;
+    }
+
+    private MemorySegment bytesOf(int entry) {
+        return memory.asSlice((long) entry + HEADER_BYTES, sizeAt(entry));
     }
 
     private int head(int hash) {

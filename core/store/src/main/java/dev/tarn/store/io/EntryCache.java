@@ -7,6 +7,8 @@ import com.google.common.hash.Hashing;
 import dev.tarn.protocol.runtime.LiveSteps;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,8 @@ public final class EntryCache {
 
     /** A consistent hash chooses among them, so a change of size displaces only its own share of the entries. */
     private volatile CacheShard[] shards = {};
+
+    private final Set<Long> comingFiles = ConcurrentHashMap.newKeySet();
 
     /**
      * Where an entry lies.
@@ -45,6 +49,29 @@ public final class EntryCache {
         }
     }
 
+    /** Whether the key has an entry here. It doesn't count as a read. */
+    public boolean has(long keyHash) {
+        CacheShard shard = shardOf(keyHash);
+        return shard != null && shard.has(keyHash);
+    }
+
+    /**
+     * Offers the entry that a cached key will have in a coming version. Those of the most read third are kept beside the
+     * present ones, and take their places when they are first read.
+     */
+    public void putComing(long keyHash, Place place, MemorySegment source, long position) {
+        CacheShard shard = shardOf(keyHash);
+        if (shard != null) {
+            comingFiles.add(place.file());
+            shard.putComing(keyHash, place, source, position);
+        }
+    }
+
+    /** Lets the coming entries of a file go, since they will never be read. */
+    public void dropComing(long file) {
+        comingFiles.remove(file);
+    }
+
     /** Shrinks to a size at once, or takes a step toward a clearly larger one. Blocks. It starts without room. */
     public void resize(long bytes) {
         LiveSteps.run(() -> shrinkTo(bytes));
@@ -52,7 +79,7 @@ public final class EntryCache {
         // Some room is left, so that a size that wavers changes nothing.
         int more = Math.min(STEP_SHARDS, wanted - Math.min(wanted / 16, 2 + wanted / 128) - shards.length);
         for (int i = 0; i < more; i++) {
-            CacheShard made = new CacheShard();
+            CacheShard made = new CacheShard(comingFiles::contains);
             LiveSteps.run(() -> add(made));
         }
     }

@@ -12,8 +12,11 @@ import org.junit.jupiter.api.Test;
 
 class EntryCacheTest {
     private static final int BYTES = 32 << 20;
+    private static final int SKEWED_KEYS = 64_000;
 
     private final EntryCache cache = new EntryCache();
+    private final Random skew = new Random(1);
+    private final MemorySegment row = MemorySegment.ofArray(new byte[1000]);
 
     @AfterEach
     void free() {
@@ -88,6 +91,74 @@ class EntryCacheTest {
         }
     }
 
+    @Test
+    void aComingVersionCostsFewHitsAndItsSwapFindsMostOfThem() {
+        double usual = fillWithSkewedReads();
+        offerAll(2);
+        double beside = skewedHits(1, 5_000);
+        double swapped = skewedHits(2, 2_000);
+
+        assertThat(beside).isGreaterThan(0.85 * usual);
+        assertThat(swapped).isGreaterThan(0.7 * usual);
+    }
+
+    @Test
+    void anAbortedVersionGivesItsRoomBack() {
+        double usual = fillWithSkewedReads();
+        offerAll(2);
+        cache.dropComing(2);
+        skewedHits(1, 200_000);
+
+        assertThat(skewedHits(1, 50_000)).isGreaterThan(0.97 * usual);
+    }
+
+    @Test
+    void aComingEntryOutlastsAMoveButNotAWrite() {
+        cache.resize(BYTES);
+        MemorySegment values = MemorySegment.ofArray(new byte[] {1, 2});
+        for (int hash = 0; hash < 2; hash++) {
+            cache.put(hash, new Place(1, 0, 1), values, 0);
+            cache.putComing(hash, new Place(2, 0, 1), values, 0);
+            cache.put(hash, new Place(3, 0, 1), values, hash);
+        }
+
+        assertThat(cache.get(0, new Place(2, 0, 1), values, 0)).isTrue();
+        assertThat(cache.get(1, new Place(2, 0, 1), values, 0)).isFalse();
+    }
+
+    /** Returns the share of hits. */
+    private double fillWithSkewedReads() {
+        cache.resize(BYTES / 4);
+        skewedHits(1, 400_000);
+        return skewedHits(1, 50_000);
+    }
+
+    /** By Zipf's law, with an exponent of 0.8. */
+    private double skewedHits(long file, int reads) {
+        int hits = 0;
+        for (int i = 0; i < reads; i++) {
+            int key = (int) (SKEWED_KEYS * Math.pow(skew.nextDouble(), 5));
+            Place place = new Place(file, key, (int) row.byteSize());
+            if (cache.get(hash(key), place, row, 0)) {
+                hits++;
+            } else {
+                cache.put(hash(key), place, row, 0);
+            }
+        }
+        return (double) hits / reads;
+    }
+
+    private void offerAll(long file) {
+        IntStream.range(0, SKEWED_KEYS)
+                .map(i -> i * 7919 % SKEWED_KEYS)
+                .filter(key -> cache.has(hash(key)))
+                .forEach(key -> cache.putComing(hash(key), new Place(file, key, (int) row.byteSize()), row, 0));
+    }
+
+    private static long hash(int key) {
+        return new SplittableRandom(key).nextLong();
+    }
+
     /** Whether it was a hit. */
     private boolean readThrough(int key, long file) {
         return readThrough(key, file, 1 + new Random(key * 31L + file).nextInt(20_000));
@@ -97,7 +168,7 @@ class EntryCacheTest {
         Random random = new Random(key * 31L + file);
         byte[] entry = new byte[size];
         random.nextBytes(entry);
-        long hash = new SplittableRandom(key).nextLong();
+        long hash = hash(key);
         Place place = new Place(file, key, entry.length);
         byte[] found = new byte[entry.length];
         if (cache.get(hash, place, MemorySegment.ofArray(found), 0)) {

@@ -18,6 +18,7 @@ import dev.tarn.server.feed.Timing;
 import dev.tarn.server.host.Count;
 import dev.tarn.server.host.Host;
 import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.host.HostedStream;
 import dev.tarn.server.host.ReplicaState;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.source.Source;
@@ -26,6 +27,7 @@ import dev.tarn.server.source.Survey;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.store.Base;
+import dev.tarn.store.StreamStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -290,10 +292,16 @@ final class BasePuller {
 
     /** @param then runs in the job, once the base has the blocks */
     private CompletableFuture<BaseFeed> append(Activity by, long from, BaseFeed feed, Runnable then) {
+        Push push = hosted.push();
+        StreamStore served = replica.hostedStream()
+                .filter(_ -> States.running(push))
+                .map(HostedStream::store)
+                .orElse(null);
+        long cut = push.getCutCount() == 0 ? 0 : push.getCut(replica.streamPartition());
         return replica.jobs()
                 .change(by, host.resources().bulk().work(), () -> {
                     host.room().takeForBase(feed.getSerializedSize());
-                    boolean appended = base.append(from, feed);
+                    boolean appended = base.append(from, feed, served, cut);
                     if (appended) {
                         then.run();
                     }
