@@ -1,8 +1,24 @@
-# S419: after a restore, additions with ids were taken for repeats
+# S419: after a restore, writes with ids were taken for repeats
 
-**Cause.** Replicas still remember the ids of the writes that a restore discards, and a feed's additions share their ids across epochs. No release had it.
+**Problem.** A write that `tarn restore` had discarded was acknowledged when it was sent again with its id, and changed nothing. An independent test found it with `ingest --add --id`.
+A push of an older export as of `now` had the same fault, and a second run of `tarn write --id` could leave such rows out.
 
-**Options.** Replicas could forget all ids at a restore, but then a write that is retried across it would count twice. **Chosen:** each restore gives the dataset's feeds a new scope for such ids,
-which later epochs keep. Writes outside feeds keep the fault, and the guide says so.
+**Cause.** Replicas judged ids once for all versions, and stored nothing of a repeat. But whether a write is a repeat depends on the version: the restored one lacks the first copy, and the one before it has it.
 
-**Test.** `RestoreIT` now feeds with `--id`.
+| Option | Why not |
+|---|---|
+| A new scope for feeds' ids at each restore | It was the first fix, and is removed. It did nothing for other writers, and an event whose two copies lay on both sides of the backup counted twice |
+| A record in the stream that makes replicas forget ids | The write then counts twice in the earlier version, which is served until the swap, after a failed restore, and after a rollback |
+| Each repeat names its first copy | Repeats renew an id, so the first copy can lie below the trim mark. A replica that is rebuilt from the log would judge otherwise |
+| The backup holds the recent ids | At 150,000 writes a second those are 90 million, and they matter only if the backup is under ten minutes old |
+
+**Choice.** In a restored version, the discarded writes never happened, and renewed no id either.
+
+- The push records the stretch from the backup's end to its cut (`Discards`). Later pushes and exports carry it on until its ids are forgotten.
+- A repeat is stored with its change and the offset of its last copy. That depends on the log alone, so it doesn't matter when a replica hears of the restore.
+- A version folds a repeat in if that copy is discarded, and no copy outside the discarded stretches is remembered (`DiscardedIds`). This needs only the ten minutes before the write, which every replica has.
+
+A repeat now takes its own size on the servers' disks, as it does in the log. Servers of 0.3.0 pass over such an entry, and that release's embedded readers are refused while a restored version is kept.
+An accepted loss needs none of this, since replicas that have the lost records are rebuilt. A replay's ids have their own scope.
+
+**Tests.** `DiscardedWritesTest`, two cases of `BackupIT`, and `RestoreIT`, which feeds with `--id`.

@@ -76,14 +76,35 @@ public final class AsOf {
                             claims(exported, client, dataset),
                             (begin, events) -> pastWritesOf(exported, dataset, begin).toBuilder()
                                     .setExported(events)
+                                    .addAllDiscardsFrom(hasEnds(exported, dataset) ? exported.getEndsList() : List.of())
+                                    .build());
+        });
+    }
+
+    /** For a restore, which discards all streamed writes that the backup isn't known to have. */
+    public static AsOf restoring(Exported backup) {
+        return new AsOf((client, dataset) -> {
+            if (!dataset.getStreamed()) {
+                return exported(backup).request(client, dataset);
+            }
+            return NOW.withEventsOf(backup)
+                    .request(client, dataset)
+                    .thenApply(begin -> hasEnds(backup, dataset)
+                            ? begin
+                            : begin.toBuilder()
+                                    .addDiscardsFrom(0)
+                                    .setExported(begin.getExported().toBuilder().clearDiscards())
                                     .build());
         });
     }
 
     /** Whether the export says exactly which of this dataset's streamed writes it has. */
     public static boolean namesWrites(Exported exported, Dataset dataset) {
+        return hasEnds(exported, dataset) && exported.getLossesAccepted() == dataset.getLossesAccepted();
+    }
+
+    private static boolean hasEnds(Exported exported, Dataset dataset) {
         return exported.getWrites().getDatasetId() == dataset.getId()
-                && exported.getLossesAccepted() == dataset.getLossesAccepted()
                 && exported.getEndsCount() >= dataset.getSpec().getPartitions()
                 && exported.getEndsList().stream().allMatch(end -> end >= 0);
     }

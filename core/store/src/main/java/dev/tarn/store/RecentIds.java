@@ -33,18 +33,23 @@ public final class RecentIds implements AutoCloseable {
         return clock.ageMs(offset, appendTimeMs) <= Limits.ID_WINDOW_MS;
     }
 
-    /** Whether a write is a repeat. It follows all that the store holds, and the clock has seen it. */
-    public boolean contains(ByteString key, ByteString id, LogClock clock) {
-        catchUp();
-        byte[] keyBytes = key.toByteArray();
-        KeyIndex.Slot slot = index.get(hash(keyBytes, id), (int) KeyHash.of(keyBytes));
-        return slot != null && isInWindow(slot.offset(), slot.location(), clock);
+    /** The offset of the write that this one repeats, or -1. It follows all that the store holds, and the clock has seen it. */
+    public long lastCopy(ByteString key, ByteString id, LogClock clock) {
+        StreamState state = store.state();
+        read(position, state.position(), state.clock());
+        return find(key.toByteArray(), id, clock);
+    }
+
+    /** The same among the ids that it has read. */
+    long find(byte[] key, ByteString id, LogClock clock) {
+        KeyIndex.Slot slot = index.get(hash(key, id), (int) KeyHash.of(key));
+        return slot != null && isInWindow(slot.offset(), slot.location(), clock) ? slot.offset() : -1;
     }
 
     /** Frees the memory of ids whose window has passed, once in each window. */
     public void expire() {
         if (index.keys() > 0 && Math.abs(store.state().clock().latestMs() - purgedAtMs) > Limits.ID_WINDOW_MS) {
-            index.tables().forEach(this::purge);
+            index.tables().forEach(table -> purge(table, store.state().clock()));
             purgedAtMs = store.state().clock().latestMs();
         }
     }
@@ -58,18 +63,23 @@ public final class RecentIds implements AutoCloseable {
         index.close();
     }
 
-    private void catchUp() {
-        StreamState state = store.state();
+    /** Adds the ids in {@code [from, to)} that this clock may still remember. They must follow those that it has. */
+    void read(long from, long to, LogClock clock) {
+        position = from;
         int mask = StreamLayout.mask(Set.of(Kind.ID));
-        while (position < state.position()) {
+        while (position < to) {
             position = store.nextWhere(
-                    segment -> (segment.summary.kinds() & mask) != 0 && mayBeInWindow(segment, state.clock()),
-                    position);
+                    segment -> (segment.summary.kinds() & mask) != 0 && mayBeInWindow(segment, clock), position);
             FeedChunk chunk = store.readFeed(position, STEP_BYTES);
-            if (chunk != null) {
-                chunk.entries(Set.of(Kind.ID)).forEach(this::add);
-                position = chunk.to();
+            if (chunk == null) {
+                return;
             }
+            for (StreamEntry entry : chunk.entries(Set.of(Kind.ID))) {
+                if (entry.offset() < to && !StoredMarks.isOne(entry)) {
+                    add(entry, clock);
+                }
+            }
+            position = chunk.to();
         }
     }
 
@@ -78,15 +88,12 @@ public final class RecentIds implements AutoCloseable {
         return isInWindow(end.position() - 1, end.clock().highestMsSince(segment.from), now);
     }
 
-    private void add(StreamEntry entry) {
-        if (StoredMarks.isOne(entry)) {
-            return;
-        }
+    private void add(StreamEntry entry, LogClock clock) {
         long hash = hash(entry.key(), StoredWrites.afterNumber(entry));
         int check = (int) KeyHash.of(entry.key());
         long timeMs = Math.clamp(StoredWrites.number(entry), 0, MAX_MS);
         if (!index.tableOf(hash).hasRoomFor(1)) {
-            purge(index.tableOf(hash));
+            purge(index.tableOf(hash), clock);
         }
         IndexTable table = index.tableOf(hash);
         int slot = table.find(hash, check);
@@ -97,8 +104,7 @@ public final class RecentIds implements AutoCloseable {
         }
     }
 
-    private void purge(IndexTable table) {
-        LogClock clock = store.state().clock();
+    private void purge(IndexTable table, LogClock clock) {
         index.retain(table, slot -> isInWindow(table.offset(slot), table.location(slot), clock));
     }
 

@@ -14,7 +14,6 @@ import dev.tarn.cli.gateway.GatewayFixture;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
-import dev.tarn.known.KnownBug;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Definition;
@@ -36,6 +35,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -203,7 +203,6 @@ class BackupIT {
     }
 
     @Test
-    @KnownBug(value = "S419", failsWith = "the write that was sent again")
     void aWriteThatARestoreDiscardedCountsWhenItIsSentAgain() throws IOException {
         create("resent", schema(ID, A));
         write("resent", RecordWrite.put("k", Map.of("a", 1)));
@@ -216,6 +215,32 @@ class BackupIT {
         assertThat(rows("resent").get("k").get("a").asInt())
                 .as("the write that was sent again")
                 .isEqualTo(2);
+    }
+
+    @Test
+    void anAdditionCountsOnceThroughRestoresAndTheirRollback() throws IOException {
+        create("once", schema(ID, A));
+        IntConsumer add = amount ->
+                write("once", RecordWrite.add("k", Map.of("a", amount)).withId("add " + amount));
+        write("once", RecordWrite.put("k", Map.of("a", 0)));
+        add.accept(1);
+        cluster.tarn("export", "once", path("first.backup"));
+        IntStream.of(1, 10, 100).forEach(add);
+        cluster.tarn("restore", "once", path("first.backup"), "--confirm");
+        add.accept(10);
+        // This one still lacks the 100, though that lies below its end.
+        cluster.tarn("export", "once", path("second.backup"));
+        add.accept(1000);
+        cluster.tarn("push", "once", path("second.backup"), "--as-of", "now");
+        assertThat(rows("once").get("k").get("a").asInt()).isEqualTo(11);
+
+        IntStream.of(1, 10, 100, 100, 1000).forEach(add);
+
+        assertThat(rows("once").get("k").get("a").asInt()).isEqualTo(1111);
+        assertThat(cluster.tarn("explain", "once", "k").findValuesAsText("effect"))
+                .containsExactly("repeat", "repeat", "applied", "repeat", "applied");
+        cluster.tarn("rollback", "once");
+        assertThat(rows("once").get("k").get("a").asInt()).isEqualTo(1111);
     }
 
     @Test

@@ -8,17 +8,16 @@ import dev.tarn.push.write.WriteRules;
 /**
  * Keeps rows' own ids from spoiling a replay. Replicas forget an id after ten minutes, so an old put or delete would count
  * again, and the recent writes after it be taken for repeats. Hence ids match only within one pass over a source. Only
- * additions and appends that nothing can undo share theirs with other passes and clients, until a restore.
+ * additions and appends that nothing can undo share theirs with other passes and clients.
  */
 public final class FeedIds {
     private final WriteRules rules;
     private final boolean sharesMerges;
     private final long scope;
-    private final long sharedScope;
 
     public FeedIds(WriteRules rules, FeedEpoch feed, long round) {
         this.rules = rules;
-        sharedScope = feed.feed().getIdScope();
+
         sharesMerges = rules.merges() && rules.deleteIf() == null && feed.feed().getReplayFromCount() == 0;
         scope = Hashing.murmur3_128()
                         .newHasher()
@@ -37,9 +36,8 @@ public final class FeedIds {
                             + " again, the tombstones would count anew, and the rows after them not. Leave out --id, or add --delete-if");
         }
         boolean merges = change.kind() == Change.Kind.ADD || change.kind() == Change.Kind.APPEND;
-        long own = merges && sharesMerges ? sharedScope : scope;
-        return change.id() == null || own == 0
+        return change.id() == null || (merges && sharesMerges)
                 ? change
-                : change.with(change.write().withIdScope(own));
+                : change.with(change.write().withIdScope(scope));
     }
 }

@@ -69,8 +69,7 @@ public final class FeedRewind {
         dataset.getFeedsList().forEach(feed -> saved.put(feed.getName(), Feed.getDefaultInstance()));
         feeds.forEach(feed -> saved.put(feed.getName(), feed));
         saved.remove("");
-        long idScope =
-                1 + dataset.getFeedsList().stream().mapToLong(Feed::getEpoch).sum();
+
         Map<String, FeedEpoch> begun = new LinkedHashMap<>();
         saved.forEach((name, then) -> begun.put(name, FeedEpoch.open(client.admin(), dataset, name, feed -> {
             long epoch = Math.max(feed.getEpoch(), then.getEpoch()) + 1;
@@ -86,7 +85,6 @@ public final class FeedRewind {
                     .addAllReplayFrom(replay)
                     .setBackupEpoch(then.getEpoch())
                     .setBackupRounds(then.getRounds())
-                    .setIdScope(idScope)
                     .setRestored(true)
                     .setPaused(true);
         })));

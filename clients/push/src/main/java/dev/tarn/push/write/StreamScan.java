@@ -13,10 +13,14 @@ import dev.tarn.log.LogRecord;
 import dev.tarn.log.PositionedAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Discard;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Discards;
+import dev.tarn.protocol.control.States;
 import dev.tarn.records.StreamRecords;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +51,9 @@ public final class StreamScan {
             boolean whole,
             ObjLongConsumer<StreamRecord> reader) {
         int count = dataset.getSpec().getPartitions();
+        Dataset now = await(client.admin().describe(dataset.getSpec().getName()));
+        List<Discard> discards = Discards.of(now, States.currentVersion(now));
+        KeyPlacement rows = KeyPlacement.of(now.getSpec(), now.getSpec().getDoublings());
         Topic topic = Topic.stream(dataset);
         List<Long> ends = await(Cut.take(client, dataset.getSpec().getName(), Duration.ZERO))
                 .offsets();
@@ -66,7 +73,13 @@ public final class StreamScan {
                         Math.max(start, firsts.get(partition)),
                         ends.get(partition),
                         (write, logged) -> {
-                            if (!write.getIdBytes().isEmpty() && AppendWindows.admit(write, logged.appendTimeMs())) {
+                            if (!write.getIdBytes().isEmpty()
+                                    && AppendWindows.admit(write, logged.appendTimeMs())
+                                    && !Discards.positions(
+                                                    discards,
+                                                    rows.partition(
+                                                            write.getKey().toByteArray()))
+                                            .contains(logged.offset())) {
                                 reader.accept(write, logged.appendTimeMs());
                             }
                             return logged.appendTimeMs() <= untilMs + CLOCK_SLACK_MS;

@@ -99,6 +99,7 @@ public final class Checkpoints {
                 .setId(begin.getPushId())
                 .setPatch(true)
                 .addAllMerges(begin.getMergesList())
+                .addAllDiscards(Discards.of(dataset, current))
                 .setLabel(current.getLabel())
                 .setStage(Push.Stage.WRITING)
                 .addAllCut(current.getCutList())

@@ -43,6 +43,9 @@ public final class OldPrograms {
             // It knows neither a tombstone's bound nor a resealed push.
             return "an order column";
         }
+        if (States.readableVersions(dataset).stream().anyMatch(version -> isRestored(dataset, version))) {
+            return "a restored backup";
+        }
         return States.readableVersions(dataset).stream().anyMatch(OldPrograms::isLayered)
                 ? "patches, labels or a group"
                 : newerFeature(dataset);
@@ -83,7 +86,7 @@ public final class OldPrograms {
     }
 
     private static void keepFromEmbedded(Dataset.Builder dataset, Version.Builder version) {
-        if (isLayered(version) || newerFeature(dataset) != null) {
+        if (isLayered(version) || isRestored(dataset, version) || newerFeature(dataset) != null) {
             long twin = ~version.getPushId();
             // Exports still need what the push says about its rows.
             States.push(dataset, version.getPushId())
@@ -91,6 +94,12 @@ public final class OldPrograms {
                     .ifPresent(push -> dataset.addPushes(0, push.toBuilder().setId(twin)));
             version.setPushId(twin);
         }
+    }
+
+    private static boolean isRestored(DatasetOrBuilder dataset, VersionOrBuilder version) {
+        return States.push(dataset, version.getPushId())
+                .filter(push -> push.getRestoredDeltas() != 0 || push.getDiscardsCount() > 0)
+                .isPresent();
     }
 
     private static boolean isLayered(VersionOrBuilder version) {

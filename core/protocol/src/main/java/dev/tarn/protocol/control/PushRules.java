@@ -108,6 +108,9 @@ final class PushRules {
         if (begin.getRowCutsCount() > 0) {
             Restores.takeRowCuts(dataset, push, begin, cut);
         }
+        if (States.inFormat(state, 4)) {
+            Discards.begin(dataset, push, before, begin, cut);
+        }
         if (exported) {
             // The rewind and the as-of time say nothing of which events an export holds.
             push.clearEventsFromMs();

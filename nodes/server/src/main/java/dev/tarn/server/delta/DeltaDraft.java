@@ -14,6 +14,7 @@ import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.OrderColumn;
 import dev.tarn.records.ValueCodec;
+import dev.tarn.store.DiscardedIds;
 import dev.tarn.store.FeedChunkBuilder;
 import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StoredWrites;
@@ -42,6 +43,7 @@ final class DeltaDraft {
     private final Layers layers;
     private final Rules rules;
     private final RowReader reader;
+    private final DiscardedIds discarded;
     /** By rising offset. */
     private final Map<ByteString, DeltaBuilder> changed = new LinkedHashMap<>();
 
@@ -61,7 +63,8 @@ final class DeltaDraft {
         }
     }
 
-    DeltaDraft(Layers layers, Rules rules) {
+    DeltaDraft(Layers layers, Rules rules, DiscardedIds discarded) {
+        this.discarded = discarded;
         this.layers = layers;
         this.rules = rules;
         reader = new RowReader(layers, rules.codec(), ColdPagePolicy.MAP);
@@ -90,6 +93,12 @@ final class DeltaDraft {
             return;
         }
         StoredWrite write = forThisVersion(StoredWrites.write(entry));
+        if (write.hasRepeat()) {
+            if (!discarded.counts(entry, write.getRepeat())) {
+                return;
+            }
+            write = write.toBuilder().clearRestoredBy().build();
+        }
         if (!write.getLabel().isEmpty()
                 && !write.getLabel().equals(layers.beneath().label())) {
             return;

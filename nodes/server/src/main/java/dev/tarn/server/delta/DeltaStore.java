@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tarn.proto.Dataset;
 import dev.tarn.server.delta.Layers.Beneath;
 import dev.tarn.server.work.Resources.Sizes;
+import dev.tarn.store.DiscardedIds;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.FeedChunkBuilder;
 import dev.tarn.store.StoredWrites;
@@ -22,6 +23,7 @@ public final class DeltaStore implements AutoCloseable {
     private final StreamStore store;
     private volatile Layers layers;
     private final Sizes sizes;
+    private final DiscardedIds discarded;
     /** Ahead of the store's position if the last writes changed no delta. */
     private long position;
 
@@ -32,6 +34,7 @@ public final class DeltaStore implements AutoCloseable {
         this.store = store;
         this.layers = layers;
         this.sizes = sizes;
+        discarded = layers.discardedIds();
         position = Math.max(layers.cut(), store.state().position());
     }
 
@@ -101,7 +104,7 @@ public final class DeltaStore implements AutoCloseable {
                     draft = null;
                 }
                 draft = draft == null
-                        ? new DeltaDraft(layers, DeltaDraft.Rules.of(dataset, inlineBytes(sizes)))
+                        ? new DeltaDraft(layers, DeltaDraft.Rules.of(dataset, inlineBytes(sizes)), discarded)
                         : draft;
                 draft.add(entry);
             }
@@ -110,6 +113,7 @@ public final class DeltaStore implements AutoCloseable {
             write(draft, chunk.to());
         }
         position = Math.max(position, chunk.to());
+        discarded.expire();
     }
 
     private void write(DeltaDraft draft, long to) {
@@ -128,6 +132,7 @@ public final class DeltaStore implements AutoCloseable {
 
     @Override
     public void close() {
+        discarded.close();
         store.close();
     }
 }

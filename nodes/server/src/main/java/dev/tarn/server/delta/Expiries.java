@@ -113,7 +113,7 @@ public final class Expiries {
         StoredWrite update = entry.kind() == Kind.UPDATE ? StoredWrites.write(entry) : null;
         Delta delta = update != null ? update.getDelta() : StoredWrites.delta(entry);
         if (delta.hasExpiresAtMs()) {
-            (update != null && update.hasRestoredBy() ? postdated : next)
+            (update != null && update.hasRestoredBy() && !update.hasRepeat() ? postdated : next)
                     .add(new Due(
                             entry.key(),
                             Delta.newBuilder()

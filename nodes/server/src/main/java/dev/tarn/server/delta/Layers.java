@@ -1,15 +1,18 @@
 package dev.tarn.server.delta;
 
+import com.google.common.collect.ImmutableRangeSet;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
+import dev.tarn.protocol.control.Discards;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
+import dev.tarn.store.DiscardedIds;
 import dev.tarn.store.Source;
 import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
@@ -40,6 +43,7 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
      * @param deletesFrom where the base's {@link CarriedDeletes} begin in its batch log, or -1 if it has none
      * @param patch whether the base is a patch, whose deletes are among its rows
      * @param label writes with another label don't count
+     * @param discarded the positions whose writes a restore has taken back
      */
     public record Beneath(
             @Nullable Base base,
@@ -50,7 +54,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
             long pushId,
             long deletesFrom,
             boolean patch,
-            String label) {
+            String label,
+            ImmutableRangeSet<Long> discarded) {
         public Beneath(
                 @Nullable Base base,
                 @Nullable Checkpoint checkpoint,
@@ -59,7 +64,17 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                 long copiedBelow,
                 long pushId,
                 long deletesFrom) {
-            this(base, checkpoint, cut, eventsFromMs, copiedBelow, pushId, deletesFrom, false, "");
+            this(
+                    base,
+                    checkpoint,
+                    cut,
+                    eventsFromMs,
+                    copiedBelow,
+                    pushId,
+                    deletesFrom,
+                    false,
+                    "",
+                    ImmutableRangeSet.of());
         }
 
         public Beneath(@Nullable Base base, @Nullable Checkpoint checkpoint, long cut, long eventsFromMs) {
@@ -81,12 +96,14 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                     push.getId(),
                     deletesFrom,
                     push.getPatch(),
-                    push.getLabel());
+                    push.getLabel(),
+                    Discards.positions(push.getDiscardsList(), partition));
         }
 
         /** The same push, under another checkpoint or cut. */
         public Beneath under(@Nullable Checkpoint over, long laterCut, long laterEventsFromMs) {
-            return new Beneath(base, over, laterCut, laterEventsFromMs, copiedBelow, pushId, deletesFrom, patch, label);
+            return new Beneath(
+                    base, over, laterCut, laterEventsFromMs, copiedBelow, pushId, deletesFrom, patch, label, discarded);
         }
 
         /** Whether the other differs at most in which files hold the push's rows, as after a rewrite. */
@@ -100,7 +117,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                     other.pushId,
                     deletesFrom,
                     other.patch,
-                    other.label));
+                    other.label,
+                    other.discarded));
         }
 
         public static Beneath of(@Nullable Base base, long cut) {
@@ -183,6 +201,10 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
         if (deltas != null) {
             deltas.close();
         }
+    }
+
+    DiscardedIds discardedIds() {
+        return new DiscardedIds(stream, beneath.discarded());
     }
 
     public boolean hasDeltas() {

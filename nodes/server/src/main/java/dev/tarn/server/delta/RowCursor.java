@@ -12,6 +12,7 @@ import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.Base;
 import dev.tarn.store.BaseScan;
+import dev.tarn.store.DiscardedIds;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StoredWrites;
@@ -81,15 +82,17 @@ public final class RowCursor implements AutoCloseable {
 
     /** Before the first row: has it show the writes of a chunk that would continue the snapshot, and is stored nowhere. */
     public void continueWith(FeedChunk chunk, Dataset dataset) {
-        DeltaDraft draft = new DeltaDraft(snapshot, DeltaDraft.Rules.of(dataset, Integer.MAX_VALUE));
-        for (StreamEntry entry : chunk.entries()) {
-            if (StoredWrites.FOLDED.contains(entry.kind())) {
-                draft.add(entry);
-            } else if (entry.kind() != Kind.ID && entry.kind() != Kind.ERASURE) {
-                draft.replace(entry);
+        try (DiscardedIds discarded = snapshot.discardedIds()) {
+            DeltaDraft draft = new DeltaDraft(snapshot, DeltaDraft.Rules.of(dataset, Integer.MAX_VALUE), discarded);
+            for (StreamEntry entry : chunk.entries()) {
+                if (StoredWrites.FOLDED.contains(entry.kind())) {
+                    draft.add(entry);
+                } else if (entry.kind() != Kind.ID && entry.kind() != Kind.ERASURE) {
+                    draft.replace(entry);
+                }
             }
+            later = draft.entries();
         }
-        later = draft.entries();
         later.values().stream().filter(entry -> !reader.isErased(entry.key())).forEach(next::add);
     }
 

@@ -8,6 +8,7 @@ import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.FieldValue;
+import dev.tarn.proto.Repeat;
 import dev.tarn.proto.Restored;
 import dev.tarn.proto.StoredWrite;
 import dev.tarn.proto.StreamRecord;
@@ -21,6 +22,7 @@ import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry.Kind;
 import java.nio.ByteBuffer;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns sound records of the stream log into entries of about their own size. What an entry does depends on its record and
@@ -41,18 +43,30 @@ public final class WriteEncoder {
      * Adds the entry for a record, which the clock has just seen.
      *
      * @param run see {@link StoredWrites#add}
+     * @param repeat null unless its id came shortly before
      */
-    public void add(FeedChunkBuilder chunk, StreamRecord record, long offset, LogClock clock, long run) {
+    public void add(
+            FeedChunkBuilder chunk,
+            StreamRecord record,
+            long offset,
+            LogClock clock,
+            long run,
+            @Nullable Repeat repeat) {
         long expiresAtMs = LongMath.saturatedAdd(clock.latestMs(), ttlMs);
         ByteString key = record.getKey();
         boolean ordered = !orderBy.isEmpty();
         if (record.hasRestored()) {
-            chunk.add(
-                    key,
-                    offset,
-                    Kind.UPDATE,
-                    restoring(record.getRestored(), offset).toByteString());
-        } else if (ordered || !record.getLabelBytes().isEmpty() || !(record.hasPut() || record.hasDelete())) {
+            if (repeat == null) {
+                chunk.add(
+                        key,
+                        offset,
+                        Kind.UPDATE,
+                        restoring(record.getRestored(), offset).toByteString());
+            }
+        } else if (ordered
+                || repeat != null
+                || !record.getLabelBytes().isEmpty()
+                || !(record.hasPut() || record.hasDelete())) {
             StoredWrite.Builder write = StoredWrite.newBuilder()
                     .setMerges(record.hasAdd() || record.hasAppend())
                     .setIfPresent(record.getIfPresent())
@@ -73,7 +87,11 @@ public final class WriteEncoder {
                 delta.setExpiresAtMs(expiresAtMs);
                 StoredWrites.setClock(write, clock.expiry());
             }
-            StoredWrites.add(chunk, key, write.setDelta(delta).build(), ordered, run);
+            if (repeat == null) {
+                StoredWrites.add(chunk, key, write.setDelta(delta).build(), ordered, run);
+            } else {
+                StoredWrites.addRepeat(chunk, key, write.setDelta(delta), repeat);
+            }
         } else if (record.hasDelete()) {
             chunk.add(key, offset, Kind.DELETE, ByteString.EMPTY);
         } else if (ttlMs > 0) {

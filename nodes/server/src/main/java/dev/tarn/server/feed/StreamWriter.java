@@ -5,6 +5,7 @@ import dev.tarn.log.LogRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.Marks;
+import dev.tarn.proto.Repeat;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
@@ -331,21 +332,22 @@ public final class StreamWriter {
                     && AppendWindows.admit(record, logged.appendTimeMs())
                     && (kept.isAll() || kept.has(record.getKey().toByteArray()))
                     // Reads hide the key anyway. This only keeps its later writes off the servers' disks.
-                    && (erasures.isEmpty() || !erasures.contains(record.getKey().toByteArray()))
-                    && (record.getIdBytes().isEmpty() || addId(record, logged))) {
-                encoder.add(chunk, record, logged.offset(), clock, run.start());
+                    && (erasures.isEmpty() || !erasures.contains(record.getKey().toByteArray()))) {
+                Repeat repeat = record.getIdBytes().isEmpty() ? null : addId(record, logged);
+                encoder.add(chunk, record, logged.offset(), clock, run.start(), repeat);
             }
         }
 
-        /** False for a repeat, which still starts the id's window anew. */
-        private boolean addId(StreamRecord record, LogRecord logged) {
+        /** Null unless it is a repeat, which still starts the id's window anew. */
+        private @Nullable Repeat addId(StreamRecord record, LogRecord logged) {
             ByteString key = record.getKey();
             ByteString id = StreamRecords.identity(record);
             LogRecord earlier = withIds.put(Map.entry(key, id), logged);
             chunk.add(key, logged.offset(), Kind.ID, StoredWrites.numbered(clock.latestMs(), id));
-            return earlier == null
-                    ? !ids.contains(key, id, clock)
-                    : !RecentIds.isInWindow(earlier.offset(), earlier.appendTimeMs(), clock);
+            long previous = earlier == null
+                    ? ids.lastCopy(key, id, clock)
+                    : RecentIds.isInWindow(earlier.offset(), earlier.appendTimeMs(), clock) ? earlier.offset() : -1;
+            return previous < 0 ? null : StoredWrites.repeat(previous, id, clock);
         }
 
         Optional<FeedChunk> finish() {

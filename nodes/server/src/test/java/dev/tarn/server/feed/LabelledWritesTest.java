@@ -3,6 +3,7 @@ package dev.tarn.server.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -37,7 +38,7 @@ class LabelledWritesTest {
     }
 
     private static String read(BareReplica replica, String label) {
-        Beneath nothing = new Beneath(null, null, 0, Long.MIN_VALUE, 0, 0, -1, false, label);
+        Beneath nothing = new Beneath(null, null, 0, Long.MIN_VALUE, 0, 0, -1, false, label, ImmutableRangeSet.of());
         byte[] value = replica.reader(replica.serve(nothing))
                 .read("key".getBytes(UTF_8))
                 .value();

@@ -22,6 +22,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.Discards;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.PushSchemas;
@@ -136,6 +137,7 @@ public final class ExportCommand extends Subcommand {
         age.addAllEnds(Collections.nCopies(Partitions.count(dataset), ServerScan.UNKNOWN_END))
                 .setLossesAccepted(dataset.getLossesAccepted())
                 .setHasErasures(dataset.hasLedger())
+                .addAllDiscards(Discards.of(dataset, version))
                 .setTakesEventTimes(States.mayTakeEventTimes(client.admin().state(), dataset));
         wantedPart().ifPresent(wanted -> age.setPart(fitting(wanted, dataset)));
         try (ExportFile out = new ExportFile(file, dataset, age.build())) {

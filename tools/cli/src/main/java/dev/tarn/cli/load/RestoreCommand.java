@@ -77,7 +77,7 @@ public final class RestoreCommand extends Subcommand {
             InheritedErasures.apply(
                     client, name, export, Optional.of(backup.definition().getSpec()), false);
             boolean rewound = feeds.isPresent() && feeds.get().pause(client, dataset);
-            AsOf age = dataset.getStreamed() ? AsOf.NOW.withEventsOf(export) : AsOf.exported(export);
+            AsOf age = AsOf.restoring(export);
             FilePush push = new FilePush(
                     client,
                     await(PushJob.begin(client, name, age, files.listedBytes())),

@@ -19,6 +19,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Discards;
 import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
@@ -97,7 +98,8 @@ public final class Explanation {
                         dataset.getSpec().getTtlMs(),
                         cut,
                         owner.hasEventsFromMs() ? owner.getEventsFromMs() : Long.MIN_VALUE,
-                        version.getLabel()),
+                        version.getLabel(),
+                        Discards.positions(owner.getDiscardsList(), ofRows)),
                 page.getOrigin(),
                 listed);
         long records = Generations.offset(dataset, partition, page.getPosition())

@@ -1,5 +1,6 @@
 package dev.tarn.cli.read;
 
+import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.StreamMarks;
@@ -62,7 +63,14 @@ final class KeyHistory {
     }
 
     /** @param eventsFromMs an add or an append of an earlier event is in the push already */
-    record Rules(DatasetCodec codec, String orderBy, long ttlMs, long cut, long eventsFromMs, String label) {}
+    record Rules(
+            DatasetCodec codec,
+            String orderBy,
+            long ttlMs,
+            long cut,
+            long eventsFromMs,
+            String label,
+            RangeSet<Long> discarded) {}
 
     private final Rules rules;
     private final int listed;
@@ -149,6 +157,9 @@ final class KeyHistory {
 
     /** Writes from before the cut, and those that a checkpoint has, only tell repeats. */
     void add(StreamRecord write, long offset, long savedMs, boolean passedOverByMark) {
+        if (rules.discarded.contains(offset)) {
+            return;
+        }
         boolean admitted = AppendWindows.admit(write, savedMs);
         boolean repeat = passedOverByMark || (admitted && isRepeat(write, new Sent(offset, savedMs)));
         if (offset < Math.max(rules.cut, summedBelow)) {

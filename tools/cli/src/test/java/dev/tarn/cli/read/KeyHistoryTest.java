@@ -5,6 +5,7 @@ import static dev.tarn.cli.read.KeyHistory.Effect.LATE;
 import static dev.tarn.cli.read.KeyHistory.Effect.REPLACED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -34,7 +35,7 @@ class KeyHistoryTest {
     @Test
     void aPutThatLosesATieIsLate() {
         KeyHistory history = new KeyHistory(
-                new KeyHistory.Rules(CODEC, "t", 0, 0, Long.MIN_VALUE, ""),
+                new KeyHistory.Rules(CODEC, "t", 0, 0, Long.MIN_VALUE, "", ImmutableRangeSet.of()),
                 KeyOrigin.newBuilder().setPushedRow(row(3)).build(),
                 10);
         StreamRecord delete =
