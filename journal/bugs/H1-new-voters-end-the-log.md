@@ -34,5 +34,5 @@ A region lost in the half state stops writes until its nodes are started again.
 
 **Test.** `VotersIT`, `VotePlanTest`, `ChangingMembersTest`, and a lost region in `NineLogNodesIT`. Both cases of `VotersIT` failed before the fix, and
 `ChangingMembersTest` failed with the roster put back to the file's voters.
-`new_voters_end_the_log.py`, also with `RESTARTED=0`, and `new_voter_never_starts.py` no longer show it. Clusters that 0.2.0 had left
+The tester's script, also with `RESTARTED=0`, and a second one no longer show it. Clusters that 0.2.0 had left
 with half their voters destroyed, and with a raised epoch, recovered after the upgrade.

@@ -1,6 +1,6 @@
 # H10: a log node whose disk had filled never started again
 
-**Found by** a tester, a model; its cause is in review.md.
+**Found by** a tester, a model.
 
 **How it showed.** One region's log disk was smaller than the others'. It filled, and the node died. After the dataset was deleted it
 still ended at each start.
@@ -22,4 +22,4 @@ that a program goes on filling. The node takes no records until its reserve is f
 
 **Cost.** Leaders don't go back to their usual nodes while any node is nearly full.
 
-**Test.** That of H9, and `FullDiskIT`, which is skipped where a user can't mount a file system in a namespace. `full_log_disk_never_returns.py` no longer shows it.
+**Test.** That of H9, and `FullDiskIT`, which is skipped where a user can't mount a file system in a namespace. The tester's script no longer shows it.

@@ -1,6 +1,6 @@
 # H100: the blocks of an aborted push or checkpoint held up other pushes for 3 minutes
 
-**Found by** a tester, a model: scripts core5-aborted-push-hangs.py and core5-aborted-checkpoint-blocks-pushes.py.
+**Found by** a tester, a model.
 
 **How it showed.** A pusher paused for 8 s, and its push was aborted meanwhile. Its task didn't end, and the client's next push, 100 rows of another dataset, took 166 s.
 After a server had paused within a checkpoint that a push then aborted, a push of one row to another dataset took 158 s.

@@ -1,6 +1,6 @@
 # H101: over versions of 0.1.0, an aborted canary made a plain rollback refuse
 
-**Found by** a tester, a model: report ops5-aborted-canary-blocks-rollback.md.
+**Found by** a tester, a model.
 
 **How it showed.** After two pushes on 0.1.0, the upgrade and an aborted canary, `rollback` said that no earlier base was kept. `--to 1` worked.
 

@@ -1,6 +1,6 @@
 # H12: no dataset took a write after `log override`
 
-**Found by** a tester, a model: report operator.md.
+**Found by** a tester, a model.
 
 **How it showed.** With one log node a region, an override also gave up the control log's end. Every controller stopped for good.
 
@@ -22,4 +22,4 @@ though that server was up. It now also asks those of its own state, and of the f
 
 **Cost.** About 4,100 records. A change that only an unreachable node had read is given up.
 
-**Test.** `ResumptionTest`, and `WitnessIT.theLostWritesCanBeExportedAndThenWritesGoOn`. `override_is_a_dead_end.py` no longer shows it.
+**Test.** `ResumptionTest`, and `WitnessIT.theLostWritesCanBeExportedAndThenWritesGoOn`. The tester's script no longer shows it.

@@ -1,6 +1,6 @@
 # H13: with a region lost, the log and emptied servers wait for each other
 
-**Found by** a tester, a model: report leads.md, from a lead in review.md.
+**Found by** a tester, a model.
 
 **How it shows.** West is lost, and all other machines restart, the servers with empty disks. The log saves nothing, and said that too
 few servers were up, though they were.
@@ -23,4 +23,4 @@ counted as witnesses as soon as they had another region's control state, which d
 
 **Test.** `WitnessIT.theLogGoesOnAfterARegionIsLostAndTheOtherServersAreEmptied` is expected to fail. `tarn status` has no state to show
 then, so it reads the cause from the dry run of `tarn log override`.
-`TestimonyTest.emptiedServersAreNoWitnessesAndAreNamedAsSuch`. `emptied_servers_keep_the_log_down.py` was not run again, and should still show the wait.
+`TestimonyTest.emptiedServersAreNoWitnessesAndAreNamedAsSuch`. The tester's script was not run again, and should still show the wait.

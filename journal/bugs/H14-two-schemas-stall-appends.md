@@ -1,6 +1,6 @@
 # H14: appends by an old and a new writer stalled a partition
 
-**Found by** a tester, a model: report stress.md.
+**Found by** a tester, a model.
 
 **How it showed.** After 20,000 appends to one key under two schemas by turns, no region showed a write for 60 s.
 
@@ -15,5 +15,5 @@ which 0.2.0 can read.
 
 **Cost.** A read of such a list, and its checkpoint, take time for each change of schema in it.
 
-**Test.** A case in `MergedRowsTest`, which failed before the fix. In `two_schemas_stall_appends.py` the write now shows after 0.3
+**Test.** A case in `MergedRowsTest`, which failed before the fix. In the tester's script the write now shows after 0.3
 s.

@@ -1,6 +1,6 @@
 # H15: one very wide row stopped its partition, or failed each checkpoint
 
-**Found by** a tester, a model: reports stress.md and more.md.
+**Found by** a tester, a model.
 
 **How it showed.** Four sets of 25,000 fields each, of 510 bytes, stopped the partition on every replica. With two such sets every
 checkpoint failed.
@@ -14,5 +14,4 @@ again at the upgrade.
 **Cost.** A read of such a row takes a look-up for each part. A delta still has some 50 bytes and two names for each field, so
 several hundred thousand changed fields of one key would again be too many.
 
-**Test.** Two cases in `GrownRowsTest`, which were expected to fail before the fix. `wide_row_ends_partition.py` and
-`wide_row_stops_checkpoints.py` no longer show it.
+**Test.** Two cases in `GrownRowsTest`, which were expected to fail before the fix. The tester's scripts no longer show it.

@@ -1,6 +1,6 @@
 # H16: a grown row's small fields can't be read
 
-**Found by** a tester, a model: report review.md.
+**Found by** a tester, a model.
 
 **How it showed.** Once appends to a nullable list had taken a row past 64 MiB, a get of one small field was refused. By the
 code, gets of a row of 56 MB may also end servers, but that script passed in its last run.

@@ -1,6 +1,6 @@
 # H17: one Arrow get ended a gateway
 
-**Found by** a tester, a model: report stress.md.
+**Found by** a tester, a model.
 
 **How it showed.** A get of 15 MB ran the gateway out of heap.
 

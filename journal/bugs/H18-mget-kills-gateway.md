@@ -1,6 +1,6 @@
 # H18: one MGET of wide rows ended a gateway
 
-**Found by** a tester, a model: report stress.md.
+**Found by** a tester, a model.
 
 **How it showed.** 30 MB of stored rows became over 1 GB of JSON.
 

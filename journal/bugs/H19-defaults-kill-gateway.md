@@ -1,6 +1,6 @@
 # H19: one small write with large defaults ended a gateway
 
-**Found by** a tester, a model: report stress.md.
+**Found by** a tester, a model.
 
 **How it showed.** A request of 400 KB ran it out of heap.
 

@@ -19,5 +19,5 @@ replaced, and adding its successor is now safe.
 **Cost.** While a fourth region is added, a partition that it hasn't reached yet saves in two regions, as before the change.
 
 **Test.** `LostDuringChangeIT`, `MovesTest`, `ChangingMembersTest`. The last two failed with the old rules put back.
-`added_region_ends_the_log.py`, also with `SUCCESSOR=1`, and `added_region_stops_writes.py` no longer show it. A cluster that 0.2.0
+The tester's script, also with `SUCCESSOR=1`, and a second one no longer show it. A cluster that 0.2.0
 had stopped with west lost for good recovered after the upgrade.

@@ -1,6 +1,6 @@
 # H20: large reads use up a server's direct memory
 
-**Found by** a tester, a model: report stress.md.
+**Found by** a tester, a model.
 
 **How it showed.** 100 reads of 48 MiB through a gateway, or a paused client with 128 reads of 16 MiB, made servers run out
 of direct memory. Those reads got no answer.
@@ -22,4 +22,4 @@ has as much direct memory as heap.
 refused.
 
 **Test.** `UnreadRepliesTest`, in which one connection took 256 MiB before the fix.
-`crowd_of_large_reads.py` and `paused_reader_fills_server.py` each passed in one run; the second rests on a race.
+The tester's scripts each passed in one run; the second rests on a race.

@@ -1,6 +1,6 @@
 # H21: a hung leader is never benched if another node was away
 
-**Found by** a tester, a model: report review.md.
+**Found by** a tester, a model.
 
 **How it showed.** A log node's disk hung while another node restarted. Writes still failed 120 s after that one was back.
 
@@ -23,4 +23,4 @@ An election for the one partition can't work, since Kafka keeps a leader that is
 
 **Cost.** The node loses the lead of all its partitions. Writes wait 5 s after the other copies are back, or 10 to 13 s from the fault.
 
-**Test.** `HungLeaderIT`, which failed before, and `StallsTest`. `hung_leader_never_benched.py` no longer shows it.
+**Test.** `HungLeaderIT`, which failed before, and `StallsTest`. The tester's script no longer shows it.

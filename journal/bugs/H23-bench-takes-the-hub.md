@@ -1,6 +1,6 @@
 # H23: the supervisor benches the hub, again and again
 
-**Found by** a tester, a model: report review.md.
+**Found by** a tester, a model.
 
 **How it showed.** With the link between east and west cut and central's disk slow, central was benched, and writes stood
 still until it was let back.
@@ -14,4 +14,4 @@ still until it was let back.
 
 **Cost.** Writes wait for the hub's slow disk, which `tarn status` shows as `slow`.
 
-**Test.** `CutLinksTest`, which failed before. `bench_takes_the_hub.py` no longer shows it.
+**Test.** `CutLinksTest`, which failed before. The tester's script no longer shows it.

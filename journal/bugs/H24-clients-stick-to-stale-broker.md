@@ -18,4 +18,4 @@ the idlest, and a reader's useful ones are never idle.
 waits as long.
 
 **Test.** `StaleBrokerIT` for the broker's half, which fails without the fix. `StuckClientsTest` shows that the real producer then asks another.
-`clients_stick_to_stale_broker.py` no longer shows it.
+The tester's script no longer shows it.

@@ -1,6 +1,6 @@
 # H25: connections that die silently stall writes for 30 s
 
-**Found by** a tester, a model: report more.md.
+**Found by** a tester, a model.
 
 **How it showed.** When all open connections to one region went silent, and new ones worked, writes of healthy regions waited
 for up to 31 s.
@@ -15,5 +15,5 @@ slowly again.
 
 **Cost.** A leader whose sync takes over 3 s is asked again meanwhile.
 
-**Test.** `LeaderConnectionTest`, which fails with Kafka's own connection. In `dead_connections_stall_writes.py` no write of 150 failed, and
+**Test.** `LeaderConnectionTest`, which fails with Kafka's own connection. In the tester's script no write of 150 failed, and
 writes were held up for 3 s.

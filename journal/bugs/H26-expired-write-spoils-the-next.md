@@ -18,4 +18,4 @@ alone would leave the writes that wait behind the gap to fail.
 **Cost.** None.
 
 **Test.** `StuckClientsTest`, with the real producer and a mock broker that checks sequences. It fails without the fix.
-`expired_write_spoils_the_next.py` no longer shows it.
+The tester's script no longer shows it.

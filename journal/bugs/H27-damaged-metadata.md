@@ -15,4 +15,4 @@ whenever it could not be rebuilt. `Tails` then proves its ends as for any other.
 **Cost.** The scrubber reads the metadata too, within its 16 MiB/s.
 
 **Test.** `SavingIT.aRunningNodeMendsItsMetadata` and `JudgeTest.aCopyThatNoVoterAccusesIsKeptIfItCouldNotBeRebuilt`, which both failed before
-the fix. `damaged_metadata_blocks_a_rebuild.py` and `moved_disks_wait_for_each_other.py` no longer show it.
+the fix. The tester's scripts no longer show it.

@@ -19,4 +19,4 @@ that is sound. An embedded reader has no right to the log, and takes a donor onc
 followers read the log too.
 
 **Test.** `SickReplicaTest.aSickLeaderHoldsUpNoPush`, which failed before the fix.
-`sick_leader_holds_up_a_push.py` no longer shows it: with either fault the push was served after 15 s.
+The tester's script no longer shows it: with either fault the push was served after 15 s.

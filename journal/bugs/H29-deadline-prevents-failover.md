@@ -1,6 +1,6 @@
 # H29: AsyncClient never left a frozen gateway
 
-**Found by** a tester, a model: report clients.md.
+**Found by** a tester, a model.
 
 **How it showed.** 0 of 976 reads with a deadline of 1 s were served in 50 s.
 

@@ -16,4 +16,4 @@ no misplaced copy.
 **Cost.** Each active controller describes all topics once at the start of its term, and asks every 2 s during a change.
 
 **Test.** `LostDuringChangeIT`, `MovesTest`. `MovesTest` failed with the old placing put back.
-`added_region_blocks_pushes.py` and `added_region_reads_as_done.py`, also with `MEGABYTES=400`, no longer show it.
+The tester's scripts, also with `MEGABYTES=400`, no longer show it.

@@ -1,6 +1,6 @@
 # H30: AsyncClient hung when a new connection was turned away
 
-**Found by** a tester, a model: report clients.md.
+**Found by** a tester, a model.
 
 **How it showed.** Reads waited out their 40 s, and writes were reported as unknown though unsent.
 

@@ -1,6 +1,6 @@
 # H31: a long redis-py pipeline deadlocked with the gateway
 
-**Found by** a tester, a model: report clients.md.
+**Found by** a tester, a model.
 
 **How it showed.** It hung for 36 s, and was reset.
 

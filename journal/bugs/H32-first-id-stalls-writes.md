@@ -1,6 +1,6 @@
 # H32: with the controllers down, one write with an id stalls its dataset's others
 
-**Found by** a tester, a model: report clients.md.
+**Found by** a tester, a model.
 
 **How it showed.** Plain writes waited 29.5 s behind the dataset's first write with an id, though they need only the log.
 
@@ -18,4 +18,4 @@ At first each such batch had its own 10 s, so a steady writer of ids delayed all
 
 **Test.** `WriteStallTest.aFirstIdThatNoControllerTakesHoldsUpNoOtherWriteForLong`, and `onceTheControllersHaveBeenAwayForThatLongItHoldsUpNoneAtAll`.
 Both failed before.
-`one_id_stalls_all_writes.py` no longer shows it.
+The tester's script no longer shows it.

@@ -1,6 +1,6 @@
 # H33: a read never ended after an Error
 
-**Found by** a tester, a model: report review.md.
+**Found by** a tester, a model.
 
 **How it showed.** A get whose copies didn't fit in the heap had not ended after 20 s.
 

@@ -1,6 +1,6 @@
 # H34: an embedded get in a callback stopped the client
 
-**Found by** a tester, a model: report review.md.
+**Found by** a tester, a model.
 
 **How it showed.** The client's reads neither ended nor timed out.
 

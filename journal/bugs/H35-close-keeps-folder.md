@@ -1,6 +1,6 @@
 # H35: EmbeddedReader.close() left its folder locked
 
-**Found by** a tester, a model: report review.md.
+**Found by** a tester, a model.
 
 **How it showed.** After a disk stalled for 12 s, the folder could never be opened again.
 

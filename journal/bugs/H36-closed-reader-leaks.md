@@ -1,6 +1,6 @@
 # H36: closed embedded readers stayed on the heap
 
-**Found by** a tester, a model: report review.md.
+**Found by** a tester, a model.
 
 **How it showed.** The heap grew with each reader that was opened, read and closed.
 

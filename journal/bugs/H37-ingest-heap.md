@@ -1,6 +1,6 @@
 # H37: ingest ran out of heap on a topic that compresses well
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** Three starts in a row died with 512 MiB, on 6,000 messages of 100 kB.
 

@@ -1,6 +1,6 @@
 # H38: reads stayed refused after a quota was raised
 
-**Found by** a tester, a model: report review.md has its cause.
+**Found by** a tester, a model.
 
 **How it showed.** 20 s after a quota went from 100 bytes to 100 MB a second, reads were still refused.
 
@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `QuotasTest`, which failed before the fix. `quota_debt_outlives_quota.py` no longer shows it.
+**Test.** `QuotasTest`, which failed before the fix. The tester's script no longer shows it.

@@ -1,6 +1,6 @@
 # H39: a push over a spare made a sound server report damage
 
-**Found by** a tester, a model: report review.md, by reading.
+**Found by** a tester, a model, by reading.
 
 **How it showed.** A read of a growing base failed as damaged. The script is a race, and had not shown it; the test does.
 

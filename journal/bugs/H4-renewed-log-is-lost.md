@@ -1,6 +1,6 @@
 # H4: running nodes lost a log whose nodes had all been replaced
 
-**Found by** a tester, a model: report leads.md, find 2.
+**Found by** a tester, a model.
 
 **How it showed.** After each region's log node was replaced by the runbook, pushes failed, and a gateway that had not written yet
 saved nothing.
@@ -18,6 +18,6 @@ process's own file names keeps the file's address, which may be a proxy's.
 nodes that it knows are replaced still needs a restart, as does a process that starts from a file with none of the present ones and
 follows no control state, such as a Spark task.
 
-**Test.** `LostDuringChangeIT`, `LogNodesTest`. `running_nodes_lose_the_renewed_log.py` no longer shows it.
+**Test.** `LostDuringChangeIT`, `LogNodesTest`. The tester's script no longer shows it.
 
 **Without the fix.** With Kafka's clients kept to their file's nodes, `LostDuringChangeIT` failed at a write after the last old node had gone.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `CheckpointerTest`, which failed before the fix. `early_checkpoint.py` no longer shows it.
+**Test.** `CheckpointerTest`, which failed before the fix. The tester's script no longer shows it.

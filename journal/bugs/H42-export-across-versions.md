@@ -1,6 +1,6 @@
 # H42: an export failed if its version was retired
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** After two pushes it ended with "doesn't hold version 1 whole".
 

@@ -1,6 +1,6 @@
 # H43: one ordered dataset cut clients of 0.1.0 off from all
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** Once a dataset with `--order-by` or `--place-by` existed, a new client of 0.1.0 got no control state.
 

@@ -11,4 +11,4 @@ led. The refusal to truncate, which is meant for Tarn's topics, then applied to 
 
 **Cost.** None.
 
-**Test.** `KafkaFilesTest`, which failed before the fix. `foreign_topic_keeps_nodes_unready.py` no longer shows it.
+**Test.** `KafkaFilesTest`, which failed before the fix. The tester's script no longer shows it.

@@ -1,6 +1,6 @@
 # H5: a retired voter kept its vote
 
-**Found by** a tester, a model: report review.md, kind D.
+**Found by** a tester, a model.
 
 **How it showed.** A region's first log node was retired and stopped. The next lost region stopped all writes.
 
@@ -12,6 +12,6 @@
 
 **Cost.** As in H1.
 
-**Test.** `LostDuringChangeIT`, `VotePlanTest`. `retired_voter_keeps_its_vote.py` no longer shows it.
+**Test.** `LostDuringChangeIT`, `VotePlanTest`. The tester's script no longer shows it.
 
 **Without the fix.** With a leader that moves no vote, `LostDuringChangeIT` failed, as the change never ended.

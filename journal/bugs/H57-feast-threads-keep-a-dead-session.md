@@ -1,6 +1,6 @@
 # H57: with several writing threads, Feast's dead session never lapsed
 
-**Found by** a tester, a model: report clients2-feast_threads_keep_dead_session.md. The fix of H48 had left it.
+**Found by** a tester, a model. The fix of H48 had left it.
 
 **How it showed.** After `teardown` and `apply`, all writes of eight threads failed for good, and so did reads.
 

@@ -1,6 +1,6 @@
 # H6: retiring a log node refused writes, and a move to a dead one never ended
 
-**Found by** a tester, a model: report review.md, kind D.
+**Found by** a tester, a model.
 
 **How it showed.** With every node up, writes were refused while copies left a retired node. Four moves to a node that had died took
 every place for good.
@@ -14,5 +14,5 @@ broker takes no place, and one that waits for a retired broker is called off (`M
 
 **Cost.** None known.
 
-**Test.** `MovesTest`. It failed with the old moves put back. `retiring_refuses_writes.py` and `move_to_dead_node_is_stuck.py` no longer
+**Test.** `MovesTest`. It failed with the old moves put back. The tester's scripts no longer
 show it.

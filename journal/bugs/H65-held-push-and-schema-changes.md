@@ -1,6 +1,6 @@
 # H65: a removal aborts a held push needlessly, and an aborted push forbids a rename
 
-**Found by** a tester, a model: report break2-clients-held-push-and-schema-changes.md. Nothing is lost.
+**Found by** a tester, a model. Nothing is lost.
 
 **How it showed.** A held push with a new column was aborted by the removal of a column that its rows lack. After an aborted push
 had brought a column `b`, the field `a` could never be renamed to `b`.

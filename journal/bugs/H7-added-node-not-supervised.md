@@ -1,6 +1,6 @@
 # H7: a log node that was added wasn't supervised
 
-**Found by** a tester, a model: report review.md, kind D.
+**Found by** a tester, a model.
 
 **How it showed.** An added node's disk hung. It was never benched, and writes failed. A retired region's links stayed `cut`.
 
@@ -10,5 +10,5 @@
 
 **Cost.** Its verdicts start afresh when the nodes change, so a benched node may return for the 2 s that a new one takes.
 
-**Test.** `ChangingMembersTest`. It failed with a roster that ignores the record. `added_node_is_not_supervised.py` no longer
+**Test.** `ChangingMembersTest`. It failed with a roster that ignores the record. The tester's script no longer
 shows it.

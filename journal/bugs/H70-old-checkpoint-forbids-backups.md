@@ -1,6 +1,6 @@
 # H70: an unfinished key in a checkpoint of 0.1.0 failed every backup
 
-**Found by** a tester, a model: report ops3-old-checkpoint-forbids-backups.md.
+**Found by** a tester, a model.
 
 **How it showed.** `export` to a `.backup` ended with "its schema id is 0", for as long as that checkpoint lay beneath the
 version.

@@ -1,6 +1,6 @@
 # H71: one key that a sequence and plain writes shared got the client's other writes refused
 
-**Found by** a tester, a model: report core3-one-shared-key-starves-the-dataset.md.
+**Found by** a tester, a model.
 
 **How it showed.** At 250 ms a save, with one key written five times a second each way, a third of the writes of unrelated keys
 were refused as `OVERLOADED`.

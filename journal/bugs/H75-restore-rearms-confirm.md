@@ -1,6 +1,6 @@
 # H75: after a restore, the nightly push was refused for a column that is only streamed
 
-**Found by** a tester, a model: report ops3-restore-rearms-confirm.md.
+**Found by** a tester, a model.
 
 **How it showed.** The unchanged job needed `--confirm` once, so the first night after a restore had no push.
 

@@ -1,6 +1,6 @@
 # H8: one dataset ended all log nodes for lack of descriptors
 
-**Found by** a tester, a model: report stress.md.
+**Found by** a tester, a model.
 
 **How it showed.** Under `ulimit -n 2048`, a dataset of 2,500 partitions was created. Every log node ended, and again at each start.
 
@@ -9,7 +9,7 @@
 **Fix.** Each log node tells the voters how many copies it can hold: a third of its descriptors, or what `vm.max_map_count` leaves, less
 its older segments. The quorum's leader refuses topics and partitions past that (`CopyLimits`), and the command gets `TOO_LARGE`.
 
-**Growth and moves** could still take a node past the limit, as review.md had foreseen for mappings (O16). Moves are now counted as new partitions are, and both leave
+**Growth and moves** could still take a node past the limit, as a reviewer had foreseen for mappings (O16). Moves are now counted as new partitions are, and both leave
 an eighth for growth. At the limit a node neither takes nor fetches a record that would start a segment, but for the control log's, so a dataset can still be deleted (`Room`).
 Shortly before that it shows as nearly full, and the supervisor has other copies lead.
 Counting the spare segments as bytes of disk would have refused writes that fit in the open ones.
@@ -20,5 +20,5 @@ At first a checkpoint too was refused past seven eighths, though only a new vers
 
 **Cost.** A node holds an eighth fewer partitions.
 
-**Test.** `SavingIT.partitionsForWhichANodeHasNoDescriptorsAreRefused`, which failed before the fix. `partitions_end_the_log.py` no longer shows it.
+**Test.** `SavingIT.partitionsForWhichANodeHasNoDescriptorsAreRefused`, which failed before the fix. The tester's script no longer shows it.
 `neitherGrowthNorAMoveTakesANodesLastDescriptors` fails without the later part. It runs short of descriptors; mappings go into the same count, and their limit is the whole machine's.

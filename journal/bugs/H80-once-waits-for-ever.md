@@ -1,6 +1,6 @@
 # H80: two `ingest --once` of one group waited for each other
 
-**Found by** a tester, a model, who attacked the fix of [W75](W75-once-skips-partitions.md): report break4-once-waits-for-ever.md.
+**Found by** a tester, a model, who attacked the fix of [W75](W75-once-skips-partitions.md).
 
 **How it showed.** A topic ended with an aborted transaction. All messages were saved, and both processes still ran 90 s later.
 

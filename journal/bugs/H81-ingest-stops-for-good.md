@@ -1,6 +1,6 @@
 # H81: half a surrogate pair in an id, or a removed --add column, stopped ingest at every start
 
-**Found by** a tester, a model: report clients4-ingest-stops-for-good.md. Nothing was lost.
+**Found by** a tester, a model. Nothing was lost.
 
 **Cause.** The id's length was taken by a call that throws another kind of exception. The columns of `--add` and `--append` were looked for in
 the newest schema alone.

@@ -1,6 +1,6 @@
 # H82: after a removal and a rename, an unchanged producer's files were refused
 
-**Found by** a tester, a model: report clients4-rename-refuses-old-files.md. Nothing was lost.
+**Found by** a tester, a model. Nothing was lost.
 
 **Cause.** The columns of CSV, Parquet and Avro got their newest names first, and no schema had those beside the removed one.
 

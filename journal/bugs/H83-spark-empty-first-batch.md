@@ -1,6 +1,6 @@
 # H83: a new Spark query with id never got past an empty first batch
 
-**Found by** a tester, a model: report clients4-spark-empty-first-batch.md. The fix of [S47](S47-write-and-spark-replay-old-ids.md) caused it.
+**Found by** a tester, a model. The fix of [S47](S47-write-and-spark-replay-old-ids.md) caused it.
 
 **Cause.** It took the highest of the tasks' answers, and there was no task.
 

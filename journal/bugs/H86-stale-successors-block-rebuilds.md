@@ -1,6 +1,6 @@
 # H86: successors that waited for the log held up all other rebuilds
 
-**Found by** a tester, a model: script break4b-stale-joiners-block-rebuilds.py. The fix of [S50](S50-replaced-witness.md) caused it.
+**Found by** a tester, a model. The fix of [S50](S50-replaced-witness.md) caused it.
 
 **How it showed.** Some streams of one dataset were down, and a server died. Another dataset, which needs no log, was not repaired.
 

@@ -1,6 +1,6 @@
 # H9: with the controllers down the log's disks filled
 
-**Found by** a tester, a model: report leads.md, from a lead in review.md.
+**Found by** a tester, a model.
 
 **How it showed.** No write was refused, two log nodes died of full disks, and they didn't start again. Nothing could be deleted.
 
@@ -16,4 +16,4 @@ process at the reserve would leave no log to delete a dataset with.
 **Cost.** Up to 256 MiB of each disk holds no stream.
 
 **Test.** `SavingIT.aNodeThatIsOutOfRoomNeitherTakesNorFetchesRecordsUntilItHasSomeAgain`, which failed before the fix.
-`log_fills_without_controllers.py` no longer shows it.
+The tester's script no longer shows it.

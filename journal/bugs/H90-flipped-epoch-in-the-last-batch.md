@@ -1,6 +1,6 @@
 # H90: a flipped bit in the epoch of a copy's last batch was never repaired
 
-**Found by** a tester, a model: report core-flipped-epoch-in-last-batch.md.
+**Found by** a tester, a model.
 
 **How it showed.** After a restart that log node never became ready, and its copy never came back in sync. Nothing named the cause.
 

@@ -1,6 +1,6 @@
 # H92: a step of 2 s in the log's time made trimmed streams refuse every id
 
-**Found by** a tester, a model, who attacked the fix of [W90](W90-clock-step-forgets-ids.md): report break1-small-step-refuses-all-ids.md.
+**Found by** a tester, a model, who attacked the fix of [W90](W90-clock-step-forgets-ids.md).
 
 **How it showed.** After the step, a partition that a push had trimmed, and that was empty or had only recent records, refused all writes with ids.
 

@@ -1,6 +1,6 @@
 # O1: of two holders that had parted, the later epoch won
 
-**Found by** the design's own analysis, in [whole-disks.md](../whole-disks.md), and listed in review.md.
+**Found by** the design's own analysis, in [whole-disks.md](../whole-disks.md).
 
 **How it showed.** One holder has an unsaved record of epoch 5. Under a later leader it drops that for another holder's record of epoch 4,
 which is thereby saved, and nothing follows it. Both crash within 0.4 s, and the first comes back as it was before the drop. The

@@ -1,7 +1,6 @@
 # O10: a dead machine's load landed on two others
 
-**Found by** the run at 3 × 300 in [scale.md](../scale.md#the-history-at-3--300), and listed by a reviewer, a model: report
-review.md, B1.
+**Found by** the run at 3 × 300 in [scale.md](../scale.md#the-history-at-3--300), and listed by a reviewer, a model.
 
 **How it showed.** With a region drained and three of 30 machines dead in each other one, reads failed for 50 s. They failed
 again once a region and a zone of each other were lost.

@@ -1,6 +1,6 @@
 # O11: reads failed beside a rebuild, a shift of load or a slow region
 
-**Found by** the project's own runs of load, and listed by a reviewer, a model: report review.md, B2, B3, B7 and D.
+**Found by** the project's own runs of load, and listed by a reviewer, a model.
 
 **Three causes** were then found by reading the client, and shown with simulated servers. In each, reads were refused while servers had time to spare.
 

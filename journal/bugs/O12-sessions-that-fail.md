@@ -1,6 +1,6 @@
 # O12: reads in a session failed where others worked
 
-**Found by** testers, models: reports review.md and record.md. It has three parts.
+**Found by** testers, models. It has three parts.
 
 **Fixed: shortened tokens** failed at 15 s of lag, and in a client that started while the log or the controllers were down.
 [W12](W12-suspension-understates-lag.md)'s horizons ask for positions and not for a lag.

@@ -1,6 +1,6 @@
 # O13: an embedded reader with a rationed feed lagged past 10 s
 
-**Found by** a tester, a model, in the manual: report review.md.
+**Found by** a tester, a model, in the manual.
 
 **How it showed.** It was not provoked on a cluster. `StaleCopy` took each rationed reply for proof of freshness, so it kept the
 reads at any lag, which its test shows.

@@ -1,6 +1,6 @@
 # O15: a step back of an application's wall clock timed its writes out
 
-**Found by** a tester, a model, in the manual: report review.md.
+**Found by** a tester, a model, in the manual.
 
 **How it showed.** After a step back of an hour, a producer that lost its broker never connected again. On release
 0.2.0, three writes in a row ended as unknown after a log node was killed. With the fix they were saved in about 80 ms.

@@ -1,6 +1,6 @@
 # O16: a long history of schemas, a record that throws, and a log's mappings
 
-**Found by** a reviewer, a model: report review.md, B16, B10 and B18, from the manual.
+**Found by** a reviewer, a model, from the manual.
 
 ## A long history of schemas stalled the controller
 

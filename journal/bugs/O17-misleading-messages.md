@@ -1,6 +1,6 @@
 # O17: three messages misled
 
-**Found by** testers, models: reports record.md and operator.md.
+**Found by** testers, models.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # O18: limits that the manual admits
 
-**Found by** a reviewer, a model: report review.md, A2, A14, A16, B6, B9, B14, B19 and section C, from the manual.
+**Found by** a reviewer, a model, from the manual.
 
 ## Fixed: an embedded reader answered for ever after its right had ended
 

@@ -1,6 +1,6 @@
 # O2: `log override` gave up more than the disks lacked
 
-**Found by** a tester, a model: report leads.md, as a lead. Another met it while testing W50.
+**Found by** a tester, a model, as a lead. Another met it while testing W50.
 
 **How it showed.** Three copies of a stream were cut to 21, 41 and 61 records. After the override the log went on from 41. In
 another run, with copies of equal length, the stream came back empty.

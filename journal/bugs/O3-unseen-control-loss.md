@@ -1,6 +1,6 @@
 # O3: a control log that lost its last records could go unseen
 
-**Found by** a reviewer, a model: report review.md, A4. A tester saw it once, in leads.md.
+**Found by** a reviewer, a model. A tester saw it once.
 
 **How it showed.** Other records took the lost offsets before any controller claimed its region again. Servers that had read
 the lost ones then followed on, and one version's number stood for two pushes.

@@ -1,6 +1,6 @@
 # O5: an existing Kafka can lose saved writes, and its clocks moved a cut
 
-**Found by** a tester, a model: report review.md, from the manual's own exceptions.
+**Found by** a tester, a model, from the manual's own exceptions.
 
 ## The cut (fixed)
 

@@ -1,6 +1,6 @@
 # O6: clocks that were wrong alike set the log's time at a restart
 
-**Found by** a tester, a model: report review.md, from the manual's own exception.
+**Found by** a tester, a model, from the manual's own exception.
 
 **How it showed.** The log nodes were killed, and started again with two regions' clocks two hours ahead. All 30 values with a time to live of an hour
 vanished, and the status blamed the one clock that was right.

@@ -1,6 +1,6 @@
 # O7: a push with a hole or without a column went live with a warning
 
-**Found by** a reviewer, a model: report review.md, A10, from the manual.
+**Found by** a reviewer, a model, from the manual.
 
 **How it showed.** A folder with `_SUCCESS` and no `part-00001` was served without those rows. JSON in which no row had a served
 column was served with nulls there. A CSV part that was cut within its last cell was served with 123 for 12345, and no warning.

@@ -1,8 +1,8 @@
 # O8: Redis's plain commands, `getVector` and Feast reported no lag
 
-**Found by** a tester, a model, in the manual: report review.md.
+**Found by** a tester, a model, in the manual.
 
-**How it showed.** The brief wants a lag of each response, and these had no place for one.
+**How it showed.** Each response should report its lag, and these had no place for one.
 
 **Fix.** `TARN.LAG` gives the worst lag of a connection's reads since it was last asked, so it goes at the end of a pipeline.
 `getVector` takes `ReadOptions` and returns a `ValueResult`; the form without is deprecated. Feast's response has `lag_ms`.

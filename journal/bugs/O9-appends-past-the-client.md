@@ -1,6 +1,6 @@
 # O9: a writer could append past the client, and a gateway had a node's rights
 
-**Found by** a tester, a model: report review.md, by reading.
+**Found by** a tester, a model, by reading.
 
 **How it showed.** A user's certificate lets it append to its datasets' topics with Kafka's own producer. It could go on writing to a dataset that
 took no writes, fill a sealed push's topic, which no controller aborts, spoil a checkpoint, and send the heartbeats by which values expire. A gateway's key,

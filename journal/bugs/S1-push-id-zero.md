@@ -17,4 +17,4 @@ controller now gives such a command the dataset's id.
 
 **Cost.** None. Streams that were deleted stay lost: see "The stream is gone" in the runbook.
 
-**Test.** `JanitorTest`, whose three cases for id 0 failed before the fix. `push_id_zero_deletes_streams.py` no longer shows it.
+**Test.** `JanitorTest`, whose three cases for id 0 failed before the fix. The tester's script no longer shows it.

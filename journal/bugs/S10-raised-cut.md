@@ -1,6 +1,6 @@
 # S10: a cut by time was raised past later writes
 
-**Found by** a tester, a model: report more.md, and again in record.md.
+**Found by** a tester, a model.
 
 **How it showed.** After a push as of `now` that took some time to begin, a push as of a time within that span hid saved writes
 that were sent after its time.
@@ -18,4 +18,4 @@ past a write would refuse any push within a second of the one before.
 **Cost.** A push as of a time reads about two seconds of its stream.
 
 **Test.** `DoubtfulCutsTest.aCutOfNowIsDatedAfterAllThatItHides` and `aCutIsNeverRaisedPastAWriteFromAfterItsTime`. Both failed before.
-`raised_cut_hides_writes.py` no longer shows it.
+The tester's script no longer shows it.

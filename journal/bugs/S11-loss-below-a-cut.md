@@ -1,6 +1,6 @@
 # S11: writes after an accepted loss landed below a cut
 
-**Found by** a tester, a model: report servers.md and operator.md, from a lead in the simulation.
+**Found by** a tester, a model, from a lead in the simulation.
 
 **How it showed.** The log lost records back past a version's cut. After `accept-loss` no replica served until the log had
 grown past the cut again, and the writes that got those offsets were never read.

@@ -1,6 +1,6 @@
 # S12: a cut from before an accepted loss hid later writes
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** A job took `tarn cut`, the log lost its end, and the job's push then hid writes that were saved afterward.
 
@@ -13,4 +13,4 @@ another count. Padding alone isn't enough: nothing records a cut, and a write ma
 can't push as of a cut.
 
 **Test.** `AcceptedLossTest.aCutFromBeforeTheLossIsRefused`.
-It fails with the fix taken out. In `old_cut_hides_writes_after_loss.py` the push is now refused.
+It fails with the fix taken out. In the tester's script the push is now refused.

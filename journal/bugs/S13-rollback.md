@@ -41,7 +41,7 @@ If that node runs, its next tick has the metadata. If it has crashed too, it mus
 **Left.** Servers of earlier releases keep no note. A rollback together with the destruction of the other holder's disk is a loss of two regions' disks.
 
 **Test.** `OldDiskIT.anOldSnapshotWaitsForTheOnlyOtherDiskThatWasInSync` and `WitnessIT.aNoteWithTheServersShowsARollbackToBeforeARegionFellBehind`,
-which both failed before the fix. `rollback_loses_a_write.py` needs a write without west while east's only server is down, which is now
+which both failed before the fix. The tester's script needs a write without west while east's only server is down, which is now
 refused. A copy that stops that server a moment later passes, with a snapshot of either age.
 `WitnessIT.theLogGoesOnWithoutTheRegionThatWasStoppedLast` fails without clean stops. `TestimonyTest` has the rules for those and for a region without servers.
 

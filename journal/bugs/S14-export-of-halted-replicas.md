@@ -1,6 +1,6 @@
 # S14: halted replicas couldn't be exported
 
-**Found by** a tester, a model: report operator.md.
+**Found by** a tester, a model.
 
 **How it showed.** A few writes got into the log after an override. The export then waited for the log's new end, which no
 halted replica reaches. With fewer writes it worked, and understated its lag.
@@ -24,6 +24,6 @@ second stream on its disk.
 
 **Test.** `RestoredRowsTest.aHaltedReplicasBackupHasTheLaterWritesAsIfItHadTakenThem`, which also asserts that a scan without the
 records differs, `LaterWritesTest`, and `ServerDiskIT.aHaltFromAnEarlierRunStopsWritesUntilTheLossIsAccepted`.
-`halted_replicas_cant_be_exported.py` no longer shows it.
+The tester's script no longer shows it.
 
 **Without the fix.** With no replica saying that it is from before a loss, that `ServerDiskIT` failed: no replica gave the partition.

@@ -1,6 +1,6 @@
 # S15: a backup dropped data, or couldn't be restored
 
-**Found by** a tester, a model: report operator.md.
+**Found by** a tester, a model.
 
 **How it showed.** Unfinished sets and removed fields were gone after a restore, and pushed rows expired. A null order, a row of
 18 MB or a schema history of 0.1.0 had the whole backup refused.

@@ -1,6 +1,6 @@
 # S16: two datasets with one group.id each got half of a topic
 
-**Found by** a tester, a model: report more.md.
+**Found by** a tester, a model.
 
 **How it showed.** Two feeds with one `--consumer-config` had 93 and 107 of 200 keys, and logged nothing.
 

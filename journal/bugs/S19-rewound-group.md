@@ -1,6 +1,6 @@
 # S19: a group that was moved back lost what it replayed
 
-**Found by** a tester, a model: report more.md.
+**Found by** a tester, a model.
 
 **How it showed.** A sum stayed at 40 of 100, and a live key was deleted for good.
 

@@ -1,6 +1,6 @@
 # S2: one damaged page made a checkpoint drop deletes
 
-**Found by** a tester, a model: report review.md has its cause.
+**Found by** a tester, a model.
 
 **How it showed.** With 4 KiB of one server's base index zeroed, deleted keys had their pushed rows again after the next
 checkpoint, in every region.
@@ -20,4 +20,4 @@ since its cut, so two sound ones differ. A fault of memory in the one writer the
 **Cost.** None. Deletes that a checkpoint has dropped are gone once the log is trimmed, and must be sent again.
 
 **Test.** `CheckpointDamageTest`, both of whose cases failed before the fix. The two further gaps have no test.
-`checkpoint_revives_deleted_keys.py` no longer shows it.
+The tester's script no longer shows it.

@@ -1,6 +1,6 @@
 # S21: --skip-bad dropped sound messages
 
-**Found by** a tester, a model: report more.md and loading.md.
+**Found by** a tester, a model.
 
 **How it showed.** 50 of 50 messages with a new column were skipped in a region that was cut off. Deletes and additions with a
 quoted integer were skipped too.

@@ -1,9 +1,9 @@
 # S22: one broker's wrong clock expired values for good
 
-**Found by** a tester, a model: report review.md, by reading.
+**Found by** a tester, a model, by reading.
 
 **How it showed.** With one broker of an existing Kafka two hours ahead, a write in a session made 6 of 30 values with a time to
-live of 1 h vanish. `handover_expires_values.py` didn't show it: its brokers had Tarn's jars on their class path, and one of those
+live of 1 h vanish. The tester's script didn't show it: its brokers had Tarn's jars on their class path, and one of those
 replaces Kafka's clock by one that ignores steps. A copy without those jars did.
 
 **Cause.** A record without an `ExpiryLimit` expired values up to its append time. The heartbeat of a session's write had none.

@@ -1,6 +1,6 @@
 # S24: writes were saved after a delete had succeeded
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** With the syncs of Kafka's metadata hung, `dataset delete` succeeded, and a gateway that had been paused
 then reported writes as saved.

@@ -1,6 +1,6 @@
 # S25: a writer saw the keys that others read
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** `tarn status` gave a user with only `--write` the dataset's hottest keys.
 

@@ -21,4 +21,4 @@ Letting the reader pass such gaps would have needed the trim in every caller.
 **Cost.** One copy of a segment's rest, once, on a marked disk.
 
 **Test.** `SavingIT.aTrimAmongAFollowersUnsavedRecordsLeavesNoGap` and `InspectorTest.aGapBelowTheTrimIsNoDamage`, which both failed
-before the fix. `trim_splits_an_unsaved_batch.py` no longer shows it.
+before the fix. The tester's script no longer shows it.

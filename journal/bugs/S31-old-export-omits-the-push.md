@@ -1,6 +1,6 @@
 # S31: the export of 0.1.0 left out the pushed rows
 
-**Found by** a tester, a model: report ops-old-export-omits-the-push.md.
+**Found by** a tester, a model.
 
 **How it showed.** After the upgrade and a checkpoint, the old `tarn export` saved 10 of 1,010 rows, and exited with 0.
 

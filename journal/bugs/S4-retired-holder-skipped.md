@@ -1,6 +1,6 @@
 # S4: a restarting node proved its end against nobody
 
-**Found by** a tester, a model: report leads.md, find 1.
+**Found by** a tester, a model.
 
 **How it showed.** A write was saved on a retired log node and one other, which crashed and lost its last moment. That one led at
 once without the write, and the end of the move deleted the last copy.
@@ -17,4 +17,4 @@ with no controller up.
 **Cost.** A node that starts after the retirement names the retired one by its broker id.
 
 **Test.** `ChangingMembersTest`, and the retired node's restart in `LostDuringChangeIT`. The first failed with a roster
-that leaves out retired holders. In `restart_skips_retired_holder.py` the node now waits, and the write is kept.
+that leaves out retired holders. In the tester's script the node now waits, and the write is kept.

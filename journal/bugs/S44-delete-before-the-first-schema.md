@@ -1,6 +1,6 @@
 # S44: a delete before the first schema was saved, and had no effect
 
-**Found by** a tester, a model: report clients3-delete-before-first-schema-is-lost.md.
+**Found by** a tester, a model.
 
 **How it showed.** While a first push loaded, a delete of a key with a timestamp got 200, and the key was served after the
 activation. A delete also showed the schema of a failed first push for good.

@@ -1,6 +1,6 @@
 # S46: a server that stayed on 0.2.0 skipped saved writes for good
 
-**Found by** a tester, a model: report ops3-late-old-server-skips-writes.md.
+**Found by** a tester, a model.
 
 **How it showed.** A server was down during the upgrade, and started once more on 0.2.0. It skipped an `HDEL` as malformed. Once it
 was upgraded it served without that write, and `verify` failed.

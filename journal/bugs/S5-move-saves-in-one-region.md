@@ -1,6 +1,6 @@
 # S5: two copies in one region saved a write while a partition moved
 
-**Found by** a tester, a model: report review.md, kind A.
+**Found by** a tester, a model.
 
 **How it showed.** A partition moved in two regions at once. Its old and new copy in east were both in sync while central's new one
 was still copying, and with the other regions' copies down they saved writes between them.
@@ -12,4 +12,4 @@ never count together. The log node also refuses to save in too few regions, as i
 
 **Cost.** A partition that must move in several regions does so in turn.
 
-**Test.** `MovesTest`. It failed with the old moves put back. `move_saves_in_one_region.py` no longer shows it.
+**Test.** `MovesTest`. It failed with the old moves put back. The tester's script no longer shows it.

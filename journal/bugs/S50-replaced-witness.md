@@ -1,6 +1,6 @@
 # S50: the log stopped waiting for a server once that was replaced, and the last copy was deleted
 
-**Found by** a tester, a model: report break4-fence-forgets-a-replaced-server.md.
+**Found by** a tester, a model.
 
 **How it showed.** As [O4](O4-answers-without-lost-records.md), in a region with a spare server. A minute after the only server with the
 lost write had stopped, the stream went on without `accept-loss`. Fresh reads lacked the write, and that server deleted it when it returned.

@@ -1,6 +1,6 @@
 # S52: ingest --skip-bad dropped a whole topic of sound messages
 
-**Found by** a tester, a model: report clients4-skip-bad-drops-topic.md.
+**Found by** a tester, a model.
 
 **How it showed.** It skipped 50 of 50, committed the offsets and exited with 0: with `--add` or `--append` on a column without a type, and with
 `--avro` and `--id` where no schema had the rows' columns.

@@ -1,6 +1,6 @@
 # S53: a replay with ids deleted live keys if its first row looked harmless
 
-**Found by** two testers, models: reports clients4-replay-unguarded.md and break4-write-replay-first-row.md.
+**Found by** two testers, models.
 
 **How it showed.** An old delete counted again, and the recent row after it was a repeat. The replay began one row earlier than the first run,
 or in time and then fell behind, or its first row had been renewed, or its first file only added.
@@ -20,5 +20,5 @@ recent ids, each batch of a new query's first 11 minutes reads the stream. Neith
 
 **Test.** `SentIdsTest` and `ReplayWatchTest`. Both fail if later rows and batches are let through.
 
-**Rerun.** In break4-write-replay-first-row.py all four cases now wait. So did the modes `write` and `spark` of the other script, which were ended
+**Rerun.** In the tester's script all four cases now wait. So did the modes `write` and `spark` of the other script, which were ended
 during the wait. The check of files that only add was narrowed to their keys after that run.

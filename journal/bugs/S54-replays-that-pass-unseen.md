@@ -1,6 +1,6 @@
 # S54: some replays with ids pass unseen
 
-**Found by** a tester, a model: report break4-ingest-replay-hold.md. What is open was read in the code.
+**Found by** a tester, a model. What is open was read in the code.
 
 **How it showed.** Two groups fed one topic in turn, and the feed went back to the first over 10 minutes later. A tombstone counted again, the row
 after it was a repeat, and the key was absent.

@@ -1,6 +1,6 @@
 # S55: after a restore from an earlier backup, ingest skipped the messages since
 
-**Found by** a tester, a model: report ops4-earlier-backup-skips-messages.md.
+**Found by** a tester, a model.
 
 **How it showed.** With the runbook's steps, a dataset read 200 of its topic's 300 additions, and every command exited with 0.
 

@@ -1,6 +1,6 @@
 # S56: the upgrade from 0.1.0 deleted the only copy of a stream
 
-**Found by** a tester, a model: report ops-upgrade-deletes-only-copy.md.
+**Found by** a tester, a model.
 
 **How it showed.** Another program had deleted a stream's topic, and the servers of 0.1.0 still served its 100 rows. The dataset had a time to live, and one key had been
 deleted and then set. The upgrade deleted every server's store, and a backup then saved 0 rows and exited with 0.

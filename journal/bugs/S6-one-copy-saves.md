@@ -1,6 +1,6 @@
 # S6: one disk saved once another program had lowered a setting
 
-**Found by** a tester, a model: report leads.md, from a lead in review.md.
+**Found by** a tester, a model.
 
 **How it showed.** With two copies down and `min.insync.replicas=1`, writes were acknowledged from one disk until a controller put
 the setting back. That region's loss took them. In S5 two copies of one region did the same during a move.
@@ -26,7 +26,7 @@ alone (`MinimumRules`). It warns, and the caller sees what it would if a control
 **Cost.** None measured. The regions are counted once for each change of a partition's state.
 
 **Test.** `SavingIT.oneRegionSavesNothingByItself` and `neitherASettingNorACommandElectsACopyThatIsBehind`, which both failed before
-the fix. `one_copy_saves_a_write.py` no longer shows it: none of 581 saved writes was on one disk.
+the fix. The tester's script no longer shows it: none of 581 saved writes was on one disk.
 `noMoveLeavesAPartitionInFewerRegions` fails without the rule for moves. `LostLogIT` and `SyncIT` used to make such moves. The first now expects the refusal,
 and the second drops a follower in the leader's own region.
 `oneRegionSavesNothingByItself` now makes its topic with the low setting, since a change to it is overruled, and checks that the list is kept.

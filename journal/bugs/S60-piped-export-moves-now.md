@@ -1,6 +1,6 @@
 # S60: an export that was piped in as of `now` hid the writes that were saved meanwhile
 
-**Found by** a tester, a model, who attacked the fix of [W102](W102-restore-as-of-drops-event-times.md): script break4-piped-export-moves-now.py.
+**Found by** a tester, a model, who attacked the fix of [W102](W102-restore-as-of-drops-event-times.md).
 
 **How it showed.** Puts and deletes that were saved while the pipe was being read were gone once the push was served.
 
@@ -16,7 +16,7 @@
 
 ## A lone file
 
-**How it showed.** Script ops5-lone-file-moves-now.py: writes that were saved while one `.avro.bz2` file was being unpacked were undone.
+**How it showed.** The tester's script: writes that were saved while one `.avro.bz2` file was being unpacked were undone.
 
 **Cause.** A lone file was opened before the push began, to see whether it is an export. That reads all of one that is compressed Parquet or Avro, or has a `.crc` file.
 

@@ -1,6 +1,6 @@
 # S61: a group that was stopped in its wait resumed it, and deleted a live key
 
-**Found by** a tester, a model: script clients5-resumed-replay-deletes-live-key.py.
+**Found by** a tester, a model.
 
 **How it showed.** A new group of `ingest --id` began to wait, and was stopped. The old group saved a tombstone and the key's next row. The new group then waited only the rest of its
 first wait. By then the tombstone's id was forgotten and the row's was not, so the key was absent.

@@ -1,6 +1,6 @@
 # S62: under `ingest --id`, a tombstone that is sent again deletes a live key
 
-**Found by** a tester, a model: script clients5-resent-tombstone-deletes-live-key.py.
+**Found by** a tester, a model.
 
 **How it showed.** A topic had a tombstone and a row, and then the producer's repeat of both. All 100 keys were absent. So they were after a move to a mirror of the topic.
 

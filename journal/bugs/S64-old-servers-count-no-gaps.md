@@ -1,6 +1,6 @@
 # S64: an Avro export from servers of 0.2.0 named no gap
 
-**Found by** a tester, a model: report ops5-avro-from-old-servers-hides-gaps.md.
+**Found by** a tester, a model.
 
 **How it showed.** Before the servers' upgrade, this release's command refused a `.backup` and advised `.avro`. That export exited with 0 and an empty `not_kept`.
 After its restore, a saved `set` of an unfinished key was gone, and a late put revived a deleted key.

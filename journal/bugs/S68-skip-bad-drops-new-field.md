@@ -1,6 +1,6 @@
 # S68: `--skip-bad` dropped every message with a new field
 
-**Found by** a tester, a model, acting as a user: script skip_bad_drops_new_field.py.
+**Found by** a tester, a model, acting as a user.
 
 **How it showed.** A producer added a field. `ingest` stopped and advised `--skip-bad`, which then dropped all such messages, with exit status 0.
 

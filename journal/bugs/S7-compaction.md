@@ -1,6 +1,6 @@
 # S7: compaction erased saved writes from all three disks
 
-**Found by** a tester, a model; its cause is in review.md.
+**Found by** a tester, a model.
 
 **How it showed.** Another program set `cleanup.policy=compact` on a stream for 30 s, while no controller came by. Kafka's cleaner
 dropped every record of the closed segments, since none has a key.
@@ -14,4 +14,4 @@ from `KafkaLayout.FIXED_SETTINGS`. That covers the kind of timestamp and the lar
 
 **Cost.** None. Records that were erased stay lost.
 
-**Test.** `SavingIT.aTopicRunsByTarnsSettings`, which failed before the fix. `compaction_erases_the_stream.py` no longer shows it.
+**Test.** `SavingIT.aTopicRunsByTarnsSettings`, which failed before the fix. The tester's script no longer shows it.

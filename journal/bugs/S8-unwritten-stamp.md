@@ -1,6 +1,6 @@
 # S8: a node that couldn't write its stamp went on saving
 
-**Found by** a tester, a model: report leads.md, from a lead in review.md.
+**Found by** a tester, a model.
 
 **How it showed.** With the stamp blocked, a node logged one error and saved for 20 s more. Its disk then lost those writes while
 the other holder was away, and the log went on without them.
@@ -14,5 +14,5 @@ whose write hangs is covered by [S13](S13-rollback.md): a starting holder no lon
 
 **Cost.** A node whose disk has no inode left is down until it has one.
 
-**Test.** `SavingIT.aNodeThatCantWriteItsStampEnds`, which failed before the fix. `unwritten_stamp_hides_a_loss.py` needs writes to be
+**Test.** `SavingIT.aNodeThatCantWriteItsStampEnds`, which failed before the fix. The tester's script needs writes to be
 saved without a stamp, so it can't set up any more. A copy that demands that none is saved, and that none reads as absent, passes.

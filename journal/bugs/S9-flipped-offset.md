@@ -20,4 +20,4 @@ Such a flip changes no record, and the scrubber mends it. Retrying failed partit
 **Cost.** A follower walks the headers of each answer once more.
 
 **Test.** `SavingIT.aFollowerTakesNoBatchWhoseOffsetIsWrong` and `InspectorTest.aScrubSeesThatASegmentEndsTooSoon`, which both failed
-before the fix. `flipped_offset_leaves_a_hole.py` no longer shows it, with `SMALL=1` either.
+before the fix. The tester's script no longer shows it, with `SMALL=1` either.

@@ -16,5 +16,5 @@ Marking the whole replica incomplete would refuse plain puts too, which are alwa
 
 **Cost.** A read of a merged row goes to another replica for that moment.
 
-**Test.** A case in `BacklogTest`, which failed before the fix. `lagging_replica_mixes_updates.py` showed nothing in 20 stalls, of
+**Test.** A case in `BacklogTest`, which failed before the fix. The tester's script showed nothing in 20 stalls, of
 a server and of an embedded reader.

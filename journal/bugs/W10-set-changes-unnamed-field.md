@@ -1,6 +1,6 @@
 # W10: after a default changed, a set changed another field
 
-**Found by** a tester, a model: report more.md.
+**Found by** a tester, a model.
 
 **How it showed.** A key that a `set` had started read 100 credits, the default. After the default became 0, a `set` of its city
 took the credits to 0.
@@ -18,5 +18,5 @@ would break schemas that Avro allows.
 **Cost.** Sets aren't compacted while writers of two schemas take turns in a partition, nor across a change of its leader. They go
 with the trim. Sets that 0.2.0 has compacted may leave replicas with different first schemas, until the next checkpoint.
 
-**Test.** Two cases in `MergedRowsTest`, and `MergeReplayTest`, which failed before the fix. `set_changes_unnamed_field.py` no
+**Test.** Two cases in `MergedRowsTest`, and `MergeReplayTest`, which failed before the fix. The tester's script no
 longer shows it.

@@ -1,6 +1,6 @@
 # W101: a restore gave a key with only additions its default's order
 
-**Found by** a tester, a model: report ops-restore-changes-later-writes.md.
+**Found by** a tester, a model.
 
 **How it showed.** With `--order-by t` and a default of 0, a key had only had an `add`. After a restore from a `.backup`, a `set` with t = -5 was ignored.
 

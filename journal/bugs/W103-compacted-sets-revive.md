@@ -1,6 +1,6 @@
 # W103: after the upgrade from 0.1.0, an expired key went back to an older value
 
-**Found by** a tester, a model: report ops-upgrade-revives-compacted-sets.md.
+**Found by** a tester, a model.
 
 **How it showed.** On 0.1.0 a key with a time to live was set to 1, checkpointed, and set to 2, and the stores were compacted. After the upgrade it didn't expire,
 but read 1 for good, also in a session that had read 2.

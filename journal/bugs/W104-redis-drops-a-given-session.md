@@ -1,6 +1,6 @@
 # W104: a Redis connection dropped the session that it had just been given
 
-**Found by** a tester, a model: report clients-redis-drops-given-session.md.
+**Found by** a tester, a model.
 
 **How it showed.** A gateway was paused while a dataset was deleted and made again. As it woke it took a token of the new dataset by `TARN.SESSION`, and the next `GET`
 gave the value from before that session's write.

@@ -1,6 +1,6 @@
 # W105: an export that was pushed as of a time counted additions with event times twice
 
-**Found by** a tester, a model, who attacked the fix of [W102](W102-restore-as-of-drops-event-times.md): script break4-export-as-of-time-counts-twice.py.
+**Found by** a tester, a model, who attacked the fix of [W102](W102-restore-as-of-drops-event-times.md).
 
 **How it showed.** Additions that were saved just before the time were in the file, and counted again on top of it.
 

@@ -1,6 +1,6 @@
 # W106: after a restore, `ingest --confirm` counted an unfinished batch again
 
-**Found by** two testers, models, who attacked the fix of [S55](S55-earlier-backup-skips-messages.md): script break4-confirm-repeats-open-batch.py.
+**Found by** two testers, models, who attacked the fix of [S55](S55-earlier-backup-skips-messages.md).
 
 **How it showed.** A feed was killed within a batch, and the export had the part that it had saved. After the restore the feed read that batch again.
 

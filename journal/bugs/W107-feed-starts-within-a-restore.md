@@ -1,6 +1,6 @@
 # W107: a feed that started before a restore's push was served counted its whole topic again
 
-**Found by** a tester, a model: script clients5-feed-starts-within-restore.py.
+**Found by** a tester, a model.
 
 **How it showed.** After `push --hold`, `ingest --add` and `activate`, all 100 sums read 2 for 1.
 

@@ -1,6 +1,6 @@
 # W108: after a restore, a Spark query counted its unfinished batch again
 
-**Found by** a tester, a model: script clients5-spark-repeats-batch-after-restore.py. It is [W106](W106-confirm-repeats-an-open-batch.md) in Spark's sink.
+**Found by** a tester, a model. It is [W106](W106-confirm-repeats-an-open-batch.md) in Spark's sink.
 
 **How it showed.** The driver was killed within a batch with `add`, and the dataset was exported, deleted and restored. The query then ended well, and 72,133 of
 300,000 keys read 2. Read in the code: over an earlier backup it went on without the batches since, as in [S55](S55-earlier-backup-skips-messages.md).

@@ -1,6 +1,6 @@
 # W11: a MULTI with TARN.SCORE mixed versions
 
-**Found by** a tester, a model: report clients.md.
+**Found by** a tester, a model.
 
 **How it showed.** One `EXEC` gave versions 3, 3, 2, 2 during a swap.
 

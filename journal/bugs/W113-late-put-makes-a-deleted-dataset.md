@@ -1,6 +1,6 @@
 # W113: a late PUT makes a deleted dataset again
 
-**Found by** a tester, a model, who tried to break the fix of [S58](S58-late-delete-hits-successor.md): script break5-late-put-revives-deleted-dataset.py.
+**Found by** a tester, a model, who tried to break the fix of [S58](S58-late-delete-hits-successor.md).
 
 **How it showed.** A `PUT` of a new dataset waited at a frozen gateway, on a connection that stayed open. The dataset was created and deleted through another. The `PUT` then got 200,
 and the dataset was there again, empty. That was so in 3 runs of 3.

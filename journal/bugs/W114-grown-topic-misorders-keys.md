@@ -1,6 +1,6 @@
 # W114: after a topic gained partitions, ingest left keys at an older value
 
-**Found by** a reviewer, a model: script ingest_misorders_a_key.py. After a growth from 3 to 4 partitions, 468 of 1,000 keys were stale.
+**Found by** a reviewer, a model. After a growth from 3 to 4 partitions, 468 of 1,000 keys were stale.
 
 **Cause.** Producers place a key by the number of partitions, and the feed reads partitions in any order.
 

@@ -1,6 +1,6 @@
 # W115: under `--order-by`, a row that followed its key's tombstone was ignored
 
-**Found by** a reviewer, a model: script ingest_misorders_a_key.py. With a source one second behind, 100 of 100 live keys were absent.
+**Found by** a reviewer, a model. With a source one second behind, 100 of 100 live keys were absent.
 
 **Cause.** A tombstone was ordered by its message's timestamp, which says when it was sent, and rows by when their events happened.
 

@@ -1,6 +1,6 @@
 # W116: Spark counted a recomputed batch twice
 
-**Found by** a reviewer, a model: script spark_recomputed_batch_counts_twice.py.
+**Found by** a reviewer, a model.
 
 **Cause.** A write's id is a hash of its row. Spark computes `uuid()` anew when it repeats a batch, so the ids differed.
 

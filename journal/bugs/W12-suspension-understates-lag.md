@@ -1,6 +1,6 @@
 # W12: after a machine's suspension, lag is understated and a shortened token goes backward
 
-**Found by** a tester, a model: report review.md, and report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** A server that woke from a suspension gave a session an older value than it had seen. An embedded reader
 and a `ReadCache` lacked a write of 30 s before, and reported a lag under 1 s.

@@ -1,6 +1,6 @@
 # W14: an export and dataset save took an old control state for current
 
-**Found by** a tester, a model: report more.md.
+**Found by** a tester, a model.
 
 **How it showed.** With the default region cut off, an export gave the version before, and `dataset save` omitted a dataset.
 

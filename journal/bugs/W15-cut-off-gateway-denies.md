@@ -1,6 +1,6 @@
 # W15: a cut-off gateway denied a dataset, and confirmed a define
 
-**Found by** a tester, a model: report more.md.
+**Found by** a tester, a model.
 
 **How it showed.** A saved key got 404, a sound token 400, and a define 200 with no dataset.
 

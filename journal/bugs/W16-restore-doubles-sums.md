@@ -1,6 +1,6 @@
 # W16: after a restore, ingest counted its whole topic again
 
-**Found by** a tester, a model: report operator.md.
+**Found by** a tester, a model.
 
 **How it showed.** 100 views of each member became 200.
 

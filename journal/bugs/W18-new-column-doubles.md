@@ -1,6 +1,6 @@
 # W18: ingest counted a message twice after a column was added
 
-**Found by** a tester, a model: report more.md.
+**Found by** a tester, a model.
 
 **How it showed.** One key read 2 for one addition, after a crash, a new `--at` column and a restart.
 

@@ -1,6 +1,6 @@
 # W2: one thread got another key's value
 
-**Found by** a tester, a model: report clients.md.
+**Found by** a tester, a model.
 
 **How it showed.** After an interrupted get, its thread reused the array, and a second thread that shared the hot key's answer got
 the new key's value.

@@ -1,6 +1,6 @@
 # W20: the upgrade from 0.1.0 brought expired values back
 
-**Found by** a tester, a model: report operator.md.
+**Found by** a tester, a model.
 
 **How it showed.** Keys that were only ever set, and had expired on 0.1.0, read their old values after the upgrade, and never
 expired again.
@@ -15,5 +15,5 @@ passed those writes.
 **Cost.** A key that was really pushed, and set in that span, reads as absent after expiry, as it did on 0.1.0. The base doesn't
 tell the two apart.
 
-**Test.** A case in `UpgradedRowsTest`, which was expected to fail before the fix. `upgrade_revives_expired_values.py` no longer
+**Test.** A case in `UpgradedRowsTest`, which was expected to fail before the fix. The tester's script no longer
 shows it.

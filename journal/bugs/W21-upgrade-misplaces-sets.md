@@ -1,6 +1,6 @@
 # W21: after the upgrade from 0.1.0, additions build on an old value or count twice
 
-**Found by** a tester, a model: reports operator.md and more.md.
+**Found by** a tester, a model.
 
 **How it showed.** A field was set to 1, renamed and set to 100. After the upgrade, adding 1 gave 2, and 101 on a rebuilt replica.
 And a version that 0.1.0 had pushed as of a time counted a late addition of an earlier event on top.
@@ -22,4 +22,4 @@ a time would drop saved additions after a push as of `now`. Guessing from a roun
 
 **Test.** A case in `UpgradedRowsTest`, which was expected to fail before the fix. For the late addition, 
 `ControlFoldTest.eventsThatAPushOfTheFirstFormatMayHaveAreRefusedUntilTheNext`.
-`upgrade_misplaces_renamed_sets.py` no longer shows it. A copy of `upgrade_counts_late_events_twice.py` that accepts the refusal passes.
+The tester's script no longer shows it. A copy of another that accepts the refusal passes.

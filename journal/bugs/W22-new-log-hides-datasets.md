@@ -1,6 +1,6 @@
 # W22: a log that was founded anew hid the servers' datasets
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** Log nodes and controllers lost their disks, and started before the servers. A gateway then said that the
 dataset didn't exist, also after the servers were back.
@@ -23,6 +23,6 @@ nobody to ask. That file must list every node, and once the log and the controll
 
 **Test.** `AnotherLogTest`, `WitnessesTest`, `IdentityTest.aNewLogsEmptyStateWinsNoRaceAgainstASlowServer`, and `LostLogIT.serversThatMeetANewLogKeepTheirReplicasAndServeThem`. That one had a new log founded
 while the servers were down. It now sees that refused, and founds it beside servers whose disks are set aside.
-`new_log_hides_the_datasets.py` no longer shows the bug.
+The tester's script no longer shows the bug.
 
 **Rerun.** Its script no longer shows it, in one run without its variants.

@@ -1,6 +1,6 @@
 # W23: a read got another region's canary
 
-**Found by** a tester, a model: report record.md.
+**Found by** a tester, a model.
 
 **How it showed.** A read without a session got the canary by sharing a session's read of a hot key.
 

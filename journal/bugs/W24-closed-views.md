@@ -1,6 +1,6 @@
 # W24: closed views gave a later reply's bytes
 
-**Found by** a tester, a model: report review.md.
+**Found by** a tester, a model.
 
 **How it showed.** `toArrays` after `close` returned other keys' values.
 

@@ -1,6 +1,6 @@
 # W25: getAllAsync answered for the list's later keys
 
-**Found by** a tester, a model: report clients.md.
+**Found by** a tester, a model.
 
 **How it showed.** Reads of k0 to k9 all gave k9's value, on a client that was still starting.
 

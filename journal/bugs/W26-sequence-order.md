@@ -1,6 +1,6 @@
 # W26: a plain write overtook a sequence, and a sequence passed a refused write
 
-**Found by** a tester, a model: report clients.md and review.md.
+**Found by** a tester, a model.
 
 **How it showed.** 30 of 80 keys kept the earlier value. A write was saved after one that had missed its window.
 

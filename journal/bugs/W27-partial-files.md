@@ -1,6 +1,6 @@
 # W27: a push served part of a file
 
-**Found by** a tester, a model: report loading.md and more.md.
+**Found by** a tester, a model.
 
 **How it showed.** 400 of 1,000 keys of joined zlib streams were missing. A CSV with zeros for its tail or middle went live.
 

@@ -1,6 +1,6 @@
 # W28: verify passed without the replicas that it couldn't reach
 
-**Found by** a tester, a model: report operator.md.
+**Found by** a tester, a model.
 
 **How it showed.** "2 replicas agree" for two partitions, with two regions unreachable.
 

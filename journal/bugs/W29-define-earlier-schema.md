@@ -1,6 +1,6 @@
 # W29: defining an earlier schema again changed nothing
 
-**Found by** a tester, a model: report clients.md.
+**Found by** a tester, a model.
 
 **How it showed.** After A, B and A again, reads still showed B, which broke a reverted `feast apply`.
 

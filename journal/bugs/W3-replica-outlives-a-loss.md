@@ -1,6 +1,6 @@
 # W3: a follower that was away served the lost history as fresh
 
-**Found by** a tester, a model: report servers.md and operator.md, from a lead in the simulation.
+**Found by** a tester, a model, from a lead in the simulation.
 
 **How it showed.** A server was down during `accept-loss`. On its return it took its leader's freshness, kept the lost records,
 and lacked newer writes, also in sessions.
@@ -22,5 +22,5 @@ as over a new loss. A dataset without a loss notes 0, so only stores of an earli
 **Cost.** After an acceptance each replica appends one heartbeat and reads one record. One that was away needs the log to start.
 
 **Test.** `AcceptedLossTest.aServerThatWasAwayGivesUpTheLostRecordsToo`.
-With the check taken out, its case fails in which the log has grown past the server. `replica_ahead_of_the_log.py` no longer shows it.
+With the check taken out, its case fails in which the log has grown past the server. The tester's script no longer shows it.
 `LostRecordsTest.storesOfAnEarlierReleaseKeepWhatTheLogLosesDuringTheUpgrade` failed before the second fix.

@@ -1,6 +1,6 @@
 # W30: a failed push's column showed in reads
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** A push with a stray column failed on a duplicate key. Reads had that column from then on, and the feed and
 the next push were refused for lacking it.

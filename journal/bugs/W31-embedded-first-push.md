@@ -1,6 +1,6 @@
 # W31: embedded readers gave pushed keys as absent
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** For up to 7 s after a first push had returned.
 

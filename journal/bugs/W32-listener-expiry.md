@@ -1,6 +1,6 @@
 # W32: a listener's copy kept expired rows
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** The copy had all 11 rows, and the reader none.
 

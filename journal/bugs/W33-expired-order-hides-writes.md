@@ -13,4 +13,4 @@ kept out a write after the cut.
 **Cost.** An expired ordered value can stay in one more checkpoint. Orders that a checkpoint of 0.2.0 has kept stay until the
 key's next write expires.
 
-**Test.** A case in `MergedRowsTest`, which failed before the fix. `expired_order_hides_writes.py` no longer shows it.
+**Test.** A case in `MergedRowsTest`, which failed before the fix. The tester's script no longer shows it.

@@ -1,6 +1,6 @@
 # W34: a refused second open unlocked a folder
 
-**Found by** a tester, a model: report review.md.
+**Found by** a tester, a model.
 
 **How it showed.** Another process could then open the running reader's folder.
 

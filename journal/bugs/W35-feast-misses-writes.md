@@ -1,6 +1,6 @@
 # W35: Feast's threads miss their own writes, and a late row replaces its correction
 
-**Found by** a tester, a model: report clients.md, and report more.md.
+**Found by** a tester, a model.
 
 **How it showed.** With one server paused, 6 of 72 reads lacked what the process had just written. At equal event times, a
 row that was created earlier replaced a later one, against Feast's offline store.

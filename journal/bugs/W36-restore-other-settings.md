@@ -1,6 +1,6 @@
 # W36: dataset restore reported success over other settings
 
-**Found by** a tester, a model: report more.md.
+**Found by** a tester, a model.
 
 **How it showed.** "Restored" over a dataset with another time to live, whose rows then expired.
 

@@ -1,6 +1,6 @@
 # W38: map entries merged, and text and durations changed
 
-**Found by** a tester, a model: report loading.md and clients.md.
+**Found by** a tester, a model.
 
 **How it showed.** Maps of two entries were served with one. A union's text was stripped. A `timedelta` lost its seconds.
 

@@ -1,6 +1,6 @@
 # W39: HGET and HDEL missed a renamed field's old name
 
-**Found by** a tester, a model: report clients.md.
+**Found by** a tester, a model.
 
 **How it showed.** `HSET` took the old name, `HGET` gave nil for it, and `HDEL` did nothing.
 

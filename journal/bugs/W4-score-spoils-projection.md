@@ -1,6 +1,6 @@
 # W4: a score changed what a get of the field returned
 
-**Found by** a tester, a model: report review.md has its cause.
+**Found by** a tester, a model.
 
 **How it showed.** After a vector was renamed and scored, a get of that field gave other numbers.
 
@@ -11,5 +11,5 @@ score needs the vector, and a projection the whole record.
 
 **Cost.** None.
 
-**Test.** A case in `LargeRecordViewTest`, which failed before the fix. Both `score_spoils_projection.py` scripts no longer show
+**Test.** A case in `LargeRecordViewTest`, which failed before the fix. Both of the tester's scripts no longer show
 it.

@@ -28,7 +28,7 @@ passed, since it read before the format had changed. Only its export, which it d
 
 **Test.** `ReleasedKeysTest`, whose first form was expected to fail before the fix, and
 `IdentityTest.aDatasetOfFormatOneKeepsTheSpellingOfItsDurations`.
-A copy of the tester's script that waits for the format to change, and judges the export too, passes.
+A copy of another that waits for the format to change, and judges the export too, passes.
 
 For what is left, `ReleasedKeysTest.itsRowsFromTheFirstReleaseAreStillFound` is expected to fail. The
 export's case there fails without its fix.

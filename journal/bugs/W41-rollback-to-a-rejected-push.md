@@ -1,6 +1,6 @@
 # W41: a plain rollback served a rejected push
 
-**Found by** a tester, a model: report ops-rollback-returns-rejected-push.md.
+**Found by** a tester, a model.
 
 **How it showed.** Pushes A, B and C; two rollbacks; `rollback --to` C; and the next rollback served B.
 

@@ -1,6 +1,6 @@
 # W42: a gateway of 0.1.0 served another region's canary
 
-**Found by** a tester, a model: report ops-canary-leaks-to-old-gateway.md.
+**Found by** a tester, a model.
 
 **How it showed.** Once its region was drained, its reads went to the canary's region, and moved to the canary.
 

@@ -1,6 +1,6 @@
 # W5: HDEL brings a deleted key back
 
-**Found by** a tester, a model: report clients.md.
+**Found by** a tester, a model.
 
 **How it showed.** `HDEL` on one connection, just after another's `DEL`, left a record of defaults for good. On a row that
 still lacks a required field, `HDEL` wrote nothing, and the field came back.
@@ -28,4 +28,4 @@ one, and one that is itself too large has a value. `RedisAnswersTest.theFieldsOf
 
 **Test.** `RedisAnswersTest.clearingAFieldLeavesADeletedKeyDeleted`, which was expected to fail before; `ConditionalSetsTest`, which fails
 with the condition or the end of the run taken out; and
-such sets among `StreamModelTest`'s writes. Neither `hdel_revives_deleted_key.py` nor `hdel_is_lost_on_started_row.py` shows it any more.
+such sets among `StreamModelTest`'s writes. Neither of the tester's scripts shows it any more.

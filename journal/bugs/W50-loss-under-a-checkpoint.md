@@ -1,6 +1,6 @@
 # W50: after an accepted loss, a checkpoint lacked writes that the log still had
 
-**Found by** a tester, a model, who tried to break the fix of S11: report break-store-loss-under-a-checkpoint.md.
+**Found by** a tester, a model, who tried to break the fix of S11.
 
 **How it showed.** A key was put before a checkpoint's cut, and again after it. The log lost the second put. After `accept-loss`
 the key read as absent, or as its pushed row.

@@ -1,6 +1,6 @@
 # W51: after `rollback --to`, a plain rollback served the push that had just been rejected
 
-**Found by** a tester, a model: report core2-second-rollback-returns-rejected.md. It came with the fix of W41.
+**Found by** a tester, a model. It came with the fix of W41.
 
 **How it showed.** After `--to 0`, or `--to` an older push that had once been rejected, the next rollback brought the bad push back.
 

@@ -1,6 +1,6 @@
 # W52: a client answered for a new version without the column that its push added
 
-**Found by** a tester, a model: report clients2-stale_client_drops_new_column.md. It came with the fix of W30.
+**Found by** a tester, a model. It came with the fix of W30.
 
 **How it showed.** After a pause of a few seconds, a gateway gave a session rows of the new version, its own write included,
 without the new column.

@@ -1,6 +1,6 @@
 # W54: the columns of a failed first push showed in reads
 
-**Found by** a tester, a model: report clients2-failed_first_push_keeps_its_schema.md. The fix of W30 had left it.
+**Found by** a tester, a model. The fix of W30 had left it.
 
 **How it showed.** After a first push with a stray column failed, every later row had that column, and a good file was refused
 for lacking it.

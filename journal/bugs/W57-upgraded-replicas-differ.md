@@ -1,6 +1,6 @@
 # W57: after an upgrade, replicas differed in a record's defaults
 
-**Found by** a tester, a model: report ops2-upgrade-leaves-replicas-differing.md.
+**Found by** a tester, a model.
 
 **How it showed.** On 0.1.0 a `set` started a record, the schema changed, and the same field was set again until the store was
 compacted. After the upgrade a rebuilt replica had the first schema's defaults and the others the second's, and `verify` failed.

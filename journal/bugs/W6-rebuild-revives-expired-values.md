@@ -1,6 +1,6 @@
 # W6: rebuilt servers brought expired counters back
 
-**Found by** a tester, a model: report review.md has its cause.
+**Found by** a tester, a model.
 
 **How it showed.** After all servers were wiped, counters that had expired and started again from 1 read 1,001.
 
@@ -16,4 +16,4 @@ replica sees the records from the cut on.
 **Cost.** One more chunk is read for each checkpoint. One of 0.2.0 stays as it is until the next replaces it.
 
 **Test.** A case in `MergedRowsTest`, which failed before the fix. `MergeReplayTest` in the simulation wipes all replicas past a
-trim, and compares with a plain replay. `rebuild_revives_expired_values.py` no longer shows it.
+trim, and compares with a plain replay. The tester's script no longer shows it.

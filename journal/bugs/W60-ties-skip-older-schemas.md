@@ -1,6 +1,6 @@
 # W60: ties were not broken for rows of older schemas
 
-**Found by** a tester, a model: report break2-clients-ties-skip-older-schemas.md. It came with the fix of W35.
+**Found by** a tester, a model. It came with the fix of W35.
 
 **How it showed.** After `tarn.ties` was added to a schema, a late put still replaced a row from before that, and a put that named
 a removed field won every tie.

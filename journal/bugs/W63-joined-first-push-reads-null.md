@@ -1,6 +1,6 @@
 # W63: a first push that was joined with another schema served nulls
 
-**Found by** a tester, a model: report clients3-joined-first-push-reads-null.md.
+**Found by** a tester, a model.
 
 **How it showed.** A held first push had `CITY`, and a writer brought `city` meanwhile. After the activation the column was null
 in every row. A long under a double was rounded.

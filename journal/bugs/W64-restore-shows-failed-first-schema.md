@@ -1,6 +1,6 @@
 # W64: a restore showed the schema of a failed first push
 
-**Found by** a tester, a model: report clients3-restore-shows-failed-first-schema.md.
+**Found by** a tester, a model.
 
 **How it showed.** After a restore, a put that fitted only the failed push was saved, and then failed every batch-get of its key.
 

@@ -1,6 +1,6 @@
 # W65: ties were not broken once their column was renamed
 
-**Found by** a tester, a model: report clients3-ties-forget-renamed-column.md. It came with the first fix of W60.
+**Found by** a tester, a model. It came with the first fix of W60.
 
 **How it showed.** The column that `tarn.ties` names was renamed with an alias. A late put then replaced any row from before.
 

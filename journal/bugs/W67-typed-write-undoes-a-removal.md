@@ -1,6 +1,6 @@
 # W67: a write of typed rows brought back a removed column
 
-**Found by** a tester, a model: report clients3-typed-write-undoes-a-removal.md.
+**Found by** a tester, a model.
 
 **How it showed.** A column was removed and another added. One `tarn write` of a Parquet file with both made every key show the
 removed column's old values again. The same row as JSON was refused.

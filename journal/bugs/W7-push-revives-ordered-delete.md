@@ -1,6 +1,6 @@
 # W7: a push revives a deleted key with an older put
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** With `--order-by`, a key is deleted at 100, and a late put from 50 is ignored. A push whose cut lies between the two,
 and which lacks the key, makes that put count. A session reads the key as absent, and then as the older row.

@@ -1,6 +1,6 @@
 # W70: after a restore, an event that a push of 0.1.0 may have was counted again
 
-**Found by** a tester, a model: report ops3-restored-old-push-counts-late-events.md.
+**Found by** a tester, a model.
 
 **How it showed.** The upgraded dataset refused such an event, as the fix of W21 has it. Its restored copy counted it twice.
 

@@ -1,6 +1,6 @@
 # W71: a gateway of 0.1.0 missed the duration keys of a newer dataset
 
-**Found by** a tester, a model: report ops3-old-gateway-misses-new-duration-keys.md.
+**Found by** a tester, a model.
 
 **How it showed.** In a dataset that was made after the upgrade, with a duration in its key, such a gateway read pushed rows as absent,
 and what it wrote was absent for all others.

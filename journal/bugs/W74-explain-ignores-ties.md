@@ -1,6 +1,6 @@
 # W74: `tarn explain` called a put that had lost its tie applied
 
-**Found by** a tester, a model: report break3-clients-explain-ignores-ties.md.
+**Found by** a tester, a model.
 
 **How it showed.** Reads were right. The explanation had the served put as replaced, and the loser as applied.
 

@@ -1,6 +1,6 @@
 # W76: an embedded reader's listener wasn't told that its stream was fetched again
 
-**Found by** a tester, a model: report break3-ops-refetch-is-not-told.md.
+**Found by** a tester, a model.
 
 **How it showed.** After the upgrade a row's default changed from 0 to 100 in reads, and the listener's copy kept 0.
 

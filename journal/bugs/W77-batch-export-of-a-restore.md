@@ -1,6 +1,6 @@
 # W77: `export --batch` of a restored version left rows out
 
-**Found by** a tester, a model: report break3-ops-batch-export-of-a-restore.md.
+**Found by** a tester, a model.
 
 **How it showed.** It saved 0 of 20 rows, and exited with 0.
 

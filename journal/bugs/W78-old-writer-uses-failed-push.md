@@ -1,6 +1,6 @@
 # W78: an export didn't name what a 0.2.0 writer had saved under a failed push's schema
 
-**Found by** a tester, a model: report break3-ops-old-writer-shows-failed-push.md.
+**Found by** a tester, a model.
 
 **How it showed.** A gateway of 0.2.0 saved a put with an aborted push's column. Reads of that key showed it, and an Avro export
 left it out and exited with 0.

@@ -1,6 +1,6 @@
 # W79: tarn write saved a half-copied folder
 
-**Found by** a tester, a model: report clients4-write-takes-cut-shards.md.
+**Found by** a tester, a model.
 
 **How it showed.** A CSV part was cut within its last cell, and its key read 123 for 123456. A missing part passed too. `tarn push` refused both.
 

@@ -1,6 +1,6 @@
 # W8: a cut by time applied writes again that the push had
 
-**Found by** a tester, a model: report leads.md.
+**Found by** a tester, a model.
 
 **How it showed.** An addition of 5, saved 0.2 s before a push's as-of time, read as 10. A put from that moment hid the pushed row.
 

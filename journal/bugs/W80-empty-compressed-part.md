@@ -1,6 +1,6 @@
 # W80: a push went live without an emptied .deflate part
 
-**Found by** a tester, a model: report clients4-empty-compressed-part.md.
+**Found by** a tester, a model.
 
 **How it showed.** 100 of 400 keys were absent, and the push exited with 0.
 

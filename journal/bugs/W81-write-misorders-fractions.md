@@ -1,6 +1,6 @@
 # W81: tarn write misordered files named by a time with a fraction
 
-**Found by** a tester, a model: report clients4-write-misorders-fractions.md.
+**Found by** a tester, a model.
 
 **How it showed.** `…200.98765.jsonl` went before `…200.123456.jsonl`, so a key ended with the older value.
 

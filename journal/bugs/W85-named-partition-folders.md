@@ -1,6 +1,6 @@
 # W85: half an input went live if its folders were named name=value
 
-**Found by** two testers, models: reports break4-named-partition-folders.md and clients4-partition-folder-unchecked.md.
+**Found by** two testers, models.
 
 **How it showed.** `tarn push d night/day=*` of a running job served 200 of 300 keys. So did a job's own output folder `ds=2027-01-06`
 that lacked two of its five parts.

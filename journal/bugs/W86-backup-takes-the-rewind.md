@@ -1,6 +1,6 @@
 # W86: an export that was pushed back took the dataset's rewind
 
-**Found by** a tester, a model: report ops4-backup-takes-the-rewind.md.
+**Found by** a tester, a model.
 
 **How it showed.** On a streamed dataset with `--rewind`, a push of its backup without `--as-of` counted additions twice if the
 file was younger than the rewind, and hid saved writes if it was older.

@@ -1,6 +1,6 @@
 # W87: ingest's wait for a replay made a first feed count duplicates twice
 
-**Found by** a tester, a model: report break4-ingest-replay-hold.md. The fix of [S48](S48-replay-resumed-later.md) caused it.
+**Found by** a tester, a model. The fix of [S48](S48-replay-resumed-later.md) caused it.
 
 **How it showed.** A topic that had never been fed held each event twice. Its feed waited within the backlog, and a sum read 60,050 for 60,000.
 

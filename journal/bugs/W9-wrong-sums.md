@@ -1,6 +1,6 @@
 # W9: additions gave sums that no order gives
 
-**Found by** a tester, a model: reports servers.md and more.md.
+**Found by** a tester, a model.
 
 **How it showed.** An `int` that two writers of different schemas counted up and down read -853,516,353 for 0. A `long` of -9e18
 with 9e18 added twice read 2.2e17, and 1e16 - 1e16 + 1 read 0.
@@ -20,5 +20,4 @@ when 1 is taken off. Looking the row up at each first addition needs the schema 
 at the upgrade. Until all have, replicas can differ in a float's last digits. A checkpoint of 0.2.0 keeps the rounding that it
 has.
 
-**Test.** Two cases in `MergedRowsTest`, and `MergeReplayTest`, which failed before the fix. `two_schemas_spoil_a_sum.py` and
-`sums_skip_the_row.py` no longer show it.
+**Test.** Two cases in `MergedRowsTest`, and `MergeReplayTest`, which failed before the fix. The tester's scripts no longer show it.

@@ -1,6 +1,6 @@
 # W90: when the log's time steps forward, recent write ids are forgotten
 
-**Found by** a tester, a model: report core4-clock-step-forgets-ids.md, in one run.
+**Found by** a tester, a model, in one run.
 
 **How it showed.** Most regions' clocks were put forward by over 10 minutes, and the log followed 5 minutes later. Of 122 additions that were repeated
 with their ids after 16 s, the 6 whose repeats came after that step counted twice.
@@ -63,7 +63,7 @@ recorded, and `StrandedIdsTest`. The first used to ask that the time not step, a
 
 ### What stayed open
 
-A tester, a model, showed that a refusal only puts the double count off for a caller who keeps trying: report break1-refused-repeat-counts-later.md. `ingest --id` stood
+A tester, a model, showed that a refusal only puts the double count off for a caller who keeps trying. `ingest --id` stood
 still for the 10 minutes in both of two runs, and then counted the duplicate twice in one. Refusing for as long as an id is repeated would stop that feed for good. It would have to learn which
 writes of a batch are the repeats, and Kafka's answer is for the whole batch. That was not built, and a feed that then dropped its repeats would lose rows as below.
 
