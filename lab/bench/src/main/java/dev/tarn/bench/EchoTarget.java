@@ -24,6 +24,7 @@ final class EchoTarget implements Target, AutoCloseable {
     private final List<String> addresses;
     private final int slices;
     private final long valueBytes;
+    private final boolean byPrefix;
     private final List<NettyTransport> transports;
     private final List<Reader> readers;
 
@@ -35,6 +36,7 @@ final class EchoTarget implements Target, AutoCloseable {
         Workload.require(!addresses.isEmpty(), "The region has no servers");
         slices = Math.max(1, addresses.size() / replicas);
         valueBytes = Math.round(workload.valueBytes().mean());
+        byPrefix = workload.byPrefix();
         int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
         transports = Stream.generate(() -> new NettyTransport(cluster, threads))
                 .limit(clients)
@@ -46,11 +48,16 @@ final class EchoTarget implements Target, AutoCloseable {
     }
 
     private CompletableFuture<Answer> read(NettyTransport transport, List<byte[]> keys) {
-        ListMultimap<Integer, byte[]> parts = Multimaps.index(keys, key -> KeyHash.partition(KeyHash.of(key), slices));
+        ListMultimap<Integer, byte[]> parts = parts(keys, slices, byPrefix);
         return CompletableFuture.allOf(parts.keySet().stream()
                         .map(slice -> transport.get(anyServerOf(slice), request(parts.get(slice)), TIMEOUT_MS))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> NOTHING);
+    }
+
+    /** The keys by slice. Those of one prefix lie together. */
+    static ListMultimap<Integer, byte[]> parts(List<byte[]> keys, int slices, boolean byPrefix) {
+        return Multimaps.index(keys, key -> KeyHash.partition(KeyHash.of(byPrefix ? keys.getFirst() : key), slices));
     }
 
     private String anyServerOf(int slice) {
