@@ -66,8 +66,10 @@ public record StreamErasures(StreamStore store, KeyPlacement placement) implemen
     @Override
     public long find(long screen, long digest) {
         byte[] key = Longs.toByteArray(screen);
-        IndexHasher hasher = store.table().hasher;
-        return store.table()
-                .offsetOf(hasher.qualified(hasher.ofKey(key, 0, key.length), digest), (int) KeyHash.of(key));
+        return store.table().offsetOf(indexHash(store.table(), key, digest), (int) KeyHash.of(key));
+    }
+
+    static long indexHash(StreamTable table, byte[] screen, long digest) {
+        return table.hasher.qualified(table.hasher.ofKey(screen, 0, screen.length), digest);
     }
 }

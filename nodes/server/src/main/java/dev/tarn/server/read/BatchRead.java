@@ -25,6 +25,7 @@ import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.DatasetView.CanaryAbroad;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.store.EntryCopier;
+import dev.tarn.store.ErasureSieve;
 import dev.tarn.store.Lookup;
 import dev.tarn.store.LookupBatch;
 import dev.tarn.store.Source;
@@ -144,19 +145,47 @@ final class BatchRead {
         for (int key = 0; key < request.count(); key++) {
             hashes[key] = KeyHash.of(request.keyBytes(), request.keyOffset(key), request.keyLength(key));
         }
+        boolean sifted = found.dataset().hasLedger();
+        if (sifted) {
+            sift(nowMs);
+        }
         first = lookups.count();
         for (int key = 0; key < request.count(); key++) {
-            slots[key] = admitKey(key, nowMs);
+            slots[key] = admitKey(key, sifted ? replicas[key] : null, nowMs);
         }
         end = lookups.count();
         label = partitions.label();
         checkpointed = partitions.anyCheckpointed();
     }
 
-    private int admitKey(int key, long nowMs) {
+    /** Leaves in {@code replicas} those whose erasures each key was sifted against. */
+    private void sift(long nowMs) {
+        ErasureSieve sieve = group.sieve;
+        sieve.begin(request.count());
+        for (int key = 0; key < request.count(); key++) {
+            Held held = replicaOf(key, nowMs);
+            replicas[key] = held;
+            if (held != null && held.erasures() != null) {
+                sieve.add(
+                        key,
+                        held.erasures(),
+                        request.keyBytes(),
+                        request.keyOffset(key),
+                        request.keyLength(key),
+                        hashes[key]);
+            }
+        }
+        sieve.run();
+    }
+
+    private @Nullable Held replicaOf(int key, long nowMs) {
         int partition = source().placement()
                 .partition(request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key]);
-        Held held = partitions.find(source(), partition, request.version(), nowMs);
+        return partitions.find(source(), partition, request.version(), nowMs);
+    }
+
+    private int admitKey(int key, @Nullable Held sifted, long nowMs) {
+        Held held = sifted != null ? sifted : replicaOf(key, nowMs);
         if (held == null) {
             return refused(partitions.refusal());
         }
@@ -168,7 +197,9 @@ final class BatchRead {
             return refuseAsBehind(held, needed);
         }
         StreamErasures erasures = held.erasures();
-        Outcome instead = erasures == null ? null : checkErased(key, held, erasures);
+        Outcome instead = erasures == null || (sifted != null && !group.sieve.mayBeErased(key))
+                ? null
+                : checkErased(key, held, erasures);
         if (instead != null) {
             return refused(instead);
         }

@@ -7,6 +7,7 @@ import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.ColdBatch;
 import dev.tarn.store.DerivedValues;
 import dev.tarn.store.EntryCopier;
+import dev.tarn.store.ErasureSieve;
 import dev.tarn.store.ExcerptReader;
 import dev.tarn.store.LookupBatch;
 import io.netty.buffer.ByteBuf;
@@ -24,6 +25,7 @@ final class ReadGroup {
     private static final int FULL_REQUESTS = 32;
 
     final LookupBatch lookups = new LookupBatch();
+    final ErasureSieve sieve = new ErasureSieve();
     final EntryCopier copier = new EntryCopier(lookups);
     final Admission admission;
     final ColdBatch cold = new ColdBatch(lookups);
