@@ -24,7 +24,7 @@ import org.apache.kafka.common.TopicPartition;
  *
  * <p>A copy that is in sync has every saved record, but a node that is cut off may only believe that it is. So each
  * tick asks the voters where their metadata ends. Whatever was committed before then is on one of any majority. Once this
- * node has applied as much as such a majority had, its metadata is as new as that tick. No clocks are compared. Any thread
+ * node has read as much as such a majority had, its metadata is as new as that tick. No clocks are compared. Any thread
  * may call.
  */
 final class EndProofs {
@@ -44,14 +44,18 @@ final class EndProofs {
         heard.computeIfAbsent(voterId, _ -> EvictingQueue.create(TICKS_KEPT)).add(new Heard(askedMs, metadataEnd));
     }
 
-    /** @param ends where this node's copies end. They are read after the placement was */
+    /**
+ * Proves the ends of those partitions that are the same in both placements.
+ *
+ * @param latest no older than {@code placement}, which is the one that the broker has reached
+ * @param ends where this node's copies end. They are read after the placements were
+ */
     ProvenEnds prove(
             ProveEnds request,
             long arrivedMs,
-            Placement placement,
-            Set<Integer> voters,
+            Placement placement, Placement latest, Set<Integer> voters,
             Function<TopicPartition, Optional<Long>> ends) {
-        Optional<Long> asOfMs = currentAsOfMs(placement.image().offset() + 1, voters);
+        Optional<Long> asOfMs = currentAsOfMs(latest.image().offset() + 1, voters);
         ProvenEnds.Builder reply = ProvenEnds.newBuilder();
         asOfMs.ifPresent(ms -> reply.setFreshMs(ms - arrivedMs));
         for (StreamPartition asked : request.getPartitionsList()) {
@@ -64,7 +68,7 @@ final class EndProofs {
                     .ifPresent(copy -> {
                         answer.addAllCopies(Ints.asList(copy.state().replicas));
                         // Where nothing can be saved, a failing heartbeat must raise the alarm.
-                        if (asOfMs.isPresent() && placement.canSave(copy) && placement.isInSync(copy)) {
+                        if (asOfMs.isPresent() && latest.partition(partition).equals(Optional.of(copy)) && latest.canSave(copy) && latest.isInSync(copy)) {
                             ends.apply(partition).ifPresent(answer::setEnd);
                         }
                     });

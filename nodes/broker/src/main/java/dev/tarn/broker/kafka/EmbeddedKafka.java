@@ -56,7 +56,8 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
     private final ControllerServer voter;
     private final MetadataWatch metadata = new MetadataWatch();
     private volatile @Nullable GuardedBroker broker;
-    private volatile boolean quorumStarted;
+    private volatile @Nullable LatestMetadata latest;
+private volatile boolean quorumStarted;
     private final WalkPace censusPace = new WalkPace();
     private @Nullable Census census;
 
@@ -105,6 +106,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
             voter.startup();
         }
         shared.loader().installPublishers(List.of(metadata)).join();
+latest = new LatestMetadata(id, shared.raftManager().client());
         quorumStarted = true;
     }
 
@@ -269,7 +271,12 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
         return metadata.image().map(image -> new Placement(image, id));
     }
 
-    /** Only from a voter that has applied a record of the quorum's present epoch. */
+    /** May be ahead of the {@link #placement}, by changes that the broker has yet to act on. */
+public Optional<Placement> latestPlacement() {
+return Optional.ofNullable(latest).flatMap(LatestMetadata::image).map(image -> new Placement(image, id));
+}
+
+/** Only from a voter that has applied a record of the quorum's present epoch. */
     public Optional<BrokerMetadata> describe(int brokerId, CompareDisks question) {
         return raft().filter(_ -> votes())
                 .map(KafkaRaftClient::leaderAndEpoch)
@@ -388,6 +395,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
         if (started != null) {
             started.shutdown(HANDOVER_TIMEOUT);
         }
-        voter.shutdown();
+        Optional.ofNullable(latest).ifPresent(LatestMetadata::close);
+voter.shutdown();
     }
 }
