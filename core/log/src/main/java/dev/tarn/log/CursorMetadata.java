@@ -23,6 +23,7 @@ final class CursorMetadata extends Metadata {
     private final MetadataPace pace;
     private Set<TopicPartition> read = Set.of();
     private Set<String> topics = Set.of();
+private boolean connectionsBusy;
 
     CursorMetadata(ConsumerConfig settings, LogContext context, boolean bulk) {
         super(
@@ -49,7 +50,12 @@ final class CursorMetadata extends Metadata {
         return lacking;
     }
 
-    boolean isLarge() {
+    /** A broker takes one request at a time, so behind a large topic's long fetch a question would time out, and end the connection. */
+void setConnectionsBusy(boolean busy) {
+connectionsBusy = busy;
+}
+
+boolean isLarge() {
         return gapMs() > 0;
     }
 
@@ -71,7 +77,8 @@ final class CursorMetadata extends Metadata {
 
     @Override
     public synchronized long timeToNextUpdate(long nowMs) {
-        return Math.max(super.timeToNextUpdate(nowMs), pace.untilNextMs(updateRequested(), nowMs));
+        if (connectionsBusy && isLarge()) { return Long.MAX_VALUE; }
+return Math.max(super.timeToNextUpdate(nowMs), pace.untilNextMs(updateRequested(), nowMs));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -67,7 +68,10 @@ final class Fetcher implements AutoCloseable {
             Errors.UNKNOWN_TOPIC_OR_PARTITION,
             Errors.NOT_LEADER_OR_FOLLOWER);
 
-    private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
+    /** A cursor that got more may have to leave the next fetch, and could rejoin an idle one only by ending it. */
+private static final int TRICKLE_BYTES = 128 << 10;
+
+private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final ConsumerConfig settings;
@@ -82,10 +86,11 @@ final class Fetcher implements AutoCloseable {
     private final Set<Integer> quietBrokers = new HashSet<>();
     private volatile boolean askedForAll;
     private int openCursors;
+private boolean fetchEnded;
     /** Kafka's client would swallow what its callbacks throw. */
     private final List<Runnable> answers = new ArrayList<>();
 
-    private record Fetch(Node broker, List<KafkaCursor> cursors, boolean idle, long timeoutAtMs) {}
+    private record Fetch(Node broker, List<KafkaCursor> cursors, boolean idle, long sentMs, long timeoutAtMs) {}
 
     Fetcher(ConsumerConfig settings, boolean bulk) {
         this.bulk = bulk;
@@ -113,25 +118,15 @@ final class Fetcher implements AutoCloseable {
             List.copyOf(running.values()).forEach(fetch -> endIfIdle(fetch.broker()));
         }
 
-        Cluster cluster = metadata.fetch();
-        long nowNanos = System.nanoTime();
-        Map<Node, List<KafkaCursor>> byBroker = new LinkedHashMap<>();
-        for (KafkaCursor cursor : wanted) {
-            if (!askedFor.containsKey(cursor)) {
-                choose(cluster, cursor, nowNanos)
-                        .ifPresent(broker -> byBroker.computeIfAbsent(broker, unused -> new ArrayList<>())
-                                .add(cursor));
-            }
-        }
-        // Of a large topic's cursors, some are always on their way. They wait their turn, and don't hurry all the
-        // others.
-        boolean settled = metadata.isLarge() || countSettled(byBroker) >= open.size();
-        byBroker.forEach((broker, cursors) -> fetch(cluster, broker, cursors, settled));
-        askedForAll = askedFor.keySet().containsAll(open);
-        long nowMs = Time.SYSTEM.milliseconds();
-        client.poll(askedForAll ? untilTimeoutMs(nowMs) : time.toMillis(), nowMs);
-        askedForAll = false;
-        List<Runnable> arrived = List.copyOf(answers);
+        // While metadata is due, Kafka's client sends no fetch, and so asks on the connection that has just become free.
+metadata.setConnectionsBusy(!fetchEnded && !running.isEmpty());
+fetchEnded = false;
+fetchAll(open, wanted);
+askedForAll = askedFor.keySet().containsAll(open);
+long nowMs = Time.SYSTEM.milliseconds();
+client.poll(askedForAll ? untilTimeoutMs(nowMs) : time.toMillis(), nowMs);
+askedForAll = false;
+List<Runnable> arrived = List.copyOf(answers);
         answers.clear();
         arrived.forEach(Runnable::run);
         connections.recycleResponses();
@@ -144,7 +139,23 @@ final class Fetcher implements AutoCloseable {
         }
     }
 
-    /** The cursors that are, or are about to be, in a fetch from the broker that served them last. */
+    
+
+private void fetchAll(List<KafkaCursor> open, List<KafkaCursor> wanted) {
+Cluster cluster = metadata.fetch();
+long nowNanos = System.nanoTime();
+Map<Node, List<KafkaCursor>> byBroker = new LinkedHashMap<>();
+for (KafkaCursor cursor : wanted) {
+if (!askedFor.containsKey(cursor)) {
+choose(cluster, cursor, nowNanos).ifPresent(broker -> byBroker.computeIfAbsent(broker, unused -> new ArrayList<>()).add(cursor));
+}
+}
+// Some of a large topic's cursors are always on their way. They wait their turn, and hurry no others.
+boolean settled = metadata.isLarge() || countSettled(byBroker) >= open.size();
+byBroker.forEach((broker, cursors) -> fetch(cluster, broker, cursors, settled));
+}
+
+/** The cursors that are, or are about to be, in a fetch from the broker that served them last. */
     private int countSettled(Map<Node, List<KafkaCursor>> unasked) {
         int settled = 0;
         for (Map.Entry<KafkaCursor, Node> asked : askedFor.entrySet()) {
@@ -231,7 +242,7 @@ final class Fetcher implements AutoCloseable {
         FetchSessionHandler.FetchRequestData changes = next.build();
         boolean detour = cursors.stream().anyMatch(cursor -> cursor.route.isDetour());
         boolean idle = settled && quietBrokers.contains(broker.id());
-        int gatherMs = settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
+        int gatherMs = gatherMs();
         FetchRequest.Builder request = FetchRequest.Builder.forConsumer(
                         ApiKeys.FETCH.latestVersion(),
                         idle
@@ -247,13 +258,15 @@ final class Fetcher implements AutoCloseable {
                 .replaced(changes.toReplace())
                 .rackId(detour ? "" : settings.getString(ConsumerConfig.CLIENT_RACK_CONFIG));
         int timeoutMs = timeoutMs() + (idle ? idleWaitMs() - IDLE_WAIT_MS / 2 : 0);
-        Fetch fetch = new Fetch(broker, cursors, idle, Time.SYSTEM.milliseconds() + timeoutMs);
+        long nowMs = Time.SYSTEM.milliseconds();
+Fetch fetch = new Fetch(broker, cursors, idle, nowMs, nowMs + timeoutMs);
         running.put(broker.id(), fetch);
         cursors.forEach(cursor -> askedFor.put(cursor, broker));
         quietBrokers.remove(broker.id());
         send(broker, request, timeoutMs, response -> {
             forget(fetch);
-            fetched(broker, session, cursors, response);
+            fetchEnded |= response.hasResponse();
+fetched(fetch, session, response);
         });
     }
 
@@ -294,7 +307,9 @@ final class Fetcher implements AutoCloseable {
         client.send(client.newClientRequest(broker.idString(), request, nowMs, true, timeoutMs, later), nowMs);
     }
 
-    private void fetched(Node broker, FetchSessionHandler session, List<KafkaCursor> cursors, ClientResponse answer) {
+    private void fetched(Fetch fetch, FetchSessionHandler session, ClientResponse answer) {
+Node broker = fetch.broker();
+List<KafkaCursor> cursors = fetch.cursors();
         if (!(answer.responseBody() instanceof FetchResponse response)) {
             session.handleError(Errors.NETWORK_EXCEPTION.exception());
             cursors.forEach(cursor -> retryElsewhere(cursor, broker));
@@ -308,8 +323,9 @@ final class Fetcher implements AutoCloseable {
         }
         Map<TopicPartition, FetchResponseData.PartitionData> parts =
                 response.responseData(session.sessionTopicNames(), version);
-        boolean hadRoom = parts.values().stream().allMatch(part -> FetchResponse.recordsSize(part) == 0);
-        if (hadRoom || settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG) == 1) {
+        int bytes = parts.values().stream().mapToInt(FetchResponse::recordsSize).sum();
+boolean hadRoom = bytes == 0;
+if (hadRoom || isTrickle(fetch, bytes) || settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG) == 1) {
             quietBrokers.add(broker.id());
         }
         long room = KafkaLayout.MAX_BATCH_BYTES;
@@ -331,7 +347,16 @@ final class Fetcher implements AutoCloseable {
         }
     }
 
-    /** Deals with every answer but records. */
+    /** Whether records come so seldom that a fetch which gathers would most likely return none. */
+private boolean isTrickle(Fetch fetch, int bytes) {
+return fetch.idle() && bytes < TRICKLE_BYTES && Time.SYSTEM.milliseconds() - fetch.sentMs() > Math.max(shortestWaitMs(), gatherMs());
+}
+
+private int gatherMs() {
+return settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
+}
+
+/** Deals with every answer but records. */
     private boolean isServed(KafkaCursor cursor, Node broker, FetchResponseData.PartitionData part) {
         Errors error = Errors.forCode(part.errorCode());
         if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
@@ -345,9 +370,8 @@ final class Fetcher implements AutoCloseable {
         } else if (error != Errors.NONE || FetchResponse.isDivergingEpoch(part)) {
             metadata.requestUpdate(false);
             if (!metadata.isLarge() || !PASSING.contains(error)) {
-                cursor.route.askLeader(broker.id());
-            }
-            cursor.route.rest(afterError());
+                cursor.route.askLeader(broker.id()); }
+cursor.route.rest(bulk ? Comparators.max(afterError(), cursor.route.backOff(System.nanoTime())) : afterError());
         } else if (FetchResponse.isPreferredReplica(part)) {
             cursor.route.follow(part.preferredReadReplica());
             if (metadata.fetch().nodeById(part.preferredReadReplica()) == null) {
@@ -355,9 +379,9 @@ final class Fetcher implements AutoCloseable {
                 cursor.route.rest(afterError());
             }
         } else {
-            return true;
-        }
-        cursor.servedBy = -1;
+cursor.route.served();
+return true; }
+cursor.servedBy = -1;
         return false;
     }
 

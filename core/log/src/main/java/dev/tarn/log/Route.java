@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
@@ -17,13 +18,15 @@ import org.apache.kafka.common.PartitionInfo;
 final class Route {
     private static final long LAPSE_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long CONFIRMED_NANOS = Duration.ofSeconds(3).toNanos();
-    private static final int NONE = -1;
+    private static final long LONGEST_BACK_OFF_NANOS = Duration.ofSeconds(2).toNanos();
+private static final int NONE = -1;
     private static final int UNDECIDED = -2;
 
     private final Set<Integer> avoided = new HashSet<>();
     private int named = UNDECIDED;
     private long lapseNanos = System.nanoTime();
     private long restUntilNanos = System.nanoTime();
+private OptionalLong refusedSinceNanos = OptionalLong.empty();
 
     private volatile long confirmedUntilNanos = System.nanoTime();
 
@@ -100,7 +103,17 @@ final class Route {
         lapseNanos = System.nanoTime() + LAPSE_NANOS;
     }
 
-    void rest(Duration time) {
+    /** Notes a refusal, and returns a rest of a third of the time for which they have gone on. A new log may take many seconds to make. */
+Duration backOff(long nowNanos) {
+refusedSinceNanos = OptionalLong.of(refusedSinceNanos.orElse(nowNanos));
+return Duration.ofNanos(Math.min((nowNanos - refusedSinceNanos.getAsLong()) / 3, LONGEST_BACK_OFF_NANOS));
+}
+
+void served() {
+refusedSinceNanos = OptionalLong.empty();
+}
+
+void rest(Duration time) {
         restUntilNanos = System.nanoTime() + time.toNanos();
     }
 
