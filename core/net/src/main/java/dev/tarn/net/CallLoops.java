@@ -3,7 +3,12 @@ package dev.tarn.net;
 import dev.tarn.proto.Call;
 import dev.tarn.protocol.runtime.ThreadRank;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -12,17 +17,24 @@ import org.jspecify.annotations.Nullable;
  * no get should wait. Callers keep gets and calls on separate connections, so the first request tells where one belongs.
  */
 final class CallLoops implements AutoCloseable {
-    private final EventLoopGroup live;
-    private final EventLoopGroup bulk;
+    private static final long CLOSE_MS = 2_000;
 
-    CallLoops(int threads) {
-        live = Sockets.eventLoops("tarn-serve-live", threads, ThreadRank.LIVE);
+private final EventLoopGroup live;
+    private final EventLoopGroup bulk;
+private final boolean ownsLive;
+private final ChannelGroup moved = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+
+/** @param answering the thread that answers calls, if it can carry sockets. Where one thread will do, that spares each call two wake-ups */
+CallLoops(int threads, @Nullable EventLoop answering) {
+ownsLive = threads > 1 || answering == null;
+live = ownsLive ? Sockets.eventLoops("tarn-serve-live", threads, ThreadRank.LIVE) : Objects.requireNonNull(answering);
         bulk = Sockets.eventLoops("tarn-serve-bulk", threads, ThreadRank.SPARE);
     }
 
     @Override
     public void close() {
-        Sockets.stop(live);
+        moved.close().awaitUninterruptibly(CLOSE_MS);
+if (ownsLive) { Sockets.stop(live); }
         Sockets.stop(bulk);
     }
 
@@ -63,11 +75,13 @@ final class CallLoops implements AutoCloseable {
             EventLoopGroup group = target;
             target = null;
             if (group != null) {
-                loops = null;
+ChannelGroup moved = Objects.requireNonNull(loops).moved;
+loops = null;
                 channel.deregister()
                         .addListener(left -> group.register(channel).addListener(arrived -> {
                             // The new thread doesn't know that the old one was waiting for room in the socket.
                             channel.flush();
+moved.add(channel);
                             done.complete(null);
                         }));
             }

@@ -204,7 +204,16 @@ final class Connection {
         }
     }
 
-    private void sweep() {
+    /** A connection that makes a call a second would otherwise wake its thread for each deadline that it has met. */
+private void spareSweep() {
+if (sweep != null && awaited.isEmpty() && outbox.isEmpty() && !receipts.isDue()) {
+sweep.cancel(false);
+sweep = null;
+sweepAtMs = NOT_WAITING;
+}
+}
+
+private void sweep() {
         sweep = null;
         sweepAtMs = NOT_WAITING;
         firstDeadlineMs = NOT_WAITING;
@@ -302,7 +311,8 @@ final class Connection {
             Request<?> request = awaited.remove(id);
             if (request != null) {
                 request.onReply(type, body);
-            }
+if (type == Frames.CALL) { spareSweep(); }
+}
         }
 
         @Override

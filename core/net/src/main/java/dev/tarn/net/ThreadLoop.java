@@ -1,6 +1,7 @@
 package dev.tarn.net;
 
 import dev.tarn.protocol.runtime.Loop;
+import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -46,7 +47,12 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         stop = () -> {};
     }
 
-    static long clockMs() {
+    /** Null unless it is {@linkplain NettyTransport#loopOnSockets on sockets' thread}. */
+@Nullable EventLoop sockets() {
+return thread instanceof EventLoop sockets ? sockets : null;
+}
+
+static long clockMs() {
         return ElapsedClock.nowNanos() / NANOS_PER_MS;
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.net;
 
+import dev.tarn.protocol.runtime.ThreadRank;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,11 +33,7 @@ class CallLoopsTest {
     private static final Call COPY =
             Call.newBuilder().setFetchBase(FetchBase.newBuilder()).build();
 
-    private final RpcServer server = RpcServer.start(
-            CLUSTER,
-            "127.0.0.1",
-            0,
-            new RpcServer.Services(
+    private static final RpcServer.Services SERVICES = new RpcServer.Services(
                     call -> {
                         String name = Thread.currentThread().getName();
                         return CompletableFuture.supplyAsync(() -> Reply.newBuilder()
@@ -46,11 +43,12 @@ class CallLoopsTest {
                     },
                     (request, exchange) -> exchange.fail(new TarnException(
                             ErrorCode.NOT_FOUND, Thread.currentThread().getName())),
-                    id -> null),
-            LISTENERS,
+                    id -> null);
+
+private final RpcServer server = RpcServer.start(CLUSTER, "127.0.0.1", 0, SERVICES, LISTENERS,
             Capacity.forThisProcess(2));
     private final NettyTransport transport = new NettyTransport(CLUSTER, 1);
-    private final String address = "127.0.0.1:" + server.port();
+    private String address = "127.0.0.1:" + server.port();
 
     @AfterEach
     void stop() {
@@ -69,6 +67,20 @@ class CallLoopsTest {
     }
 
     @Test
+void onFewCoresCallsGoStraightToTheLoopThatAnswersThemUntilTheListenerCloses() {
+try (NettyTransport sockets = new NettyTransport(CLUSTER, 1, "answering", ThreadRank.INHERITED)) {
+try (RpcServer small = RpcServer.start(CLUSTER, "127.0.0.1", 0, SERVICES, 1, Capacity.forThisProcess(2), sockets.loopOnSockets(failure -> {}).sockets(), channel -> {})) {
+address = "127.0.0.1:" + small.port();
+transport.call(address, FEED, TIMEOUT_MS).join();
+
+assertThat(threadAfterABurstOf(FEED)).startsWith("answering");
+assertThat(threadAfterABurstOf(COPY)).startsWith("tarn-serve-bulk");
+}
+assertThatThrownBy(transport.call(address, FEED, TIMEOUT_MS)::join).hasMessageContaining("Can't reach");
+}
+}
+
+@Test
     void noCallIsLostWhileItsConnectionMoves() {
         for (int connection = 0; connection < 100; connection++) {
             assertThat(threadAfterABurstOf(FEED)).startsWith("tarn-serve-live");

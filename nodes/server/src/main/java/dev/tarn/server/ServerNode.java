@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.net.RpcServer;
+import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -82,7 +83,7 @@ public final class ServerNode implements RunningNode {
         }
         GetService gets = wrapping.apply(reads);
         RpcServer listener = RpcServer.start(
-                cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf));
+                cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf), (ThreadLoop) loop);
         parts.register(listener::close);
     }
 
