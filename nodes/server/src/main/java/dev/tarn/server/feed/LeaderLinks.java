@@ -30,6 +30,7 @@ public final class LeaderLinks {
 
     private final Loop loop;
     private final Transport transport;
+private final LogStall stall;
     private final Map<String, Link> links = new HashMap<>();
 
     /** A replica's end of a link. No method may throw. */
@@ -50,8 +51,9 @@ public final class LeaderLinks {
         void pollAlone();
     }
 
-    public LeaderLinks(Loop loop, Transport transport) {
-        this.loop = loop;
+    public LeaderLinks(Loop loop, Transport transport, LogEnds ends) {
+stall = ends.stall;
+this.loop = loop;
         this.transport = transport;
     }
 
@@ -132,6 +134,7 @@ public final class LeaderLinks {
             ready.clear();
             long sentMs = loop.nowMs();
             boolean quiet = lastBytes == 0;
+boolean patient = stall.lasts(sentMs);
             ReplyArray room = new ReplyArray(lastBytes, asking.size());
             PollStreams.Builder poll =
                     PollStreams.newBuilder().setWaitMs(quiet ? Timing.QUIET_POLL_WAIT_MS : Timing.POLL_WAIT_MS);
@@ -142,12 +145,14 @@ public final class LeaderLinks {
                     .call(
                             address,
                             Call.newBuilder().setPollStreams(poll).build(),
-                            quiet ? Timing.QUIET_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS,
+                            (quiet ? Timing.QUIET_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS) + (patient ? Timing.STALL_PATIENCE_MS : 0),
                             room.array)
                     .whenComplete((reply, failure) -> loop.execute(() -> {
                         if (failure == null) {
                             answered(asking, reply.getStreamReplies().getRepliesList(), sentMs, room);
-                        } else {
+                        } else if (!patient && stall.lasts(loop.nowMs())) {
+asking.stream().filter(members::contains).forEach(this::poll);
+} else {
                             failed(asking, TarnException.from(failure));
                         }
                     }));

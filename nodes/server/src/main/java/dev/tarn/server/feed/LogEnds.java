@@ -28,10 +28,11 @@ import org.jspecify.annotations.Nullable;
  * the loop.
  */
 public final class LogEnds {
-    private static final long GATHER_MS = 2;
+    
     private static final long TIMEOUT_MS = 2_000;
     private static final long ASK_OTHERS_MS = 150;
-    private static final long ASK_OTHERS_IN_A_STALL_MS = 900;
+    private static final long ASK_OTHERS_OF_A_BUSY_LOG_MS = 600;
+private static final long ASK_OTHERS_IN_A_STALL_MS = 900;
 
     /** A node that is cut off from the voters goes on answering, with a proof that ages. */
     private static final long CURRENT_PROOF_MS = 600;
@@ -50,6 +51,9 @@ public final class LogEnds {
     private Loop.Timer askingOthers = () -> {};
     private int memberChanges;
     private int turn;
+
+/** Of recent answers. It fades with each round of questions. */
+private long slowestMs;
 
     /** All that was saved before the time lies below the offset. What lies there need not all be saved. */
     interface Listener {
@@ -113,7 +117,7 @@ public final class LogEnds {
                     askingOthers = resources
                             .loop()
                             .schedule(
-                                    stall.lasts(nowMs) ? ASK_OTHERS_IN_A_STALL_MS : ASK_OTHERS_MS,
+                                    askOthersAfterMs(nowMs),
                                     LogEnds.this::askOthers);
                 }
                 awaitingQuickest.add(this);
@@ -166,20 +170,27 @@ public final class LogEnds {
         }
     }
 
-    private void askOthers() {
+    /** Asking them triples the questions, which a log that is merely busy must be spared. */
+private long askOthersAfterMs(long nowMs) {
+return stall.lasts(nowMs) ? ASK_OTHERS_IN_A_STALL_MS : Math.clamp(2 * slowestMs, ASK_OTHERS_MS, ASK_OTHERS_OF_A_BUSY_LOG_MS);
+}
+
+private void askOthers() {
         awaitingQuickest.forEach(Watch::askAll);
         awaitingQuickest.clear();
     }
 
     private void send(NodeConfig node, Watch watch) {
         if (waiting.isEmpty()) {
-            resources.loop().schedule(GATHER_MS, this::flush);
+            // After the other partitions' beats, and without a wake-up of its own.
+resources.loop().schedule(0, this::flush);
         }
         waiting.put(node, watch);
     }
 
     private void flush() {
         turn++;
+slowestMs -= slowestMs / 8;
         waiting.asMap().forEach((node, watches) -> call(node, List.copyOf(watches)));
         waiting.clear();
     }
@@ -200,7 +211,8 @@ public final class LogEnds {
                             if (failure != null) {
                                 return;
                             }
-                            ProvenEnds proofs = reply.getProvenEnds();
+                            slowestMs = Math.max(slowestMs, resources.loop().nowMs() - sentMs);
+ProvenEnds proofs = reply.getProvenEnds();
                             for (int i = 0; i < proofs.getEndsCount(); i++) {
                                 Watch watch = watches.get(i);
                                 ProvenEnd answer = proofs.getEnds(i);

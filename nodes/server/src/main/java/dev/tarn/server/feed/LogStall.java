@@ -4,11 +4,12 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Notices that most of the many partitions which a server reads from the log have gone stale together. The cause is then the log,
+ * Notices that most of the partitions which a server reads from the log have gone stale together. The cause is then the log,
  * and thousands of replicas that each looked for another source would keep it overloaded. It lives on the loop.
  */
 final class LogStall {
-    static final int FEWEST_PARTITIONS = 16;
+    /** In a region of 1,500 servers and 7,500 partitions, each reads five. */
+static final int FEWEST_PARTITIONS = 4;
 
     /** A reader lags by more at its beat only if it has missed one. */
     private static final long MISSED_BEAT_MS = 1_800;

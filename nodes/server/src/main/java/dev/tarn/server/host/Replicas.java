@@ -88,7 +88,7 @@ public final class Replicas {
         replyArrays = new ReplyArrays(host.resources().sizes().pushChunk());
         Resources resources = host.resources();
         liveJobs = new JobBatches(resources.loop(), resources.live().work());
-        leaderLinks = new LeaderLinks(resources.loop(), resources.live().transport());
+        leaderLinks = new LeaderLinks(resources.loop(), resources.live().transport(), host.logEnds());
         recentChunks = new RecentChunks(resources.loop(), resources.machine().heapBytes());
         sweeper = new Sweeper(
                 host,

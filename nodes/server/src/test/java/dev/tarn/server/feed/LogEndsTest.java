@@ -1,5 +1,7 @@
 package dev.tarn.server.feed;
 
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -34,10 +36,10 @@ class LogEndsTest implements Transport {
     private final List<String> asked = new ArrayList<>();
     private String nearFault = "";
     private long provenMs;
+private long slownessMs;
 
-    @ParameterizedTest
-    @ValueSource(strings = {"silent", "cut off from the voters", "out of sync"})
-    void onlyTheQuickestCopyIsAskedUntilItFails(String fault) {
+    @BeforeEach
+void start() {
         Resources.Lane lane = new Resources.Lane(this, loop);
         LogEnds ends = new LogEnds(
                 new Resources(
@@ -58,6 +60,22 @@ class LogEndsTest implements Transport {
                 StreamPartition.getDefaultInstance(), activity, (_, asOfMs) -> provenMs = Math.max(provenMs, asOfMs));
         activity.repeat(1_000, watch::ask);
         loop.runFor(2_500);
+}
+
+@Test
+void aLogThatIsSlowEverywhereGetsNoMoreQuestions() {
+slownessMs = 300;
+loop.runFor(2_000);
+
+asked.clear();
+loop.runFor(5_000);
+
+assertThat(asked).hasSize(5);
+}
+
+@ParameterizedTest
+@ValueSource(strings = {"silent", "cut off from the voters", "out of sync"})
+void onlyTheQuickestCopyIsAskedUntilItFails(String fault) {
         asked.clear();
         loop.runFor(5_000);
         assertThat(asked).hasSize(5).allMatch(address -> address.startsWith("near"));
@@ -82,7 +100,7 @@ class LogEndsTest implements Transport {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         if (!fault.equals("silent")) {
             loop.schedule(
-                    near ? 1 : 60,
+                    slownessMs + (near ? 1 : 60),
                     () -> reply.complete(
                             Reply.newBuilder().setProvenEnds(proofs).build()));
         }
