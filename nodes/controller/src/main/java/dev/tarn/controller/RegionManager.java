@@ -43,7 +43,9 @@ final class RegionManager {
      * Every server and client hears of each plan, so plans keep a distance that grows with the region and with their
      * size. Servers that flap could otherwise cause plans faster than they spread, and so more flapping.
      */
-    private static final int SERVERS_PER_MS = 5;
+    private static final int PLAN_GAP_MS_PER_SERVER = 2;
+
+private static final int LONGEST_PLAN_GAP_MS = 300;
 
     private static final int PLAN_BYTES_PER_MS = 256;
 
@@ -277,7 +279,7 @@ final class RegionManager {
             reviewSoon();
             return;
         }
-        nextPlanMs = nowMs + expectedServers.size() / SERVERS_PER_MS;
+        nextPlanMs = nowMs + Math.min(expectedServers.size() * PLAN_GAP_MS_PER_SERVER, LONGEST_PLAN_GAP_MS);
         List<CompletableFuture<Long>> appends = new ArrayList<>();
         if (!changed.isEmpty()) {
             logLosses(changed);

@@ -68,11 +68,8 @@ public final class Router {
     private CompletableFuture<Void> connectOnLoop(Route route) {
         Set<String> servers = new LinkedHashSet<>();
         for (int partition = 0; partition < Partitions.read(route.dataset); partition++) {
-            for (Replica replica : route.replicas(partition)) {
-                if (!replica.remote()) {
-                    servers.add(replica.peer().name);
-                }
-            }
+            // Not through the route, which would find every partition's replicas again after each change.
+servers.addAll(States.placement(route.dataset, region, partition).getReplicasList());
         }
         route.load()
                 .setServers(
