@@ -1,5 +1,6 @@
 package dev.tarn.bench.control;
 
+import dev.tarn.protocol.control.WitnessRules;
 import static dev.tarn.bench.control.Plane.REGION;
 
 import com.google.common.base.Stopwatch;
@@ -102,11 +103,11 @@ public final class ControlBench implements AutoCloseable {
                         .setDrainServer(SetDrained.newBuilder().setName(name))));
         fleet = new Fleet(plane.config(), servers, plane::holdings);
         startAll("All servers start, with no saved state");
-        fleet.close();
         HeartbeatCost heartbeat = HeartbeatCost.measure(plane.config(), log, plane.nodes(Role.LOG));
         note("A stream heartbeat: CPU of three brokers", heartbeat.cpuMicros(), "us");
         note("A stream heartbeat: disk of each broker", heartbeat.bytes(), "B");
-        note("Load average", ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage(), "");
+        loseRegion();
+note("Load average", ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage(), "");
         return List.copyOf(figures);
     }
 
@@ -284,7 +285,19 @@ public final class ControlBench implements AutoCloseable {
         active.resume();
     }
 
-    private Histogram readUntil(BooleanSupplier done) {
+    /** Its connections stay open, as when its power fails. */
+private void loseRegion() {
+String lost = plane.config().regions().get(1);
+await("the witnesses", () -> plane.config().regions().stream().allMatch(region -> WitnessRules.of(plane.state(), region).getAlone()));
+fleet.openWitnesses(plane.state());
+Duration longest = RegionLoss.longestSave(plane.config(), log, lost, () -> {
+plane.pause(lost);
+fleet.servers().stream().filter(server -> server.node().region().equals(lost)).forEach(LightServer::silence);
+});
+target("The longest save when a region is lost", longest.toMillis() / 1e3, "s", 4);
+}
+
+private Histogram readUntil(BooleanSupplier done) {
         Histogram micros = new Histogram(2);
         await("the reads to end", () -> {
             micros.recordValueWithExpectedInterval(client.timeReadMicros(), POLL.toNanos() / 1000);

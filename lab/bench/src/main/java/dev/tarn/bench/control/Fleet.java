@@ -1,5 +1,7 @@
 package dev.tarn.bench.control;
 
+import dev.tarn.protocol.control.WitnessRules;
+import java.util.HashMap;
 import com.google.common.cache.CacheBuilder;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
@@ -40,7 +42,7 @@ final class Fleet implements AutoCloseable {
             .maximumSize(FOLDS_KEPT)
             .<Long, ControlFold.Outcome>build()
             .asMap();
-    private final List<RpcServer> listeners = new ArrayList<>();
+    private final Map<LightServer, RpcServer> listeners = new HashMap<>();
     private final List<LightServer> servers = new ArrayList<>();
 
     /** The relays listen, and no server polls or reports yet. */
@@ -63,12 +65,25 @@ final class Fleet implements AutoCloseable {
                     node, i < relays ? this::fold : null, StateSources.of(cluster, node), loop, transport, holdings);
             servers.add(server);
             if (i < relays) {
-                listeners.add(RpcServer.start(cluster, node.listen(), node.port(), server));
+                listen(server);
             }
         }
     }
 
-    /** The relays share the work of folding, which is a real server's own and is measured on one. */
+    /** There are too few descriptors for all to listen. */
+void openWitnesses(ClusterState state) {
+for (LightServer server : servers) {
+if (WitnessRules.of(state, server.node().region()).getServersList().stream().anyMatch(witness -> witness.getName().equals(server.name()))) {
+listen(server);
+}
+}
+}
+
+private void listen(LightServer server) {
+listeners.computeIfAbsent(server, _ -> RpcServer.start(cluster, server.node().listen(), server.node().port(), server));
+}
+
+/** The relays share the work of folding, which is a real server's own and is measured on one. */
     private ControlFold.Outcome fold(ClusterState state, long offset, ControlRecord record) {
         return offset == state.getNextOffset()
                 ? folded.computeIfAbsent(offset, _ -> ControlFold.apply(state, offset, record))
@@ -94,6 +109,6 @@ final class Fleet implements AutoCloseable {
         servers.forEach(LightServer::silence);
         loops.forEach(ThreadLoop::close);
         sockets.close();
-        listeners.parallelStream().forEach(RpcServer::close);
+        listeners.values().parallelStream().forEach(RpcServer::close);
     }
 }

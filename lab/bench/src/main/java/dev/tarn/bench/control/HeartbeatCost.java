@@ -29,7 +29,7 @@ record HeartbeatCost(double cpuMicros, double bytes) {
 
     private static final Topic TOPIC = Topic.stream(Long.MAX_VALUE);
     private static final int SECONDS = 8;
-    private static final byte[] HEARTBEAT =
+    static final byte[] HEARTBEAT =
             StreamRecord.newBuilder().setFormat(1).setHeartbeat(true).build().toByteArray();
 
     static HeartbeatCost measure(ClusterConfig cluster, Log log, List<LocalNode> brokers) {

@@ -1,5 +1,7 @@
 package dev.tarn.bench.control;
 
+import dev.tarn.protocol.control.WitnessRules;
+import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogPosition;
@@ -83,7 +85,9 @@ final class LightServer implements CallHandler {
         return silent;
     }
 
-    String name() {
+    NodeConfig node() { return node; }
+
+String name() {
         return node.name();
     }
 
@@ -93,7 +97,8 @@ final class LightServer implements CallHandler {
 
     @Override
     public CompletableFuture<Reply> handle(Call call) {
-        return silent ? new CompletableFuture<>() : follower.answer(call.getSyncState());
+        if (silent) { return new CompletableFuture<>(); }
+return call.hasKeepNote() ? CompletableFuture.completedFuture(Reply.newBuilder().setWitnesses(WitnessRules.of(holdings.get().state(), node.region())).setDone(Nothing.getDefaultInstance()).build()) : follower.answer(call.getSyncState());
     }
 
     private void report() {

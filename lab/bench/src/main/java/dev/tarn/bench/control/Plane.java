@@ -131,7 +131,11 @@ final class Plane implements AutoCloseable {
         return real.stream().filter(node -> node.config().role() == role).toList();
     }
 
-    LocalNode activeController() {
+    void pause(String region) {
+real.parallelStream().filter(node -> node.config().region().equals(region)).forEach(LocalNode::pause);
+}
+
+LocalNode activeController() {
         return cluster.node(state().getRegionsOrThrow(REGION).getController());
     }
 
