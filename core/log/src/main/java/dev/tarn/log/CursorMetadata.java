@@ -23,7 +23,7 @@ final class CursorMetadata extends Metadata {
     private final MetadataPace pace;
     private Set<TopicPartition> read = Set.of();
     private Set<String> topics = Set.of();
-private boolean connectionsBusy;
+    private boolean connectionsBusy;
 
     CursorMetadata(ConsumerConfig settings, LogContext context, boolean bulk) {
         super(
@@ -51,11 +51,11 @@ private boolean connectionsBusy;
     }
 
     /** A broker takes one request at a time, so behind a large topic's long fetch a question would time out, and end the connection. */
-void setConnectionsBusy(boolean busy) {
-connectionsBusy = busy;
-}
+    void setConnectionsBusy(boolean busy) {
+        connectionsBusy = busy;
+    }
 
-boolean isLarge() {
+    boolean isLarge() {
         return gapMs() > 0;
     }
 
@@ -77,8 +77,10 @@ boolean isLarge() {
 
     @Override
     public synchronized long timeToNextUpdate(long nowMs) {
-        if (connectionsBusy && isLarge()) { return Long.MAX_VALUE; }
-return Math.max(super.timeToNextUpdate(nowMs), pace.untilNextMs(updateRequested(), nowMs));
+        if (connectionsBusy && isLarge()) {
+            return Long.MAX_VALUE;
+        }
+        return Math.max(super.timeToNextUpdate(nowMs), pace.untilNextMs(updateRequested(), nowMs));
     }
 
     @Override

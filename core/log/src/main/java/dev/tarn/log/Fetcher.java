@@ -69,9 +69,9 @@ final class Fetcher implements AutoCloseable {
             Errors.NOT_LEADER_OR_FOLLOWER);
 
     /** A cursor that got more may have to leave the next fetch, and could rejoin an idle one only by ending it. */
-private static final int TRICKLE_BYTES = 128 << 10;
+    private static final int TRICKLE_BYTES = 128 << 10;
 
-private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
+    private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final ConsumerConfig settings;
@@ -86,7 +86,7 @@ private static final int WAIT_MS_PER_CURSOR_OF_A_CORE = 16;
     private final Set<Integer> quietBrokers = new HashSet<>();
     private volatile boolean askedForAll;
     private int openCursors;
-private boolean fetchEnded;
+    private boolean fetchEnded;
     /** Kafka's client would swallow what its callbacks throw. */
     private final List<Runnable> answers = new ArrayList<>();
 
@@ -118,15 +118,16 @@ private boolean fetchEnded;
             List.copyOf(running.values()).forEach(fetch -> endIfIdle(fetch.broker()));
         }
 
-        // While metadata is due, Kafka's client sends no fetch, and so asks on the connection that has just become free.
-metadata.setConnectionsBusy(!fetchEnded && !running.isEmpty());
-fetchEnded = false;
-fetchAll(open, wanted);
-askedForAll = askedFor.keySet().containsAll(open);
-long nowMs = Time.SYSTEM.milliseconds();
-client.poll(askedForAll ? untilTimeoutMs(nowMs) : time.toMillis(), nowMs);
-askedForAll = false;
-List<Runnable> arrived = List.copyOf(answers);
+        // While metadata is due, Kafka's client sends no fetch, and so asks on the connection that has just become
+        // free.
+        metadata.setConnectionsBusy(!fetchEnded && !running.isEmpty());
+        fetchEnded = false;
+        fetchAll(open, wanted);
+        askedForAll = askedFor.keySet().containsAll(open);
+        long nowMs = Time.SYSTEM.milliseconds();
+        client.poll(askedForAll ? untilTimeoutMs(nowMs) : time.toMillis(), nowMs);
+        askedForAll = false;
+        List<Runnable> arrived = List.copyOf(answers);
         answers.clear();
         arrived.forEach(Runnable::run);
         connections.recycleResponses();
@@ -139,23 +140,23 @@ List<Runnable> arrived = List.copyOf(answers);
         }
     }
 
-    
+    private void fetchAll(List<KafkaCursor> open, List<KafkaCursor> wanted) {
+        Cluster cluster = metadata.fetch();
+        long nowNanos = System.nanoTime();
+        Map<Node, List<KafkaCursor>> byBroker = new LinkedHashMap<>();
+        for (KafkaCursor cursor : wanted) {
+            if (!askedFor.containsKey(cursor)) {
+                choose(cluster, cursor, nowNanos)
+                        .ifPresent(broker -> byBroker.computeIfAbsent(broker, unused -> new ArrayList<>())
+                                .add(cursor));
+            }
+        }
+        // Some of a large topic's cursors are always on their way. They wait their turn, and hurry no others.
+        boolean settled = metadata.isLarge() || countSettled(byBroker) >= open.size();
+        byBroker.forEach((broker, cursors) -> fetch(cluster, broker, cursors, settled));
+    }
 
-private void fetchAll(List<KafkaCursor> open, List<KafkaCursor> wanted) {
-Cluster cluster = metadata.fetch();
-long nowNanos = System.nanoTime();
-Map<Node, List<KafkaCursor>> byBroker = new LinkedHashMap<>();
-for (KafkaCursor cursor : wanted) {
-if (!askedFor.containsKey(cursor)) {
-choose(cluster, cursor, nowNanos).ifPresent(broker -> byBroker.computeIfAbsent(broker, unused -> new ArrayList<>()).add(cursor));
-}
-}
-// Some of a large topic's cursors are always on their way. They wait their turn, and hurry no others.
-boolean settled = metadata.isLarge() || countSettled(byBroker) >= open.size();
-byBroker.forEach((broker, cursors) -> fetch(cluster, broker, cursors, settled));
-}
-
-/** The cursors that are, or are about to be, in a fetch from the broker that served them last. */
+    /** The cursors that are, or are about to be, in a fetch from the broker that served them last. */
     private int countSettled(Map<Node, List<KafkaCursor>> unasked) {
         int settled = 0;
         for (Map.Entry<KafkaCursor, Node> asked : askedFor.entrySet()) {
@@ -259,14 +260,14 @@ byBroker.forEach((broker, cursors) -> fetch(cluster, broker, cursors, settled));
                 .rackId(detour ? "" : settings.getString(ConsumerConfig.CLIENT_RACK_CONFIG));
         int timeoutMs = timeoutMs() + (idle ? idleWaitMs() - IDLE_WAIT_MS / 2 : 0);
         long nowMs = Time.SYSTEM.milliseconds();
-Fetch fetch = new Fetch(broker, cursors, idle, nowMs, nowMs + timeoutMs);
+        Fetch fetch = new Fetch(broker, cursors, idle, nowMs, nowMs + timeoutMs);
         running.put(broker.id(), fetch);
         cursors.forEach(cursor -> askedFor.put(cursor, broker));
         quietBrokers.remove(broker.id());
         send(broker, request, timeoutMs, response -> {
             forget(fetch);
             fetchEnded |= response.hasResponse();
-fetched(fetch, session, response);
+            fetched(fetch, session, response);
         });
     }
 
@@ -308,8 +309,8 @@ fetched(fetch, session, response);
     }
 
     private void fetched(Fetch fetch, FetchSessionHandler session, ClientResponse answer) {
-Node broker = fetch.broker();
-List<KafkaCursor> cursors = fetch.cursors();
+        Node broker = fetch.broker();
+        List<KafkaCursor> cursors = fetch.cursors();
         if (!(answer.responseBody() instanceof FetchResponse response)) {
             session.handleError(Errors.NETWORK_EXCEPTION.exception());
             cursors.forEach(cursor -> retryElsewhere(cursor, broker));
@@ -324,8 +325,8 @@ List<KafkaCursor> cursors = fetch.cursors();
         Map<TopicPartition, FetchResponseData.PartitionData> parts =
                 response.responseData(session.sessionTopicNames(), version);
         int bytes = parts.values().stream().mapToInt(FetchResponse::recordsSize).sum();
-boolean hadRoom = bytes == 0;
-if (hadRoom || isTrickle(fetch, bytes) || settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG) == 1) {
+        boolean hadRoom = bytes == 0;
+        if (hadRoom || isTrickle(fetch, bytes) || settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG) == 1) {
             quietBrokers.add(broker.id());
         }
         long room = KafkaLayout.MAX_BATCH_BYTES;
@@ -348,15 +349,17 @@ if (hadRoom || isTrickle(fetch, bytes) || settings.getInt(ConsumerConfig.FETCH_M
     }
 
     /** Whether records come so seldom that a fetch which gathers would most likely return none. */
-private boolean isTrickle(Fetch fetch, int bytes) {
-return fetch.idle() && bytes < TRICKLE_BYTES && Time.SYSTEM.milliseconds() - fetch.sentMs() > Math.max(shortestWaitMs(), gatherMs());
-}
+    private boolean isTrickle(Fetch fetch, int bytes) {
+        return fetch.idle()
+                && bytes < TRICKLE_BYTES
+                && Time.SYSTEM.milliseconds() - fetch.sentMs() > Math.max(shortestWaitMs(), gatherMs());
+    }
 
-private int gatherMs() {
-return settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
-}
+    private int gatherMs() {
+        return settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
+    }
 
-/** Deals with every answer but records. */
+    /** Deals with every answer but records. */
     private boolean isServed(KafkaCursor cursor, Node broker, FetchResponseData.PartitionData part) {
         Errors error = Errors.forCode(part.errorCode());
         if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
@@ -370,8 +373,10 @@ return settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
         } else if (error != Errors.NONE || FetchResponse.isDivergingEpoch(part)) {
             metadata.requestUpdate(false);
             if (!metadata.isLarge() || !PASSING.contains(error)) {
-                cursor.route.askLeader(broker.id()); }
-cursor.route.rest(bulk ? Comparators.max(afterError(), cursor.route.backOff(System.nanoTime())) : afterError());
+                cursor.route.askLeader(broker.id());
+            }
+            cursor.route.rest(
+                    bulk ? Comparators.max(afterError(), cursor.route.backOff(System.nanoTime())) : afterError());
         } else if (FetchResponse.isPreferredReplica(part)) {
             cursor.route.follow(part.preferredReadReplica());
             if (metadata.fetch().nodeById(part.preferredReadReplica()) == null) {
@@ -379,9 +384,10 @@ cursor.route.rest(bulk ? Comparators.max(afterError(), cursor.route.backOff(Syst
                 cursor.route.rest(afterError());
             }
         } else {
-cursor.route.served();
-return true; }
-cursor.servedBy = -1;
+            cursor.route.served();
+            return true;
+        }
+        cursor.servedBy = -1;
         return false;
     }
 

@@ -19,14 +19,14 @@ final class Route {
     private static final long LAPSE_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long CONFIRMED_NANOS = Duration.ofSeconds(3).toNanos();
     private static final long LONGEST_BACK_OFF_NANOS = Duration.ofSeconds(2).toNanos();
-private static final int NONE = -1;
+    private static final int NONE = -1;
     private static final int UNDECIDED = -2;
 
     private final Set<Integer> avoided = new HashSet<>();
     private int named = UNDECIDED;
     private long lapseNanos = System.nanoTime();
     private long restUntilNanos = System.nanoTime();
-private OptionalLong refusedSinceNanos = OptionalLong.empty();
+    private OptionalLong refusedSinceNanos = OptionalLong.empty();
 
     private volatile long confirmedUntilNanos = System.nanoTime();
 
@@ -104,16 +104,16 @@ private OptionalLong refusedSinceNanos = OptionalLong.empty();
     }
 
     /** Notes a refusal, and returns a rest of a third of the time for which they have gone on. A new log may take many seconds to make. */
-Duration backOff(long nowNanos) {
-refusedSinceNanos = OptionalLong.of(refusedSinceNanos.orElse(nowNanos));
-return Duration.ofNanos(Math.min((nowNanos - refusedSinceNanos.getAsLong()) / 3, LONGEST_BACK_OFF_NANOS));
-}
+    Duration backOff(long nowNanos) {
+        refusedSinceNanos = OptionalLong.of(refusedSinceNanos.orElse(nowNanos));
+        return Duration.ofNanos(Math.min((nowNanos - refusedSinceNanos.getAsLong()) / 3, LONGEST_BACK_OFF_NANOS));
+    }
 
-void served() {
-refusedSinceNanos = OptionalLong.empty();
-}
+    void served() {
+        refusedSinceNanos = OptionalLong.empty();
+    }
 
-void rest(Duration time) {
+    void rest(Duration time) {
         restUntilNanos = System.nanoTime() + time.toNanos();
     }
 

@@ -60,17 +60,17 @@ class CursorMetadataTest {
     }
 
     @Test
-void aQuestionAboutALargeTopicWaitsForAFreeConnection() {
-describe(7_500);
-metadata.requestUpdate(true);
+    void aQuestionAboutALargeTopicWaitsForAFreeConnection() {
+        describe(7_500);
+        metadata.requestUpdate(true);
 
-metadata.setConnectionsBusy(true);
-assertThat(metadata.timeToNextUpdate(NOW_MS + 750)).isPositive();
-metadata.setConnectionsBusy(false);
-assertThat(metadata.timeToNextUpdate(NOW_MS + 750)).isZero();
-}
+        metadata.setConnectionsBusy(true);
+        assertThat(metadata.timeToNextUpdate(NOW_MS + 750)).isPositive();
+        metadata.setConnectionsBusy(false);
+        assertThat(metadata.timeToNextUpdate(NOW_MS + 750)).isZero();
+    }
 
-private void describe(int partitions) {
+    private void describe(int partitions) {
         assertThat(metadata.follow(Set.of(FIRST))).isTrue();
         MetadataResponseTopic topic = new MetadataResponseTopic().setName("t");
         for (int i = 0; i < partitions; i++) {

@@ -9,17 +9,16 @@ import org.apache.kafka.common.PartitionInfo;
 import org.junit.jupiter.api.Test;
 
 class RouteTest {
-@Test
-void restsGrowWhileRefusalsGoOn() {
-Route route = new Route();
+    @Test
+    void restsGrowWhileRefusalsGoOn() {
+        Route route = new Route();
 
-assertThat(route.backOff(0)).isZero();
-assertThat(route.backOff(TimeUnit.SECONDS.toNanos(3))).hasSeconds(1);
-assertThat(route.backOff(TimeUnit.SECONDS.toNanos(60))).hasSeconds(2);
-route.served();
-assertThat(route.backOff(TimeUnit.SECONDS.toNanos(61))).isZero();
-}
-
+        assertThat(route.backOff(0)).isZero();
+        assertThat(route.backOff(TimeUnit.SECONDS.toNanos(3))).hasSeconds(1);
+        assertThat(route.backOff(TimeUnit.SECONDS.toNanos(60))).hasSeconds(2);
+        route.served();
+        assertThat(route.backOff(TimeUnit.SECONDS.toNanos(61))).isZero();
+    }
 
     @Test
     void aCursorOnALargeTopicStartsInItsOwnRackOnlyIfThatCopyIsInSync() {

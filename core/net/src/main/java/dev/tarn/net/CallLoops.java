@@ -19,22 +19,26 @@ import org.jspecify.annotations.Nullable;
 final class CallLoops implements AutoCloseable {
     private static final long CLOSE_MS = 2_000;
 
-private final EventLoopGroup live;
+    private final EventLoopGroup live;
     private final EventLoopGroup bulk;
-private final boolean ownsLive;
-private final ChannelGroup moved = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    private final boolean ownsLive;
+    private final ChannelGroup moved = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
-/** @param answering the thread that answers calls, if it can carry sockets. Where one thread will do, that spares each call two wake-ups */
-CallLoops(int threads, @Nullable EventLoop answering) {
-ownsLive = threads > 1 || answering == null;
-live = ownsLive ? Sockets.eventLoops("tarn-serve-live", threads, ThreadRank.LIVE) : Objects.requireNonNull(answering);
+    /** @param answering the thread that answers calls, if it can carry sockets. Where one thread will do, that spares each call two wake-ups */
+    CallLoops(int threads, @Nullable EventLoop answering) {
+        ownsLive = threads > 1 || answering == null;
+        live = ownsLive
+                ? Sockets.eventLoops("tarn-serve-live", threads, ThreadRank.LIVE)
+                : Objects.requireNonNull(answering);
         bulk = Sockets.eventLoops("tarn-serve-bulk", threads, ThreadRank.SPARE);
     }
 
     @Override
     public void close() {
         moved.close().awaitUninterruptibly(CLOSE_MS);
-if (ownsLive) { Sockets.stop(live); }
+        if (ownsLive) {
+            Sockets.stop(live);
+        }
         Sockets.stop(bulk);
     }
 
@@ -75,13 +79,13 @@ if (ownsLive) { Sockets.stop(live); }
             EventLoopGroup group = target;
             target = null;
             if (group != null) {
-ChannelGroup moved = Objects.requireNonNull(loops).moved;
-loops = null;
+                ChannelGroup moved = Objects.requireNonNull(loops).moved;
+                loops = null;
                 channel.deregister()
                         .addListener(left -> group.register(channel).addListener(arrived -> {
                             // The new thread doesn't know that the old one was waiting for room in the socket.
                             channel.flush();
-moved.add(channel);
+                            moved.add(channel);
                             done.complete(null);
                         }));
             }

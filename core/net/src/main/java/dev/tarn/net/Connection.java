@@ -205,15 +205,15 @@ final class Connection {
     }
 
     /** A connection that makes a call a second would otherwise wake its thread for each deadline that it has met. */
-private void spareSweep() {
-if (sweep != null && awaited.isEmpty() && outbox.isEmpty() && !receipts.isDue()) {
-sweep.cancel(false);
-sweep = null;
-sweepAtMs = NOT_WAITING;
-}
-}
+    private void spareSweep() {
+        if (sweep != null && awaited.isEmpty() && outbox.isEmpty() && !receipts.isDue()) {
+            sweep.cancel(false);
+            sweep = null;
+            sweepAtMs = NOT_WAITING;
+        }
+    }
 
-private void sweep() {
+    private void sweep() {
         sweep = null;
         sweepAtMs = NOT_WAITING;
         firstDeadlineMs = NOT_WAITING;
@@ -311,8 +311,10 @@ private void sweep() {
             Request<?> request = awaited.remove(id);
             if (request != null) {
                 request.onReply(type, body);
-if (type == Frames.CALL) { spareSweep(); }
-}
+                if (type == Frames.CALL) {
+                    spareSweep();
+                }
+            }
         }
 
         @Override

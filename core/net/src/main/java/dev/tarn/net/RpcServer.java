@@ -65,14 +65,23 @@ public final class RpcServer implements AutoCloseable {
     }
 
     public static RpcServer start(ClusterConfig cluster, String listen, int port, Services services) {
-return start(cluster, listen, port, services, null);
-}
+        return start(cluster, listen, port, services, null);
+    }
 
-/** @param answering the loop on which calls are answered */
-public static RpcServer start(ClusterConfig cluster, String listen, int port, Services services, @Nullable ThreadLoop answering) {
-int threads = Runtime.getRuntime().availableProcessors();
-return start(cluster, listen, port, services, threads, Capacity.forThisProcess(2), answering == null ? null : answering.sockets(), channel -> {});
-}
+    /** @param answering the loop on which calls are answered */
+    public static RpcServer start(
+            ClusterConfig cluster, String listen, int port, Services services, @Nullable ThreadLoop answering) {
+        int threads = Runtime.getRuntime().availableProcessors();
+        return start(
+                cluster,
+                listen,
+                port,
+                services,
+                threads,
+                Capacity.forThisProcess(2),
+                answering == null ? null : answering.sockets(),
+                channel -> {});
+    }
 
     /** On a free port of loopback. Its connections hold little, so that a small backlog takes the branches of a large one. */
     public static RpcServer forRehearsal(ClusterConfig cluster, Services services) {
@@ -83,7 +92,10 @@ return start(cluster, listen, port, services, threads, Capacity.forThisProcess(2
                 0,
                 services,
                 threads,
-                Capacity.forThisProcess(2), null, channel -> { channel.setOption(ChannelOption.SO_SNDBUF, REHEARSAL_BYTES);
+                Capacity.forThisProcess(2),
+                null,
+                channel -> {
+                    channel.setOption(ChannelOption.SO_SNDBUF, REHEARSAL_BYTES);
                     channel.setWriteBufferWaterMark(new WriteBufferWaterMark(REHEARSAL_BYTES, 2 * REHEARSAL_BYTES));
                 });
     }
@@ -100,11 +112,13 @@ return start(cluster, listen, port, services, threads, Capacity.forThisProcess(2
             Services services,
             int threads,
             Capacity capacity,
-            @Nullable EventLoop answering, Consumer<ChannelConfig> adjust) {
+            @Nullable EventLoop answering,
+            Consumer<ChannelConfig> adjust) {
         Tls tls = Tls.of(cluster);
         boolean answersGets = !services.gets().equals(NO_GETS);
         EventLoopGroup eventLoops = new ListenerLoops(threads, answersGets ? ThreadRank.READS : ThreadRank.INHERITED);
-        CallLoops callLoops = answersGets ? new CallLoops(Math.max(1, threads / READ_THREADS_PER_CALL_THREAD), answering) : null;
+        CallLoops callLoops =
+                answersGets ? new CallLoops(Math.max(1, threads / READ_THREADS_PER_CALL_THREAD), answering) : null;
         ChannelFuture bound = Sockets.listener(eventLoops)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_REPLIES)

@@ -48,11 +48,12 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
 
     /** Null unless it is {@linkplain NettyTransport#loopOnSockets on sockets' thread}. */
-@Nullable EventLoop sockets() {
-return thread instanceof EventLoop sockets ? sockets : null;
-}
+    @Nullable
+    EventLoop sockets() {
+        return thread instanceof EventLoop sockets ? sockets : null;
+    }
 
-static long clockMs() {
+    static long clockMs() {
         return ElapsedClock.nowNanos() / NANOS_PER_MS;
     }
 

@@ -1,6 +1,5 @@
 package dev.tarn.net;
 
-import dev.tarn.protocol.runtime.ThreadRank;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.runtime.ThreadRank;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.HashSet;
 import java.util.List;
@@ -34,19 +34,19 @@ class CallLoopsTest {
             Call.newBuilder().setFetchBase(FetchBase.newBuilder()).build();
 
     private static final RpcServer.Services SERVICES = new RpcServer.Services(
-                    call -> {
-                        String name = Thread.currentThread().getName();
-                        return CompletableFuture.supplyAsync(() -> Reply.newBuilder()
-                                .setStreamFeed(StreamFeed.newBuilder()
-                                        .setChunk(ByteString.copyFromUtf8(name + " ".repeat(300_000))))
-                                .build());
-                    },
-                    (request, exchange) -> exchange.fail(new TarnException(
-                            ErrorCode.NOT_FOUND, Thread.currentThread().getName())),
-                    id -> null);
+            call -> {
+                String name = Thread.currentThread().getName();
+                return CompletableFuture.supplyAsync(() -> Reply.newBuilder()
+                        .setStreamFeed(
+                                StreamFeed.newBuilder().setChunk(ByteString.copyFromUtf8(name + " ".repeat(300_000))))
+                        .build());
+            },
+            (request, exchange) -> exchange.fail(new TarnException(
+                    ErrorCode.NOT_FOUND, Thread.currentThread().getName())),
+            id -> null);
 
-private final RpcServer server = RpcServer.start(CLUSTER, "127.0.0.1", 0, SERVICES, LISTENERS,
-            Capacity.forThisProcess(2));
+    private final RpcServer server =
+            RpcServer.start(CLUSTER, "127.0.0.1", 0, SERVICES, LISTENERS, Capacity.forThisProcess(2));
     private final NettyTransport transport = new NettyTransport(CLUSTER, 1);
     private String address = "127.0.0.1:" + server.port();
 
@@ -67,20 +67,28 @@ private final RpcServer server = RpcServer.start(CLUSTER, "127.0.0.1", 0, SERVIC
     }
 
     @Test
-void onFewCoresCallsGoStraightToTheLoopThatAnswersThemUntilTheListenerCloses() {
-try (NettyTransport sockets = new NettyTransport(CLUSTER, 1, "answering", ThreadRank.INHERITED)) {
-try (RpcServer small = RpcServer.start(CLUSTER, "127.0.0.1", 0, SERVICES, 1, Capacity.forThisProcess(2), sockets.loopOnSockets(failure -> {}).sockets(), channel -> {})) {
-address = "127.0.0.1:" + small.port();
-transport.call(address, FEED, TIMEOUT_MS).join();
+    void onFewCoresCallsGoStraightToTheLoopThatAnswersThemUntilTheListenerCloses() {
+        try (NettyTransport sockets = new NettyTransport(CLUSTER, 1, "answering", ThreadRank.INHERITED)) {
+            try (RpcServer small = RpcServer.start(
+                    CLUSTER,
+                    "127.0.0.1",
+                    0,
+                    SERVICES,
+                    1,
+                    Capacity.forThisProcess(2),
+                    sockets.loopOnSockets(failure -> {}).sockets(),
+                    channel -> {})) {
+                address = "127.0.0.1:" + small.port();
+                transport.call(address, FEED, TIMEOUT_MS).join();
 
-assertThat(threadAfterABurstOf(FEED)).startsWith("answering");
-assertThat(threadAfterABurstOf(COPY)).startsWith("tarn-serve-bulk");
-}
-assertThatThrownBy(transport.call(address, FEED, TIMEOUT_MS)::join).hasMessageContaining("Can't reach");
-}
-}
+                assertThat(threadAfterABurstOf(FEED)).startsWith("answering");
+                assertThat(threadAfterABurstOf(COPY)).startsWith("tarn-serve-bulk");
+            }
+            assertThatThrownBy(transport.call(address, FEED, TIMEOUT_MS)::join).hasMessageContaining("Can't reach");
+        }
+    }
 
-@Test
+    @Test
     void noCallIsLostWhileItsConnectionMoves() {
         for (int connection = 0; connection < 100; connection++) {
             assertThat(threadAfterABurstOf(FEED)).startsWith("tarn-serve-live");

@@ -1,20 +1,20 @@
 package dev.tarn.broker;
 
-import java.util.concurrent.CountDownLatch;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import dev.tarn.net.NettyTransport;
-import java.nio.file.Path;
-import dev.tarn.proto.Call;
-import org.junit.jupiter.api.io.TempDir;
-import dev.tarn.proto.ProvenEnds;
-import org.junit.jupiter.api.Test;
-import dev.tarn.proto.ProveEnds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.broker.kafka.Fields;
+import dev.tarn.net.NettyTransport;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ProveEnds;
+import dev.tarn.proto.ProvenEnds;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
 import kafka.server.SharedServer;
 import org.apache.kafka.queue.KafkaEventQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Kafka reads its metadata and creates logs on one thread, which the test holds as a large push would. */
 class BusyLoaderIT {
@@ -22,13 +22,16 @@ class BusyLoaderIT {
     void proofsGoOnWhileTheBrokerActsOnItsMetadata(@TempDir Path root) throws Exception {
         CountDownLatch released = new CountDownLatch(1);
         try (LogCluster cluster = new LogCluster(root, 1);
-                BrokerNode node = BrokerNode.start(cluster.config, cluster.config.nodes().getFirst(), new SimpleMeterRegistry());
+                BrokerNode node =
+                        BrokerNode.start(cluster.config, cluster.config.nodes().getFirst(), new SimpleMeterRegistry());
                 NettyTransport transport = new NettyTransport(cluster.config, 1)) {
             String address = cluster.config.nodes().getFirst().guardAddress();
             awaitProofAfter(transport, address, transport.loop().nowMs());
-            SharedServer kafka = (SharedServer) Fields.get(((KafkaRunner) Fields.get(node, "runner")).kafka(), "shared");
+            SharedServer kafka =
+                    (SharedServer) Fields.get(((KafkaRunner) Fields.get(node, "runner")).kafka(), "shared");
 
-            ((KafkaEventQueue) Fields.get(kafka.loader(), "eventQueue")).append(() -> Uninterruptibles.awaitUninterruptibly(released));
+            ((KafkaEventQueue) Fields.get(kafka.loader(), "eventQueue"))
+                    .append(() -> Uninterruptibles.awaitUninterruptibly(released));
 
             try {
                 // The quorum adds a record twice a second.
@@ -40,7 +43,8 @@ class BusyLoaderIT {
     }
 
     private static void awaitProofAfter(NettyTransport transport, String address, long timeMs) throws Exception {
-        Call question = Call.newBuilder().setProveEnds(ProveEnds.getDefaultInstance()).build();
+        Call question =
+                Call.newBuilder().setProveEnds(ProveEnds.getDefaultInstance()).build();
         while (true) {
             long sentMs = transport.loop().nowMs();
             ProvenEnds proof = transport.call(address, question, 30_000).get().getProvenEnds();

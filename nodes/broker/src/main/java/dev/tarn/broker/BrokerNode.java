@@ -370,7 +370,13 @@ public final class BrokerNode implements RunningNode {
                 .flatMap(kafka -> kafka.placement()
                         .map(known -> proofs.prove(
                                 request,
-                                arrivedMs, known, kafka.latestPlacement().filter(latest -> latest.image().offset() > known.image().offset()).orElse(known), kafka.voters(),
+                                arrivedMs,
+                                known,
+                                kafka.latestPlacement()
+                                        .filter(latest -> latest.image().offset()
+                                                > known.image().offset())
+                                        .orElse(known),
+                                kafka.voters(),
                                 partition -> kafka.log(partition)
                                         .filter(log -> !parts.fence().holds(LossFence.End.of(log)))
                                         .map(UnifiedLog::logEndOffset))))

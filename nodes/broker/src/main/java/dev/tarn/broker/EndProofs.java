@@ -45,15 +45,17 @@ final class EndProofs {
     }
 
     /**
- * Proves the ends of those partitions that are the same in both placements.
- *
- * @param latest no older than {@code placement}, which is the one that the broker has reached
- * @param ends where this node's copies end. They are read after the placements were
- */
+     * Proves the ends of those partitions that are the same in both placements.
+     *
+     * @param latest no older than {@code placement}, which is the one that the broker has reached
+     * @param ends where this node's copies end. They are read after the placements were
+     */
     ProvenEnds prove(
             ProveEnds request,
             long arrivedMs,
-            Placement placement, Placement latest, Set<Integer> voters,
+            Placement placement,
+            Placement latest,
+            Set<Integer> voters,
             Function<TopicPartition, Optional<Long>> ends) {
         Optional<Long> asOfMs = currentAsOfMs(latest.image().offset() + 1, voters);
         ProvenEnds.Builder reply = ProvenEnds.newBuilder();
@@ -68,7 +70,10 @@ final class EndProofs {
                     .ifPresent(copy -> {
                         answer.addAllCopies(Ints.asList(copy.state().replicas));
                         // Where nothing can be saved, a failing heartbeat must raise the alarm.
-                        if (asOfMs.isPresent() && latest.partition(partition).equals(Optional.of(copy)) && latest.canSave(copy) && latest.isInSync(copy)) {
+                        if (asOfMs.isPresent()
+                                && latest.partition(partition).equals(Optional.of(copy))
+                                && latest.canSave(copy)
+                                && latest.isInSync(copy)) {
                             ends.apply(partition).ifPresent(answer::setEnd);
                         }
                     });

@@ -45,7 +45,7 @@ final class RegionManager {
      */
     private static final int PLAN_GAP_MS_PER_SERVER = 2;
 
-private static final int LONGEST_PLAN_GAP_MS = 300;
+    private static final int LONGEST_PLAN_GAP_MS = 300;
 
     private static final int PLAN_BYTES_PER_MS = 256;
 

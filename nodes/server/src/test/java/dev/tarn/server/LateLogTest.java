@@ -1,13 +1,14 @@
 package dev.tarn.server;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
-import dev.tarn.proto.DatasetSpec;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.DatasetSpec;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** As in a large region, a and b lead only five partitions each, and follow each other's. The log has stalled for all. */
 class LateLogTest {
@@ -57,6 +58,8 @@ class LateLogTest {
     }
 
     private long following() {
-        return rig.server("b").report().getReplicasList().stream().filter(replica -> replica.getState().equals("following")).count();
+        return rig.server("b").report().getReplicasList().stream()
+                .filter(replica -> replica.getState().equals("following"))
+                .count();
     }
 }

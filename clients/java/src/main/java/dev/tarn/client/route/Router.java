@@ -69,7 +69,7 @@ public final class Router {
         Set<String> servers = new LinkedHashSet<>();
         for (int partition = 0; partition < Partitions.read(route.dataset); partition++) {
             // Not through the route, which would find every partition's replicas again after each change.
-servers.addAll(States.placement(route.dataset, region, partition).getReplicasList());
+            servers.addAll(States.placement(route.dataset, region, partition).getReplicasList());
         }
         route.load()
                 .setServers(

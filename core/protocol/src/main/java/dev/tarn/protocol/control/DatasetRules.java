@@ -8,8 +8,8 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.Place;
-import dev.tarn.proto.Quota;
 import dev.tarn.proto.Placement;
+import dev.tarn.proto.Quota;
 import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
@@ -198,10 +198,13 @@ final class DatasetRules {
                 .anyMatch(partition -> partition < 0 || partition >= partitions)) {
             throw Rejections.invalid("Dataset " + place.getDataset() + " has only " + partitions + " partitions");
         }
-        List<Placement> before = dataset.getPlacementsOrDefault(region, RegionPlacement.getDefaultInstance()).getPartitionsList();
-int kept = Math.min(before.size(), partitions);
-RegionPlacement.Builder placed = RegionPlacement.newBuilder().addAllPartitions(before.subList(0, kept)).addAllPartitions(Collections.nCopies(partitions - kept, Placement.getDefaultInstance()));
-place.getPartitionsMap().forEach(placed::setPartitions);
+        List<Placement> before = dataset.getPlacementsOrDefault(region, RegionPlacement.getDefaultInstance())
+                .getPartitionsList();
+        int kept = Math.min(before.size(), partitions);
+        RegionPlacement.Builder placed = RegionPlacement.newBuilder()
+                .addAllPartitions(before.subList(0, kept))
+                .addAllPartitions(Collections.nCopies(partitions - kept, Placement.getDefaultInstance()));
+        place.getPartitionsMap().forEach(placed::setPartitions);
         state.putDatasets(
                 place.getDataset(),
                 dataset.toBuilder().putPlacements(region, placed.build()).build());

@@ -1,6 +1,5 @@
 package dev.tarn.bench.control;
 
-import dev.tarn.protocol.control.WitnessRules;
 import static dev.tarn.bench.control.Plane.REGION;
 
 import com.google.common.base.Stopwatch;
@@ -21,6 +20,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.WitnessRules;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,7 +107,7 @@ public final class ControlBench implements AutoCloseable {
         note("A stream heartbeat: CPU of three brokers", heartbeat.cpuMicros(), "us");
         note("A stream heartbeat: disk of each broker", heartbeat.bytes(), "B");
         loseRegion();
-note("Load average", ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage(), "");
+        note("Load average", ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage(), "");
         return List.copyOf(figures);
     }
 
@@ -286,18 +286,24 @@ note("Load average", ManagementFactory.getOperatingSystemMXBean().getSystemLoadA
     }
 
     /** Its connections stay open, as when its power fails. */
-private void loseRegion() {
-String lost = plane.config().regions().get(1);
-await("the witnesses", () -> plane.config().regions().stream().allMatch(region -> WitnessRules.of(plane.state(), region).getAlone()));
-fleet.openWitnesses(plane.state());
-Duration longest = RegionLoss.longestSave(plane.config(), log, lost, () -> {
-plane.pause(lost);
-fleet.servers().stream().filter(server -> server.node().region().equals(lost)).forEach(LightServer::silence);
-});
-target("The longest save when a region is lost", longest.toMillis() / 1e3, "s", 4);
-}
+    private void loseRegion() {
+        String lost = plane.config().regions().get(1);
+        await(
+                "the witnesses",
+                () -> plane.config().regions().stream()
+                        .allMatch(
+                                region -> WitnessRules.of(plane.state(), region).getAlone()));
+        fleet.openWitnesses(plane.state());
+        Duration longest = RegionLoss.longestSave(plane.config(), log, lost, () -> {
+            plane.pause(lost);
+            fleet.servers().stream()
+                    .filter(server -> server.node().region().equals(lost))
+                    .forEach(LightServer::silence);
+        });
+        target("The longest save when a region is lost", longest.toMillis() / 1e3, "s", 4);
+    }
 
-private Histogram readUntil(BooleanSupplier done) {
+    private Histogram readUntil(BooleanSupplier done) {
         Histogram micros = new Histogram(2);
         await("the reads to end", () -> {
             micros.recordValueWithExpectedInterval(client.timeReadMicros(), POLL.toNanos() / 1000);

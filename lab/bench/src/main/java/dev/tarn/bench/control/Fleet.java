@@ -1,7 +1,5 @@
 package dev.tarn.bench.control;
 
-import dev.tarn.protocol.control.WitnessRules;
-import java.util.HashMap;
 import com.google.common.cache.CacheBuilder;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
@@ -14,8 +12,10 @@ import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.StateSources;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.WitnessRules;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -71,19 +71,23 @@ final class Fleet implements AutoCloseable {
     }
 
     /** There are too few descriptors for all to listen. */
-void openWitnesses(ClusterState state) {
-for (LightServer server : servers) {
-if (WitnessRules.of(state, server.node().region()).getServersList().stream().anyMatch(witness -> witness.getName().equals(server.name()))) {
-listen(server);
-}
-}
-}
+    void openWitnesses(ClusterState state) {
+        for (LightServer server : servers) {
+            if (WitnessRules.of(state, server.node().region()).getServersList().stream()
+                    .anyMatch(witness -> witness.getName().equals(server.name()))) {
+                listen(server);
+            }
+        }
+    }
 
-private void listen(LightServer server) {
-listeners.computeIfAbsent(server, _ -> RpcServer.start(cluster, server.node().listen(), server.node().port(), server));
-}
+    private void listen(LightServer server) {
+        listeners.computeIfAbsent(
+                server,
+                _ -> RpcServer.start(
+                        cluster, server.node().listen(), server.node().port(), server));
+    }
 
-/** The relays share the work of folding, which is a real server's own and is measured on one. */
+    /** The relays share the work of folding, which is a real server's own and is measured on one. */
     private ControlFold.Outcome fold(ClusterState state, long offset, ControlRecord record) {
         return offset == state.getNextOffset()
                 ? folded.computeIfAbsent(offset, _ -> ControlFold.apply(state, offset, record))

@@ -1,10 +1,9 @@
 package dev.tarn.bench.control;
 
-import dev.tarn.protocol.control.WitnessRules;
-import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogPosition;
+import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Reply;
@@ -17,6 +16,7 @@ import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.WitnessRules;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.CallHandler;
@@ -85,9 +85,11 @@ final class LightServer implements CallHandler {
         return silent;
     }
 
-    NodeConfig node() { return node; }
+    NodeConfig node() {
+        return node;
+    }
 
-String name() {
+    String name() {
         return node.name();
     }
 
@@ -97,8 +99,15 @@ String name() {
 
     @Override
     public CompletableFuture<Reply> handle(Call call) {
-        if (silent) { return new CompletableFuture<>(); }
-return call.hasKeepNote() ? CompletableFuture.completedFuture(Reply.newBuilder().setWitnesses(WitnessRules.of(holdings.get().state(), node.region())).setDone(Nothing.getDefaultInstance()).build()) : follower.answer(call.getSyncState());
+        if (silent) {
+            return new CompletableFuture<>();
+        }
+        return call.hasKeepNote()
+                ? CompletableFuture.completedFuture(Reply.newBuilder()
+                        .setWitnesses(WitnessRules.of(holdings.get().state(), node.region()))
+                        .setDone(Nothing.getDefaultInstance())
+                        .build())
+                : follower.answer(call.getSyncState());
     }
 
     private void report() {

@@ -132,10 +132,12 @@ final class Plane implements AutoCloseable {
     }
 
     void pause(String region) {
-real.parallelStream().filter(node -> node.config().region().equals(region)).forEach(LocalNode::pause);
-}
+        real.parallelStream()
+                .filter(node -> node.config().region().equals(region))
+                .forEach(LocalNode::pause);
+    }
 
-LocalNode activeController() {
+    LocalNode activeController() {
         return cluster.node(state().getRegionsOrThrow(REGION).getController());
     }
 

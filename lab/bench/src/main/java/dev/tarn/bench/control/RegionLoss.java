@@ -1,20 +1,21 @@
 package dev.tarn.bench.control;
 
+import com.google.common.base.Preconditions;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
-import java.util.concurrent.CompletableFuture;
+import com.google.common.util.concurrent.RateLimiter;
+import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
-import java.util.List;
+import dev.tarn.log.Topic;
+import dev.tarn.protocol.config.ClusterConfig;
 import java.time.Duration;
 import java.util.ArrayList;
-import dev.tarn.protocol.config.ClusterConfig;
-import java.util.Set;
-import com.google.common.util.concurrent.RateLimiter;
 import java.util.Collections;
-import dev.tarn.log.Topic;
-import com.google.common.base.Preconditions;
-import dev.tarn.client.TarnClient;
-import com.google.common.base.Stopwatch;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
 /** Times saves through the loss of a region that leads some of them. */
 final class RegionLoss {
     private static final Topic TOPIC = Topic.stream(Long.MAX_VALUE - 1);
@@ -28,7 +29,8 @@ final class RegionLoss {
         try (KafkaLogAdmin admin = new KafkaLogAdmin(cluster)) {
             TarnClient.await(admin.create(TOPIC, PARTITIONS));
             longestSave(log);
-            Set<String> leading = TarnClient.await(admin.describe(TOPIC)).orElseThrow().leadingRegions();
+            Set<String> leading =
+                    TarnClient.await(admin.describe(TOPIC)).orElseThrow().leadingRegions();
             Preconditions.checkState(leading.contains(region), "Only %s lead the stream", leading);
         }
         lose.run();

@@ -57,7 +57,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
     private final MetadataWatch metadata = new MetadataWatch();
     private volatile @Nullable GuardedBroker broker;
     private volatile @Nullable LatestMetadata latest;
-private volatile boolean quorumStarted;
+    private volatile boolean quorumStarted;
     private final WalkPace censusPace = new WalkPace();
     private @Nullable Census census;
 
@@ -106,7 +106,7 @@ private volatile boolean quorumStarted;
             voter.startup();
         }
         shared.loader().installPublishers(List.of(metadata)).join();
-latest = new LatestMetadata(id, shared.raftManager().client());
+        latest = new LatestMetadata(id, shared.raftManager().client());
         quorumStarted = true;
     }
 
@@ -272,11 +272,11 @@ latest = new LatestMetadata(id, shared.raftManager().client());
     }
 
     /** May be ahead of the {@link #placement}, by changes that the broker has yet to act on. */
-public Optional<Placement> latestPlacement() {
-return Optional.ofNullable(latest).flatMap(LatestMetadata::image).map(image -> new Placement(image, id));
-}
+    public Optional<Placement> latestPlacement() {
+        return Optional.ofNullable(latest).flatMap(LatestMetadata::image).map(image -> new Placement(image, id));
+    }
 
-/** Only from a voter that has applied a record of the quorum's present epoch. */
+    /** Only from a voter that has applied a record of the quorum's present epoch. */
     public Optional<BrokerMetadata> describe(int brokerId, CompareDisks question) {
         return raft().filter(_ -> votes())
                 .map(KafkaRaftClient::leaderAndEpoch)
@@ -396,6 +396,6 @@ return Optional.ofNullable(latest).flatMap(LatestMetadata::image).map(image -> n
             started.shutdown(HANDOVER_TIMEOUT);
         }
         Optional.ofNullable(latest).ifPresent(LatestMetadata::close);
-voter.shutdown();
+        voter.shutdown();
     }
 }

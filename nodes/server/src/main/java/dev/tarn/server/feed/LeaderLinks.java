@@ -30,7 +30,7 @@ public final class LeaderLinks {
 
     private final Loop loop;
     private final Transport transport;
-private final LogStall stall;
+    private final LogStall stall;
     private final Map<String, Link> links = new HashMap<>();
 
     /** A replica's end of a link. No method may throw. */
@@ -52,8 +52,8 @@ private final LogStall stall;
     }
 
     public LeaderLinks(Loop loop, Transport transport, LogEnds ends) {
-stall = ends.stall;
-this.loop = loop;
+        stall = ends.stall;
+        this.loop = loop;
         this.transport = transport;
     }
 
@@ -134,7 +134,7 @@ this.loop = loop;
             ready.clear();
             long sentMs = loop.nowMs();
             boolean quiet = lastBytes == 0;
-boolean patient = stall.lasts(sentMs);
+            boolean patient = stall.lasts(sentMs);
             ReplyArray room = new ReplyArray(lastBytes, asking.size());
             PollStreams.Builder poll =
                     PollStreams.newBuilder().setWaitMs(quiet ? Timing.QUIET_POLL_WAIT_MS : Timing.POLL_WAIT_MS);
@@ -145,14 +145,15 @@ boolean patient = stall.lasts(sentMs);
                     .call(
                             address,
                             Call.newBuilder().setPollStreams(poll).build(),
-                            (quiet ? Timing.QUIET_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS) + (patient ? Timing.STALL_PATIENCE_MS : 0),
+                            (quiet ? Timing.QUIET_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS)
+                                    + (patient ? Timing.STALL_PATIENCE_MS : 0),
                             room.array)
                     .whenComplete((reply, failure) -> loop.execute(() -> {
                         if (failure == null) {
                             answered(asking, reply.getStreamReplies().getRepliesList(), sentMs, room);
                         } else if (!patient && stall.lasts(loop.nowMs())) {
-asking.stream().filter(members::contains).forEach(this::poll);
-} else {
+                            asking.stream().filter(members::contains).forEach(this::poll);
+                        } else {
                             failed(asking, TarnException.from(failure));
                         }
                     }));

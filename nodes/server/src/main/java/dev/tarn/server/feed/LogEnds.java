@@ -28,11 +28,11 @@ import org.jspecify.annotations.Nullable;
  * the loop.
  */
 public final class LogEnds {
-    
+
     private static final long TIMEOUT_MS = 2_000;
     private static final long ASK_OTHERS_MS = 150;
     private static final long ASK_OTHERS_OF_A_BUSY_LOG_MS = 600;
-private static final long ASK_OTHERS_IN_A_STALL_MS = 900;
+    private static final long ASK_OTHERS_IN_A_STALL_MS = 900;
 
     /** A node that is cut off from the voters goes on answering, with a proof that ages. */
     private static final long CURRENT_PROOF_MS = 600;
@@ -52,8 +52,8 @@ private static final long ASK_OTHERS_IN_A_STALL_MS = 900;
     private int memberChanges;
     private int turn;
 
-/** Of recent answers. It fades with each round of questions. */
-private long slowestMs;
+    /** Of recent answers. It fades with each round of questions. */
+    private long slowestMs;
 
     /** All that was saved before the time lies below the offset. What lies there need not all be saved. */
     interface Listener {
@@ -114,11 +114,7 @@ private long slowestMs;
             boolean expected = provenMs > nowMs - PATIENCE_MS;
             if (expected && quickest != null) {
                 if (awaitingQuickest.isEmpty()) {
-                    askingOthers = resources
-                            .loop()
-                            .schedule(
-                                    askOthersAfterMs(nowMs),
-                                    LogEnds.this::askOthers);
+                    askingOthers = resources.loop().schedule(askOthersAfterMs(nowMs), LogEnds.this::askOthers);
                 }
                 awaitingQuickest.add(this);
                 send(quickest, this);
@@ -171,11 +167,13 @@ private long slowestMs;
     }
 
     /** Asking them triples the questions, which a log that is merely busy must be spared. */
-private long askOthersAfterMs(long nowMs) {
-return stall.lasts(nowMs) ? ASK_OTHERS_IN_A_STALL_MS : Math.clamp(2 * slowestMs, ASK_OTHERS_MS, ASK_OTHERS_OF_A_BUSY_LOG_MS);
-}
+    private long askOthersAfterMs(long nowMs) {
+        return stall.lasts(nowMs)
+                ? ASK_OTHERS_IN_A_STALL_MS
+                : Math.clamp(2 * slowestMs, ASK_OTHERS_MS, ASK_OTHERS_OF_A_BUSY_LOG_MS);
+    }
 
-private void askOthers() {
+    private void askOthers() {
         awaitingQuickest.forEach(Watch::askAll);
         awaitingQuickest.clear();
     }
@@ -183,14 +181,14 @@ private void askOthers() {
     private void send(NodeConfig node, Watch watch) {
         if (waiting.isEmpty()) {
             // After the other partitions' beats, and without a wake-up of its own.
-resources.loop().schedule(0, this::flush);
+            resources.loop().schedule(0, this::flush);
         }
         waiting.put(node, watch);
     }
 
     private void flush() {
         turn++;
-slowestMs -= slowestMs / 8;
+        slowestMs -= slowestMs / 8;
         waiting.asMap().forEach((node, watches) -> call(node, List.copyOf(watches)));
         waiting.clear();
     }
@@ -212,7 +210,7 @@ slowestMs -= slowestMs / 8;
                                 return;
                             }
                             slowestMs = Math.max(slowestMs, resources.loop().nowMs() - sentMs);
-ProvenEnds proofs = reply.getProvenEnds();
+                            ProvenEnds proofs = reply.getProvenEnds();
                             for (int i = 0; i < proofs.getEndsCount(); i++) {
                                 Watch watch = watches.get(i);
                                 ProvenEnd answer = proofs.getEnds(i);

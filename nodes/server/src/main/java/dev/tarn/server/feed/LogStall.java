@@ -9,7 +9,7 @@ import java.util.Set;
  */
 final class LogStall {
     /** In a region of 1,500 servers and 7,500 partitions, each reads five. */
-static final int FEWEST_PARTITIONS = 4;
+    static final int FEWEST_PARTITIONS = 4;
 
     /** A reader lags by more at its beat only if it has missed one. */
     private static final long MISSED_BEAT_MS = 1_800;

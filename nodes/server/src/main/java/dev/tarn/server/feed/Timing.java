@@ -13,8 +13,8 @@ public final class Timing {
 
     static final long QUIET_POLL_TIMEOUT_MS = 1_700;
 
-/** Added while the follower's own server finds the log late. The leader is then more likely busy than dead, and the log no better. */
-static final long STALL_PATIENCE_MS = 2_000;
+    /** Added while the follower's own server finds the log late. The leader is then more likely busy than dead, and the log no better. */
+    static final long STALL_PATIENCE_MS = 2_000;
 
     /** A replica that lags by more doesn't lead. One that has just started serves once it lags by less. */
     public static final long STALE_MS = 2_500;

@@ -1,7 +1,5 @@
 package dev.tarn.server.feed;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -25,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,10 +36,10 @@ class LogEndsTest implements Transport {
     private final List<String> asked = new ArrayList<>();
     private String nearFault = "";
     private long provenMs;
-private long slownessMs;
+    private long slownessMs;
 
     @BeforeEach
-void start() {
+    void start() {
         Resources.Lane lane = new Resources.Lane(this, loop);
         LogEnds ends = new LogEnds(
                 new Resources(
@@ -60,22 +60,22 @@ void start() {
                 StreamPartition.getDefaultInstance(), activity, (_, asOfMs) -> provenMs = Math.max(provenMs, asOfMs));
         activity.repeat(1_000, watch::ask);
         loop.runFor(2_500);
-}
+    }
 
-@Test
-void aLogThatIsSlowEverywhereGetsNoMoreQuestions() {
-slownessMs = 300;
-loop.runFor(2_000);
+    @Test
+    void aLogThatIsSlowEverywhereGetsNoMoreQuestions() {
+        slownessMs = 300;
+        loop.runFor(2_000);
 
-asked.clear();
-loop.runFor(5_000);
+        asked.clear();
+        loop.runFor(5_000);
 
-assertThat(asked).hasSize(5);
-}
+        assertThat(asked).hasSize(5);
+    }
 
-@ParameterizedTest
-@ValueSource(strings = {"silent", "cut off from the voters", "out of sync"})
-void onlyTheQuickestCopyIsAskedUntilItFails(String fault) {
+    @ParameterizedTest
+    @ValueSource(strings = {"silent", "cut off from the voters", "out of sync"})
+    void onlyTheQuickestCopyIsAskedUntilItFails(String fault) {
         asked.clear();
         loop.runFor(5_000);
         assertThat(asked).hasSize(5).allMatch(address -> address.startsWith("near"));
