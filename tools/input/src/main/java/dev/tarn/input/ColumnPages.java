@@ -30,6 +30,8 @@ final class ColumnPages implements AutoCloseable {
     /** The pool of daemon threads that decodes pages. Each keeps a buffer the size of a page. */
     static final HardwoodContextImpl DECODERS = (HardwoodContextImpl) HardwoodContext.create(Input.threads());
 
+    private static final ThreadLocal<ByteBuffer> OFF_HEAP = ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(0));
+
     private static final int USUAL_HEADER_BYTES = 1 << 10;
     /** Its statistics may hold two whole values. */
     private static final int MAX_HEADER_BYTES = 64 << 20;
@@ -90,6 +92,20 @@ final class ColumnPages implements AutoCloseable {
         return Optional.of(chunk.nextPage());
     }
 
+    /**
+     * The page in native memory, until this thread's next call. The library would allocate such memory for each page that
+     * is on the heap, and only a garbage collection would free it.
+     */
+    private static ByteBuffer offHeap(ByteBuffer page) {
+        if (page.isDirect()) {
+            return page;
+        }
+        if (OFF_HEAP.get().capacity() < page.remaining()) {
+            OFF_HEAP.set(ByteBuffer.allocateDirect(page.remaining()));
+        }
+        return OFF_HEAP.get().clear().put(page).slice(0, page.limit());
+    }
+
     @Override
     public void close() {
         decoding.forEach(page -> page.cancel(false));
@@ -137,7 +153,7 @@ final class ColumnPages implements AutoCloseable {
                 } else if (values > 0) {
                     valuesLeft -= values;
                     Dictionary entries = dictionary;
-                    return () -> decoder.decodePage(page, entries);
+                    return () -> decoder.decodePage(offHeap(page), entries);
                 }
             }
         }

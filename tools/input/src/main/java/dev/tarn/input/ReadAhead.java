@@ -27,18 +27,25 @@ final class ReadAhead {
 
     ByteBuffer read(long position, int length) {
         windows.headMap(windowOf(position)).clear();
-        ByteBuffer bytes = ByteBuffer.allocate(length);
+        ByteBuffer part = withinOneWindow(position, length);
+        if (part.remaining() == length) {
+            return part;
+        }
+        ByteBuffer bytes = ByteBuffer.allocate(length).put(part);
         while (bytes.hasRemaining()) {
-            long at = position + bytes.position();
-            long first = windowOf(at);
-            for (long next = first; next < Math.min(end, first + (long) WINDOWS * windowBytes); next += windowBytes) {
-                var _ = fetch(next);
-            }
-            ByteBuffer window = TarnClient.await(fetch(first));
-            int offset = (int) (at - first);
-            bytes.put(window.slice(offset, Math.min(bytes.remaining(), window.limit() - offset)));
+            bytes.put(withinOneWindow(position + bytes.position(), bytes.remaining()));
         }
         return bytes.flip();
+    }
+
+    private ByteBuffer withinOneWindow(long position, int mostBytes) {
+        long first = windowOf(position);
+        for (long next = first; next < Math.min(end, first + (long) WINDOWS * windowBytes); next += windowBytes) {
+            var _ = fetch(next);
+        }
+        ByteBuffer window = TarnClient.await(fetch(first));
+        int offset = (int) (position - first);
+        return window.slice(offset, Math.min(mostBytes, window.limit() - offset));
     }
 
     private long windowOf(long position) {
