@@ -18,6 +18,11 @@ rm -rf clone
 tar -xzf dist/tarn-[0-9]*.tar.gz
 env -i PATH=/usr/bin:/bin "JAVA_HOME=$JAVA_HOME" "HOME=$work" "TARN_CROWDED=${TARN_CROWDED:-1}" tarn-*/tarn demo
 
+echo "== The archive's links"
+# ManualLinksTest checks their headings, but in the checkout, which has more files.
+find tarn-*/ -name '*.md' -exec perl -MFile::Basename -ne '
+  -e dirname($ARGV) . "/$_" or die "$ARGV links to $_, which the archive lacks\n" for /]\((?!\w+:)([^)#\s]+)/g' {} +
+
 echo "== The lab, from its own archive alone"
 [[ -z $(find tarn-*/ -name 'tarn-lab-*' -o -name 'tarn-bench-*' -o -name 'tarn-verify-*') ]]
 [[ $(cd tarn-*/ && ./tarn chaos 2>&1) == *tarn-lab-*.tar.gz* ]]

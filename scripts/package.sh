@@ -17,11 +17,11 @@ cp -R lab/bench/workloads "dist/$lab/lab/bench"
 cp -R build/{tarn,lib,LICENSE} "dist/$name"
 rm -r "dist/$name/lib/lab"
 # Only tracked files, since keys may have been made under deploy/.
-git ls-files -z README.md CHANGELOG.md deploy docs examples | tar --null -T - -cf - | tar -xf - -C "dist/$name"
+git ls-files -z README.md CHANGELOG.md deploy docs examples journal | tar --null -T - -cf - | tar -xf - -C "dist/$name"
 (cd clients && git ls-files -z python ':!python/check' | tar --null -T - -cf -) | tar -xf - -C "dist/$name"
 # The archive has no build folders, and its clients are at the top.
 find "dist/$name"/{docs,examples} -name '*.md' \
-  -exec perl -pi -e 's|build/lib/|lib/|g; s|clients/spark/target/|spark/|g; s|clients/python(?!/check)|python|g' {} +
+  -exec perl -pi -e 's|build/lib/|lib/|g; s|clients/spark/target/|spark/|g; s|clients/python(?!/check)(?!\.md)|python|g' {} +
 
 # Modules that only their tests need are built too, and then left out.
 mvn --quiet --batch-mode --projects clients/java,clients/reader,clients/embedded,clients/push,clients/spark \
