@@ -55,7 +55,7 @@ final class Shape {
         /** Such as 1,5 or 1,234.5. */
         NUMBER_LIKE_TEXT,
         /** Such as n/a or (1.5). */
-        NUMBER_STAND_IN,
+        TEXT_FOR_A_NUMBER,
         /** Empty text, which some writers of CSV use for null. */
         BLANK,
         TEXT,
@@ -164,9 +164,9 @@ final class Shape {
                     : "looks like a number with a decimal comma or grouped digits. Write numbers like 1234.5";
             throw unclear.refuse("Field '" + name + "' " + problem + ", or make it a string in the dataset's --schema");
         }
-        Place standIn = kinds.get(Kind.NUMBER_STAND_IN);
+        Place standIn = kinds.get(Kind.TEXT_FOR_A_NUMBER);
         boolean hasNumbers = kinds.containsKey(Kind.INTEGER) || kinds.containsKey(Kind.FRACTION);
-        if (standIn != null && hasNumbers && only(Kind.INTEGER, Kind.FRACTION, Kind.NON_FINITE, Kind.NUMBER_STAND_IN)) {
+        if (standIn != null && hasNumbers && only(Kind.INTEGER, Kind.FRACTION, Kind.NON_FINITE, Kind.TEXT_FOR_A_NUMBER)) {
             throw standIn.refuse(
                     "Field '" + name
                             + "' has numbers, but none here. Write numbers like -1234.5, name what stands for a missing one with --null, or make it a string in the dataset's --schema");
@@ -232,7 +232,7 @@ final class Shape {
         Schema type;
         if (kinds.isEmpty()) {
             type = Columns.UNTYPED;
-        } else if (only(Kind.BLANK, Kind.TEXT, Kind.NUMBER_LIKE_TEXT, Kind.NUMBER_STAND_IN, Kind.NON_FINITE)) {
+        } else if (only(Kind.BLANK, Kind.TEXT, Kind.NUMBER_LIKE_TEXT, Kind.TEXT_FOR_A_NUMBER, Kind.NON_FINITE)) {
             type = Schema.create(Schema.Type.STRING);
         } else if (only(Kind.BOOLEAN)) {
             type = Schema.create(Schema.Type.BOOLEAN);
@@ -329,7 +329,7 @@ final class Shape {
             return Kind.NON_FINITE;
         }
         if (text.length() <= MAX_MARK_CHARS && IN_PLACE_OF_NUMBER.matcher(text).matches()) {
-            return Kind.NUMBER_STAND_IN;
+            return Kind.TEXT_FOR_A_NUMBER;
         }
         return text.indexOf(',') > 0 && WITH_COMMA.matcher(text).matches() ? Kind.NUMBER_LIKE_TEXT : Kind.TEXT;
     }
