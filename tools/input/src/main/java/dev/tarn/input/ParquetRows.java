@@ -39,6 +39,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
 
     private static final long REMOTE_BYTES_AHEAD =
             Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 16);
+    private static final int MIN_WINDOW_BYTES = 128 << 10;
     private static final int MAX_BATCH_ROWS = 2048;
 
     private final String name;
@@ -61,21 +62,27 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
         index = index(file, root, known);
         batchRows = batchRows(file);
         int count = file.getFileSchema().getColumnCount();
-        ColumnPages.Lead lead = new ColumnPages.Lead(
-                Math.max(1, PAGES_AHEAD / Math.max(1, count)),
-                S3Files.isRemote(path)
-                        ? Math.clamp(REMOTE_BYTES_AHEAD / ReadAhead.WINDOWS / Math.max(1, count), 128 << 10, 4 << 20)
-                        : 0);
+        int pagesAhead = Math.max(1, PAGES_AHEAD / Math.max(1, count));
         columns = IntStream.range(0, rows == 0 ? 0 : count)
-                .mapToObj(column -> openColumn(content, column, lead))
+                .mapToObj(column -> openColumn(content, column, pagesAhead, S3Files.isRemote(path)))
                 .toList();
     }
 
-    private ColumnRows openColumn(InputFile content, int column, ColumnPages.Lead lead) {
+    private ColumnRows openColumn(InputFile content, int column, int pagesAhead, boolean isRemote) {
         List<ColumnChunk> chunks = file.getFileMetaData().rowGroups().stream()
                 .map(group -> group.columns().get(column))
                 .toList();
+        ColumnPages.Lead lead = new ColumnPages.Lead(pagesAhead, isRemote ? windowBytes(chunks) : 0);
         return new ColumnRows(new ColumnPages(content, file.getFileSchema().getColumn(column), chunks, lead));
+    }
+
+    /** By the column's share of the file, since a request costs the S3 library as much as megabytes do. */
+    private int windowBytes(List<ColumnChunk> chunks) {
+        double share = chunks.stream()
+                        .mapToDouble(chunk -> chunk.metaData().totalCompressedSize())
+                        .sum()
+                / fileBytes;
+        return (int) Math.max(MIN_WINDOW_BYTES, Math.min(1, share) * REMOTE_BYTES_AHEAD / ReadAhead.WINDOWS);
     }
 
     private static ParquetFileReader open(String name, InputFile content) throws IOException {

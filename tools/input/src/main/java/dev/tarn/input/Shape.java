@@ -166,7 +166,9 @@ final class Shape {
         }
         Place standIn = kinds.get(Kind.TEXT_FOR_A_NUMBER);
         boolean hasNumbers = kinds.containsKey(Kind.INTEGER) || kinds.containsKey(Kind.FRACTION);
-        if (standIn != null && hasNumbers && only(Kind.INTEGER, Kind.FRACTION, Kind.NON_FINITE, Kind.TEXT_FOR_A_NUMBER)) {
+        if (standIn != null
+                && hasNumbers
+                && only(Kind.INTEGER, Kind.FRACTION, Kind.NON_FINITE, Kind.TEXT_FOR_A_NUMBER)) {
             throw standIn.refuse(
                     "Field '" + name
                             + "' has numbers, but none here. Write numbers like -1234.5, name what stands for a missing one with --null, or make it a string in the dataset's --schema");
