@@ -84,7 +84,7 @@ public final class ClientCrowd {
             TarnClient any = clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
             long sentNanos = System.nanoTime();
             CompletableFuture<ValueViews> read = any.raw(dataset).getViewsAsync(keys, options);
-            var _ = read.handle((views, failure) -> moments.count(sentNanos, failure == null));
+            var _ = read.handle((views, failure) -> moments.count(sentNanos, failure));
             return Target.Answer.when(read);
         }
 

@@ -210,8 +210,8 @@ public final class ClientsBench {
                 name, describe(windows), calls.perRead(calls.repeated()), calls.abroad());
         if (windows.stream().anyMatch(window -> window.failedReads() > 0 || window.p99Ms() >= P99_LIMIT_MS)) {
             print(
-                    "    Reads failed for %.1f s of %.0f, and most for %.1f. Second:slow/failed %s",
-                    moments.secondsFailing(), moments.now(), moments.secondsOut(), moments.worst());
+                    "    Reads failed for %.1f s of %.0f, and most for %.1f. Second:slow/failed %s. %s",
+                    moments.secondsFailing(), moments.now(), moments.secondsOut(), moments.worst(), moments.errors());
         }
     }
 

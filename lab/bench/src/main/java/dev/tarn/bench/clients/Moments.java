@@ -2,6 +2,11 @@ package dev.tarn.bench.clients;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import dev.tarn.protocol.TarnException;
+import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -20,8 +25,13 @@ final class Moments {
     private final AtomicIntegerArray slow = new AtomicIntegerArray(MOST);
     private final AtomicIntegerArray failed = new AtomicIntegerArray(MOST);
 
-    int count(long sentNanos, boolean answered) {
-        AtomicIntegerArray kind = !answered ? failed : System.nanoTime() - sentNanos > SLOW_NANOS ? slow : quick;
+    private final Multiset<String> errors = ConcurrentHashMultiset.create();
+
+    int count(long sentNanos, @Nullable Throwable failure) {
+        if (failure != null) {
+            errors.add(String.valueOf(TarnException.from(failure).getMessage()));
+        }
+        AtomicIntegerArray kind = failure != null ? failed : System.nanoTime() - sentNanos > SLOW_NANOS ? slow : quick;
         return kind.incrementAndGet(Math.clamp((sentNanos - startNanos) / NANOS_EACH, 0, MOST - 1));
     }
 
@@ -61,6 +71,14 @@ final class Moments {
                 .sorted()
                 .map(at -> String.format(Locale.ROOT, "%d:%d/%d", at, sum(slow, at, at + 1), sum(failed, at, at + 1)))
                 .collect(joining(" "));
+    }
+
+    /** The commonest errors, each with its count. */
+    String errors() {
+        return Multisets.copyHighestCountFirst(errors).entrySet().stream()
+                .limit(SHOWN)
+                .map(Object::toString)
+                .collect(joining("; "));
     }
 
     private int bad(int second) {
