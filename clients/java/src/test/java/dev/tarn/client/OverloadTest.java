@@ -252,6 +252,41 @@ class OverloadTest {
     }
 
     @Test
+    void aPrefixThatIsTooMuchForTheClientItselfCostsOthersNoRead() {
+        placeByMember();
+        AtomicInteger others = new AtomicInteger();
+        cluster.nodes("").forEach(node -> {
+            node.delayMs = 200;
+            node.limits = request -> false;
+        });
+        nextKeys = () -> keysOf(0);
+        options = options.withTimeout(Duration.ofSeconds(2));
+        for (int member = 1; member <= 300; member++) {
+            List<byte[]> keys = keysOf(member);
+            loop.schedule(10L * member, () -> {
+                var unused = clients.get(0).raw("d").getAllAsync(keys, options).thenRun(others::incrementAndGet);
+            });
+        }
+        offer(10_000, 4);
+        assertThat(refusedInMs).isNotEmpty();
+        assertThat(others).hasValue(300);
+    }
+
+    @Test
+    void twoLimitedPrefixesOfOneServerAreBothKeptBack() {
+        placeByMember();
+        cluster.nodes("")
+                .forEach(node -> node.limits = request -> {
+                    throw new ShedException("The prefix is limited", Priority.CLOSED, true);
+                });
+        options = options.withTimeout(Duration.ofMillis(100));
+        AtomicInteger reads = new AtomicInteger();
+        nextKeys = () -> keysOf(reads.incrementAndGet() % 2);
+        offer(2000, 2);
+        assertThat(cluster.gets("")).isLessThan(200);
+    }
+
+    @Test
     void besideALimitedPrefixOthersWaitOutABriefCutoff() {
         placeByMember();
         cluster.nodes("")

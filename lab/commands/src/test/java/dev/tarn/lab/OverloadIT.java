@@ -1,6 +1,5 @@
 package dev.tarn.lab;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.local.Layout;
 import dev.tarn.verify.chaos.Chaos;
 import dev.tarn.verify.chaos.scenario.Scenarios;
@@ -25,7 +24,6 @@ class OverloadIT {
             System.out::println);
 
     @Test
-    @KnownBug(value = "O11", failsWith = "FAILED    Other prefixes, through the same clients", racy = true)
     void besideAHotPrefix() {
         ChaosIT.judge(CHAOS.run(Scenarios.named("hot-prefix")));
     }

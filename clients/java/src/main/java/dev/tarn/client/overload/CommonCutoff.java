@@ -15,13 +15,13 @@ public final class CommonCutoff {
     private int lowest;
     private volatile Belief belief = Belief.NONE;
     private volatile long anyKnownUntilMs = Long.MIN_VALUE;
-    volatile long ofPrefixUntilMs = Long.MIN_VALUE;
+    /** The latest that any server has set for each prefix alone. */
+    final PrefixBeliefs limited = new PrefixBeliefs();
 
     CommonCutoff() {}
 
-    /** Whether some server has lately set a cutoff for one prefix alone. */
-    public boolean anyOfPrefix(long nowMs) {
-        return nowMs < ofPrefixUntilMs;
+    boolean isLimited(long prefix, long nowMs) {
+        return limited.at(prefix, nowMs) > 0;
     }
 
     /** False, as nearly always, if no server of the dataset is believed to be busy or stalled. */
@@ -45,7 +45,7 @@ public final class CommonCutoff {
         lowest = witnesses.isEmpty() ? cutoff : Math.min(lowest, cutoff);
         witnesses.add(server);
         if (witnesses.size() >= needed || cutoff <= at(nowMs)) {
-            belief = Belief.told(lowest, 0, nowMs + tookMs);
+            belief = Belief.told(lowest, nowMs + tookMs);
             witnesses.clear();
         }
     }

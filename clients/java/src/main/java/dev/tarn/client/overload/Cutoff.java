@@ -13,11 +13,11 @@ public final class Cutoff {
     private static final long GUESS_MEMORY_MS = 250;
     private static final int GUESS_STEP = Priority.HALVING / 2;
 
-    record Belief(int cutoff, long prefix, long untilMs, long fadingMs) {
-        static final Belief NONE = new Belief(0, 0, Long.MIN_VALUE, 1);
+    record Belief(int cutoff, long untilMs, long fadingMs) {
+        static final Belief NONE = new Belief(0, Long.MIN_VALUE, 1);
 
-        static Belief told(int cutoff, long prefix, long fromMs) {
-            return new Belief(cutoff, prefix, fromMs + (cutoff > 0 ? MEMORY_MS : GUESS_MEMORY_MS), FADING_MS);
+        static Belief told(int cutoff, long fromMs) {
+            return new Belief(cutoff, fromMs + (cutoff > 0 ? MEMORY_MS : GUESS_MEMORY_MS), FADING_MS);
         }
 
         int at(long nowMs) {
@@ -27,7 +27,7 @@ public final class Cutoff {
 
     private final CommonCutoff common;
     private volatile Belief general = Belief.NONE;
-    private volatile Belief ofPrefix = Belief.NONE;
+    private final PrefixBeliefs ofPrefix = new PrefixBeliefs();
 
     public Cutoff(CommonCutoff common) {
         this.common = common;
@@ -36,19 +36,13 @@ public final class Cutoff {
     /** The prefix is a hash of the read's prefix, or 0 if its dataset isn't placed by one */
     public int at(long prefix, long nowMs) {
         Belief own = general;
-        Belief hot = ofPrefix;
         return Math.max(
                 nowMs + own.fadingMs < own.untilMs ? own.cutoff : Math.max(own.at(nowMs), common.at(nowMs)),
-                hot.prefix == prefix ? hot.at(nowMs) : 0);
-    }
-
-    public boolean singlesOut(long prefix, long nowMs) {
-        Belief hot = ofPrefix;
-        return hot.prefix == prefix && nowMs < hot.untilMs;
+                ofPrefix.at(prefix, nowMs));
     }
 
     public boolean isSet(long nowMs) {
-        return general.at(nowMs) > 0 || ofPrefix.at(nowMs) > 0;
+        return general.at(nowMs) > 0 || ofPrefix.any(nowMs);
     }
 
     /** Whether the server's last word was that gets queue there, or are shed. */
@@ -61,29 +55,27 @@ public final class Cutoff {
         if (!load.isBusy() && !common.anyKnown(nowMs)) {
             return;
         }
-        Belief heard = load.isBusy() ? Belief.told(load.cutoff(), prefix, nowMs + tookMs) : Belief.NONE;
+        Belief heard = load.isBusy() ? Belief.told(load.cutoff(), nowMs + tookMs) : Belief.NONE;
         common.knownUntil(heard.untilMs);
         if (load.ofPrefix()) {
-            ofPrefix = heard;
-            common.ofPrefixUntilMs = heard.untilMs;
+            ofPrefix.put(prefix, heard, nowMs);
+            common.limited.put(prefix, heard, nowMs);
             return;
         }
         general = heard;
         common.learn(this, load.cutoff(), tookMs, nowMs);
-        if (ofPrefix.prefix == prefix) {
-            ofPrefix = Belief.NONE;
-        }
+        ofPrefix.forget(prefix, nowMs);
     }
 
     /** For a refusal that no cutoff explains, as from a server of 0.3.0. A few such guesses close the server for a moment. */
     public void guessAbove(int priority, long prefix, long nowMs) {
         if (priority >= at(prefix, nowMs)) {
-            Belief guess = new Belief(priority + GUESS_STEP, prefix, nowMs + GUESS_MEMORY_MS, 1);
+            Belief guess = new Belief(priority + GUESS_STEP, nowMs + GUESS_MEMORY_MS, 1);
             common.knownUntil(guess.untilMs);
             if (prefix == 0) {
                 general = guess;
             } else {
-                ofPrefix = guess;
+                ofPrefix.put(prefix, guess, nowMs);
             }
         }
     }

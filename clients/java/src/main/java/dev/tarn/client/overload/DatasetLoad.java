@@ -2,7 +2,7 @@ package dev.tarn.client.overload;
 
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
-import java.util.Map;
+import dev.tarn.protocol.get.RecentPrefixes;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** What one client's reads of one dataset share to keep from overloading anything. Thread-safe. */
@@ -11,15 +11,16 @@ public final class DatasetLoad {
     private static final int KEY_BYTES = 256;
 
     public final CommonCutoff common = new CommonCutoff();
-    public final Patience patience = new Patience();
-    public final RetryBudget retries;
 
-    private final Map<Loop, FlowWindow> windows = new ConcurrentHashMap<>();
+    private final RecentPrefixes recent = new RecentPrefixes();
+    private final Tenant popular;
+    private final Tenant others;
     private volatile int slices;
     private volatile long valueBytes = 1024;
 
     public DatasetLoad(long nowMs) {
-        retries = new RetryBudget(nowMs);
+        popular = new Tenant(nowMs);
+        others = new Tenant(nowMs);
     }
 
     /** Of our region. */
@@ -34,9 +35,17 @@ public final class DatasetLoad {
         return slices;
     }
 
-    public FlowWindow windowOf(Loop lane) {
-        FlowWindow known = windows.get(lane);
-        return known != null ? known : windows.computeIfAbsent(lane, unused -> new FlowWindow(lane, patience));
+    /** Counts a new read. The prefix is as for {@link Cutoff#at}. */
+    public Tenant onStarted(long prefix, long nowMs) {
+        if (prefix != 0) {
+            recent.note(prefix);
+        }
+        return tenantOf(prefix, nowMs);
+    }
+
+    /** Among a thousand servers, a prefix can overload its own with far less than a tenth of the reads. */
+    public Tenant tenantOf(long prefix, long nowMs) {
+        return prefix != 0 && (recent.isPopular(prefix) || common.isLimited(prefix, nowMs)) ? popular : others;
     }
 
     /** About how large a read of so many keys will be. */
@@ -46,7 +55,6 @@ public final class DatasetLoad {
 
     /** Follows the values' size roughly, so that threads seldom write to what they share. */
     public void onAnswered(int keys, long bytes) {
-        patience.onAnswered();
         long known = valueBytes;
         long seen = bytes / Math.max(1, keys);
         if (Math.abs(seen - known) > (known + KEY_BYTES) / 4) {

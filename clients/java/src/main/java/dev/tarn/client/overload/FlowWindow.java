@@ -7,7 +7,7 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Bounds the replies that one lane awaits for a dataset. Servers can't see that the client's own thread or link is the limit,
+ * Bounds the replies that one lane awaits for a {@link Tenant}. Servers can't see that the client's own thread or link is the limit,
  * and replies that queued there would all come too late. Its size is fixed, so it mistakes no delay for overload. Only the lane
  * may use it.
  */

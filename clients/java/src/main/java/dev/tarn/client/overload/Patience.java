@@ -5,7 +5,7 @@ import dev.tarn.protocol.TarnException;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Says for how long a dataset's reads may be kept back. A read waits for half of its timeout, so a burst or a stall fails
+ * Says for how long a {@link Tenant}'s reads may be kept back. A read waits for half of its timeout, so a burst or a stall fails
  * nothing. Once a read has waited that long, or reads have come faster than they were answered for 1.5 s, the overload is known to last, and reads are refused after a short wait, until that
  * has been needless for a second. Thread-safe.
  */
@@ -54,7 +54,7 @@ public final class Patience {
         }
     }
 
-    void onAnswered() {
+    public void onAnswered() {
         if (waiting.get() > 0) {
             answeredMeanwhile.incrementAndGet();
         }

@@ -59,7 +59,7 @@ final class BatchGet {
         deadlineMs = request.deadlineMs();
         version = new VersionSelector(route, batch.versionFloor, request.options(), nowMs);
         replicas = new ReplicaSelector(batch.prefix, request.startMs(), deadlineMs, salt);
-        recovery = new Recovery(request, route.load(), salt);
+        recovery = new Recovery(request, route.load(), batch.prefix, salt);
         read = new VersionRead(version.chosen(), batch, cache, popular, nowMs);
     }
 
@@ -87,6 +87,7 @@ final class BatchGet {
             // No server's lag says for how long a newer version has been current.
             answers.freshAsOfMs = Math.min(answers.freshAsOfMs, router.currentAsOfMs(route, read.version()));
         }
+        recovery.tenant().patience.onAnswered();
         route.load().onAnswered(batch.keys.length, read.valueBytes - read.confirmedBytes);
         if (cache != null) {
             cache.count(read.hits);
@@ -146,20 +147,15 @@ final class BatchGet {
         }
         // One refused part would waste the work on all the others.
         if ((troubled && read.dependsOn(route, replicas, replicas::wouldRefuse)) || !recovery.payForRetries(nowMs)) {
-            recovery.keepBack(isBystander(nowMs), nowMs);
+            recovery.keepBack(nowMs);
             return List.of();
         }
-        List<Part> parts = read.plan(route, replicas, recovery.graceMs(), nowMs);
+        List<Part> parts = read.plan(route, replicas, recovery, nowMs);
         // Again for keys that went to a server that is down, since those don't wait.
         while (read.hasUnsent()) {
-            parts.addAll(read.plan(route, replicas, recovery.graceMs(), nowMs));
+            parts.addAll(read.plan(route, replicas, recovery, nowMs));
         }
         return parts;
-    }
-
-    private boolean isBystander(long nowMs) {
-        return route.load().common.anyOfPrefix(nowMs)
-                && !read.dependsOn(route, replicas, replica -> replica.cutoff().singlesOut(batch.prefix, nowMs));
     }
 
     private void resume(long nowMs) {

@@ -54,7 +54,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
         this.request = request;
         this.get = get;
         lane = owner.lane;
-        window = get.route().load().windowOf(lane);
+        window = get.recovery.tenant().windowOf(lane);
         bytes = READ_BYTES + get.route().load().expectedBytes(get.batch.keys.length);
     }
 
@@ -82,7 +82,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
 
     @Override
     public void refuse(long nowMs) {
-        fail(get.route().load().patience.giveUp(request.dataset(), request.patienceMs(), nowMs), nowMs);
+        fail(get.recovery.tenant().patience.giveUp(request.dataset(), request.patienceMs(), nowMs), nowMs);
     }
 
     /** Does what follows from the latest event. */
@@ -144,7 +144,7 @@ final class Read implements Runnable, FlowWindow.Applicant {
             if (first > 0) {
                 request.meters().repeatedCalls.add(parts.size());
             } else {
-                get.route().load().retries.earn(parts.size());
+                get.recovery.tenant().retries.earn(parts.size());
             }
         }
         for (int call = first, end = calls.size(); call < end; call++) {

@@ -1,6 +1,7 @@
 package dev.tarn.client.read;
 
 import dev.tarn.client.overload.DatasetLoad;
+import dev.tarn.client.overload.Tenant;
 import dev.tarn.client.route.Health;
 import dev.tarn.client.route.Peer;
 import dev.tarn.client.route.Route;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what one read does when a part is late, fails or is shed: it hedges, fails over, waits, or gives up. Each call that
- * this adds comes out of the dataset's {@link RetryBudget}.
+ * this adds comes out of its tenant's {@link RetryBudget}.
  */
 final class Recovery {
     /** Past this age, a part has failed even if its server answers others. */
@@ -30,9 +31,11 @@ final class Recovery {
 
     private final ReadRequest<?> request;
     private final DatasetLoad load;
+    private final long prefix;
     private final int salt;
     private final int drawnPriority;
 
+    private Tenant tenant;
     private long pauseMs = FIRST_PAUSE_MS;
     private long resumeAtMs = NEVER;
     /** Grows with each hedge: a request that is slow twice is probably slow everywhere, and copies only add load. */
@@ -45,7 +48,9 @@ final class Recovery {
     private boolean metDeadServer;
     private @Nullable TarnException lastFailure;
 
-    Recovery(ReadRequest<?> request, DatasetLoad load, int salt) {
+    Recovery(ReadRequest<?> request, DatasetLoad load, long prefix, int salt) {
+        this.prefix = prefix;
+        tenant = load.onStarted(prefix, request.startMs());
         this.request = request;
         this.load = load;
         this.salt = salt;
@@ -60,6 +65,10 @@ final class Recovery {
         // lasts.
         double waited = (double) (nowMs - keptBackSinceMs) / Math.max(request.patienceMs(), SHORTEST_AGEING_MS);
         return (int) Math.min(Priority.CLOSED - 1, drawnPriority + AGEING * Math.pow(waited, 4));
+    }
+
+    Tenant tenant() {
+        return tenant;
     }
 
     long graceMs() {
@@ -130,7 +139,7 @@ final class Recovery {
         if ((ageMs >= STALL_MS && (dead || !peer.latency.hasQueues(nowMs)))
                 || ((dead || replicas.hasGivenUpOn(peer)) && !connecting && read.hasUntried(part, route))) {
             read.failOver(part);
-        } else if (read.canHedge(part, route, replicas, connecting && !dead, nowMs) && load.retries.mayRepeat(nowMs)) {
+        } else if (read.canHedge(part, route, replicas, connecting && !dead, nowMs) && tenant.retries.mayRepeat(nowMs)) {
             read.release(part);
         } else {
             part.waitOn(nowMs);
@@ -143,29 +152,28 @@ final class Recovery {
     boolean payForRetries(long nowMs) {
         // The first decides for all, or reads would each hoard a part of what none can afford.
         boolean lastResort = keptBackSinceMs != NEVER && nowMs - keptBackSinceMs >= MAX_PAUSE_MS;
-        if (unpaidRetries > 0 && !(lastResort ? load.retries.mayFailOver(nowMs) : load.retries.mayRepeat(nowMs))) {
+        if (unpaidRetries > 0 && !(lastResort ? tenant.retries.mayFailOver(nowMs) : tenant.retries.mayRepeat(nowMs))) {
             return false;
         }
         for (boolean first = true; unpaidRetries > 0; unpaidRetries--, first = false) {
-            paidRetries += first || load.retries.mayFailOver(nowMs) ? 1 : 0;
+            paidRetries += first || tenant.retries.mayFailOver(nowMs) ? 1 : 0;
         }
         return true;
     }
 
-    /**
-     * Has the read wait since servers would refuse it. Throws once it has waited for long enough.
-     *
-     * @param bystander whether another prefix is the overload, which then needn't last for this read
-     */
-    void keepBack(boolean bystander, long nowMs) {
+    /** Has the read wait since servers would refuse it. Throws once it has waited for long enough. */
+    void keepBack(long nowMs) {
         if (keptBackSinceMs == NEVER) {
             keptBackSinceMs = nowMs;
-            load.patience.count(1);
+        } else {
+            tenant.patience.count(-1);
         }
-        long giveUpAtMs = keptBackSinceMs
-                + (bystander ? request.patienceMs() : load.patience.limitMs(request.patienceMs(), nowMs));
+        // Its prefix may have turned out to be the overload.
+        tenant = load.tenantOf(prefix, nowMs);
+        tenant.patience.count(1);
+        long giveUpAtMs = keptBackSinceMs + tenant.patience.limitMs(request.patienceMs(), nowMs);
         if (nowMs >= giveUpAtMs) {
-            TarnException refusal = load.patience.giveUp(request.dataset(), request.patienceMs(), nowMs);
+            TarnException refusal = tenant.patience.giveUp(request.dataset(), request.patienceMs(), nowMs);
             throw lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED ? lastFailure : refusal;
         }
         pauseWhole(nowMs);
@@ -193,10 +201,10 @@ final class Recovery {
     /** Call it once. */
     void end(boolean answered) {
         if (keptBackSinceMs != NEVER) {
-            load.patience.count(-1);
+            tenant.patience.count(-1);
         }
         for (; answered && paidRetries > 0; paidRetries--) {
-            load.retries.refund();
+            tenant.retries.refund();
         }
     }
 

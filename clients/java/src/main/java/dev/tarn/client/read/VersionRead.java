@@ -129,8 +129,8 @@ final class VersionRead {
         return chosen < 0 ? null : replicas[chosen];
     }
 
-    /** Gives the unsent groups to replicas that they haven't tried. The grace is added to the time that each may take. */
-    List<Part> plan(Route route, ReplicaSelector selector, long graceMs, long nowMs) {
+    /** Gives the unsent groups to replicas that they haven't tried. */
+    List<Part> plan(Route route, ReplicaSelector selector, Recovery recovery, long nowMs) {
         List<Part> parts = selector.startRound(unsent, route.load().slices());
         for (int group = 0; group < flags.length; group++) {
             if (state(group) == UNSENT) {
@@ -141,9 +141,9 @@ final class VersionRead {
         for (Part part : parts) {
             part.sentMs = nowMs;
             part.dueMs =
-                    nowMs + graceMs + part.waitMs + part.peer().latency.patienceMs() + part.keys / Part.KEYS_PER_MS;
+                    nowMs + recovery.graceMs() + part.waitMs + part.peer().latency.patienceMs() + part.keys / Part.KEYS_PER_MS;
             boolean paid = (part.afterFailure || !part.promising)
-                    && route.load().retries.mayFailOver(nowMs);
+                    && recovery.tenant().retries.mayFailOver(nowMs);
             boolean send = paid || part.promising;
             if (send) {
                 sent.add(part);

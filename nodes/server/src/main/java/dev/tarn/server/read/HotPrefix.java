@@ -1,15 +1,20 @@
 package dev.tarn.server.read;
 
 import dev.tarn.protocol.get.Priority;
+import dev.tarn.protocol.get.RecentPrefixes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps one popular prefix from holding up a network thread's other reads. All reads of a prefix go to the same few
+ * Keeps popular prefixes from holding up a network thread's other reads. All reads of a prefix go to the same few
  * servers, however large the cluster is, so its replicas can't shift that load elsewhere.
  *
- * <p>Once reads have queued for half a second with one prefix asking for most of the keys, that prefix gets a rate. The
- * rate falls while reads still queue, grows while they don't, and is lifted when the prefix has stayed within it. A
- * prefix that has the thread to itself is left alone. Each thread has its own instance.
+ * <p>Once reads have queued for half a second with popular prefixes asking for most of the keys, each of those gets the
+ * same rate. The rate falls while reads still queue, grows while they don't, and is lifted when all have stayed within it.
+ * Prefixes that have the thread to themselves are left alone. Each thread has its own instance.
  */
 final class HotPrefix {
     /** For a read that isn't of one prefix. */
@@ -34,22 +39,35 @@ final class HotPrefix {
 
     private final LongSupplier queueNanos;
 
-    // This window's majority vote, after Boyer and Moore. Its winner is the next window's suspect.
-    private long candidate = NONE;
-    private long votes;
+    private final RecentPrefixes recent = new RecentPrefixes();
+    private final List<Popular> popular = new ArrayList<>();
 
-    private long suspect = NONE;
     private long windowStartMs;
-    private long suspectKeys;
     private long queuedKeys;
     private long otherKeys;
     private int crowdedWindows;
-    private boolean popular;
     private long othersUntilMs = Long.MIN_VALUE;
 
     private double keysPerMs = LIFTED;
-    private double paidUntilMs = Double.NEGATIVE_INFINITY;
     private long liftAtMs;
+
+    private static final class Popular {
+        final long prefix;
+        /** In the present window. */
+        long keys;
+
+        double paidUntilMs = Double.NEGATIVE_INFINITY;
+        /** It stays popular after its limit was last felt, since clients keep its reads back. */
+        long keptUntilMs = Long.MIN_VALUE;
+
+        Popular(long prefix) {
+            this.prefix = prefix;
+        }
+
+        int cutoff(long nowMs) {
+            return Priority.cutoff((paidUntilMs - nowMs) / DEBT_MS_PER_HALVING);
+        }
+    }
 
     /** @param queueNanos how long the reads that the thread now serves have waited for it */
     HotPrefix(LongSupplier queueNanos) {
@@ -62,62 +80,68 @@ final class HotPrefix {
             otherKeys += keys;
             return true;
         }
-        if (nowMs - windowStartMs >= WINDOW_MS || suspect == NONE) {
-            endWindow(prefix, nowMs);
+        if (Math.abs(nowMs - windowStartMs) >= WINDOW_MS) {
+            endWindow(nowMs);
         }
-        if (prefix != suspect) {
+        recent.note(prefix);
+        Popular known = find(prefix);
+        if (known == null) {
             otherKeys += keys;
-        } else {
-            int cutoff = cutoff(prefix, nowMs);
-            liftAtMs = cutoff > 0 ? nowMs + MEMORY_MS : liftAtMs;
-            if (priority < cutoff) {
-                return false;
+            if (recent.isPopular(prefix)) {
+                popular.add(new Popular(prefix));
+                // Its own first reads were counted there.
+                otherKeys = 0;
             }
-            paidUntilMs = Math.max(paidUntilMs, nowMs - BURST_MS) + keys / keysPerMs;
-            suspectKeys += keys;
-            queuedKeys += queueNanos.getAsLong() > QUEUED_NANOS ? keys : 0;
+            return true;
         }
-        vote(prefix, keys);
+        int cutoff = known.cutoff(nowMs);
+        if (cutoff > 0) {
+            liftAtMs = nowMs + MEMORY_MS;
+            known.keptUntilMs = liftAtMs;
+        }
+        if (priority < cutoff) {
+            return false;
+        }
+        known.paidUntilMs = Math.max(known.paidUntilMs, nowMs - BURST_MS) + keys / keysPerMs;
+        known.keys += keys;
+        queuedKeys += queueNanos.getAsLong() > QUEUED_NANOS ? keys : 0;
         return true;
     }
 
     /** The lowest priority that is admitted. It rises as the prefix gets ahead of its rate. */
     int cutoff(long prefix, long nowMs) {
-        return prefix == NONE || prefix != suspect ? 0 : Priority.cutoff((paidUntilMs - nowMs) / DEBT_MS_PER_HALVING);
+        Popular known = find(prefix);
+        return known == null ? 0 : known.cutoff(nowMs);
     }
 
-    /** Whether it has most of the keys, or would without its limit. */
     boolean isPopular(long prefix) {
-        return popular && prefix == suspect;
+        return find(prefix) != null;
     }
 
-    private void vote(long prefix, int keys) {
-        votes += prefix == candidate ? keys : -keys;
-        if (votes < 0) {
-            candidate = prefix;
-            votes = -votes;
+    private @Nullable Popular find(long prefix) {
+        for (int i = 0; i < popular.size(); i++) {
+            if (popular.get(i).prefix == prefix) {
+                return popular.get(i);
+            }
         }
+        return null;
     }
 
-    private void endWindow(long nextPrefix, long nowMs) {
+    private void endWindow(long nowMs) {
         if (otherKeys > 0) {
             othersUntilMs = nowMs + MEMORY_MS;
         }
-        double rate = (double) suspectKeys / Math.max(1, nowMs - windowStartMs);
-        boolean crowded = suspectKeys > otherKeys
-                && queuedKeys > suspectKeys * (keysPerMs == LIFTED ? QUEUED_SHARE : QUEUED_SHARE_ONCE_LIMITED)
-                && rate > FEWEST_KEYS_PER_MS
+        LongSummaryStatistics keys = popular.stream().mapToLong(one -> one.keys).summaryStatistics();
+        double highestRate = (double) keys.getMax() / Math.max(1, nowMs - windowStartMs);
+        boolean crowded = keys.getSum() > otherKeys
+                && queuedKeys > keys.getSum() * (keysPerMs == LIFTED ? QUEUED_SHARE : QUEUED_SHARE_ONCE_LIMITED)
+                && highestRate > FEWEST_KEYS_PER_MS
                 && nowMs < othersUntilMs;
         crowdedWindows = crowded ? crowdedWindows + 1 : 0;
-        adjustRate(crowded, rate, nowMs);
-        if (keysPerMs == LIFTED) {
-            suspect = votes > 0 ? candidate : nextPrefix;
-            popular = votes > FEWEST_KEYS_PER_MS * WINDOW_MS;
-            paidUntilMs = Double.NEGATIVE_INFINITY;
-        }
+        adjustRate(crowded, highestRate, nowMs);
+        popular.removeIf(one -> nowMs >= one.keptUntilMs && !recent.isPopular(one.prefix));
+        popular.forEach(one -> one.keys = 0);
         windowStartMs = nowMs;
-        votes = 0;
-        suspectKeys = 0;
         queuedKeys = 0;
         otherKeys = 0;
     }

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Shares an overloaded thread evenly among its tenants, which are the datasets and a popular prefix. The one that asks for most
+ * Shares an overloaded thread evenly among its tenants, which are the datasets and the popular prefixes. The one that asks for most
  * gets the whole cutoff. One that asks for half as much is halved once less, so a quiet one loses nothing. Each thread has its own
  * instance. See journal/overload.md.
  */

@@ -3,6 +3,8 @@ package dev.tarn.server.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A thread that answers 10 reads a millisecond, and the queue before it. */
 class HotPrefixTest {
@@ -12,13 +14,16 @@ class HotPrefixTest {
 
     private double queueMs;
     private long nowMs;
+    private int hotPrefixes = 1;
     private long lastPrefix = 1000;
     private final HotPrefix guard = new HotPrefix(() -> (long) (queueMs * 1e6));
 
     private record Outcome(int hotAnswered, int othersRefused, double longestQueueMs) {}
 
-    @Test
-    void aPopularPrefixGetsWhatTheOthersLeaveAndHoldsNoneUp() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void popularPrefixesGetWhatTheOthersLeaveAndHoldNoneUp(int count) {
+        hotPrefixes = count;
         run(3_000, 30, 2);
         Outcome settled = run(10_000, 30, 2);
         assertThat(settled.othersRefused()).isZero();
@@ -48,7 +53,7 @@ class HotPrefixTest {
         for (long endMs = nowMs + ms; nowMs < endMs; nowMs++) {
             int admitted = 0;
             for (int i = 0; i < hotPerMs; i++) {
-                admitted += guard.admit(HOT, KEYS, 0, nowMs) ? 1 : 0;
+                admitted += guard.admit(HOT + i % hotPrefixes, KEYS, 0, nowMs) ? 1 : 0;
             }
             hot += admitted;
             for (int i = 0; i < othersPerMs; i++) {
