@@ -80,6 +80,8 @@ public final class FakeNode {
     private final Shedder shedder = new Shedder();
     private double busyUntilMs;
     private double workedMs;
+    private int slowness;
+    private long slowUntilMs = Long.MIN_VALUE;
     private double quotaPaidUntilMs = Double.NEGATIVE_INFINITY;
 
     FakeNode(String name, String region) {
@@ -98,6 +100,17 @@ public final class FakeNode {
         return Math.round(busyUntilMs - nowMs);
     }
 
+    /** As a collection does. */
+    void stall(long forMs, long nowMs) {
+        busyUntilMs = Math.max(busyUntilMs, (double) nowMs) + forMs;
+    }
+
+    /** As while code that the JVM has thrown away is compiled again. */
+    void slowDown(int times, long forMs, long nowMs) {
+        slowness = times;
+        slowUntilMs = nowMs + forMs;
+    }
+
     /** What becomes of a get in the queue. */
     record Turn(long doneInMs, boolean admitted, ServerLoad load) {
         static final Turn AT_ONCE = new Turn(0, true, ServerLoad.IDLE);
@@ -114,7 +127,7 @@ public final class FakeNode {
         double startMs = Math.max(busyUntilMs, (double) nowMs);
         boolean admitted = shedder.admit(
                 request.priority(), request.timeoutMs(), nanos(startMs - nowMs), nanos(workedMs), nanos(startMs));
-        double workMs = workMsPerGet * (admitted ? 1 : refusalCost);
+        double workMs = workMsPerGet * (admitted ? 1 : refusalCost) * (startMs < slowUntilMs ? slowness : 1);
         workedMs += workMs;
         busyUntilMs = startMs + workMs;
         ServerLoad load =

@@ -2,8 +2,10 @@ package dev.tarn.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.control.Servers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,6 +125,52 @@ class ManyClientsTest {
         assertThat(next.answeredInMs().size() / 0.5)
                 .as("reads answered a second")
                 .isGreaterThan(0.6 * peak);
+    }
+
+    @Test
+    @KnownBug(value = "H461", failsWith = "reads answered a second")
+    void halfOfThePeakIsAnsweredEvenAsATenfoldOverloadBegins() {
+        start(6, 300, 8);
+        limitServersTo(4000, 6);
+        cluster.nodes("").forEach(node -> node.queuesProbes = true);
+        Period onset = offer(40_000, 0.5);
+        offer(40_000, 0.1);
+        assertThat(onset.answeredInMs().size() / 0.5)
+                .as("reads answered a second")
+                .isGreaterThan(2000);
+    }
+
+    /** Each of three servers can answer 8,700 reads a second, but for a cold one. */
+    private void startThreeWithOneCold() {
+        start(3, 100, 1);
+        cluster.nodes("").forEach(node -> {
+            node.workMsPerGet = 1000.0 / 8700;
+            node.refusalCost = 0.2;
+            node.queuesProbes = true;
+        });
+        cluster.node("east-2").workMsPerGet *= 10;
+        cluster.change(state -> Servers.put(
+                state,
+                "east-2",
+                Servers.named(state.build(), "east-2").toBuilder()
+                        .setWarming(true)
+                        .build()));
+        offer(12_600, 1);
+    }
+
+    @ParameterizedTest(name = "{0} times as slow for {1} ms")
+    @CsvSource({"10,70", "3,150"})
+    void aBriefSlowdownOfTheTwoServersThatAreLeftIsNotTakenForAnOverload(int times, long forMs) {
+        startThreeWithOneCold();
+        cluster.nodes("").forEach(node -> node.slowDown(times, forMs, cluster.loop.nowMs()));
+        assertThat(offer(12_600, 1.5).failed()).hasValueLessThan(600);
+    }
+
+    @Test
+    void afterAHiccupClientsDontAllCrowdOnTheOneOtherServer() {
+        startThreeWithOneCold();
+        cluster.loop.repeat(1000, () -> cluster.node("east-0").stall(8, cluster.loop.nowMs()));
+        assertThat(offer(12_600, 7.9).p99()).isLessThan(5);
     }
 
     @Test

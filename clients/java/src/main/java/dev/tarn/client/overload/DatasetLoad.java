@@ -1,9 +1,7 @@
 package dev.tarn.client.overload;
 
 import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.get.RecentPrefixes;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** What one client's reads of one dataset share to keep from overloading anything. Thread-safe. */
 public final class DatasetLoad {

@@ -139,7 +139,8 @@ final class Recovery {
         if ((ageMs >= STALL_MS && (dead || !peer.latency.hasQueues(nowMs)))
                 || ((dead || replicas.hasGivenUpOn(peer)) && !connecting && read.hasUntried(part, route))) {
             read.failOver(part);
-        } else if (read.canHedge(part, route, replicas, connecting && !dead, nowMs) && tenant.retries.mayRepeat(nowMs)) {
+        } else if (read.canHedge(part, route, replicas, connecting && !dead, nowMs)
+                && tenant.retries.mayRepeat(nowMs)) {
             read.release(part);
         } else {
             part.waitOn(nowMs);

@@ -77,11 +77,15 @@ final class ReplicaSelector {
         int best = -1;
         int bestRank = Rank.NONE;
         long bestAppeal = Long.MIN_VALUE;
+        int equals = 0;
+        int spare = -1;
         for (int i = 0; i < replicas.length && !(bestRank < Rank.ABROAD && replicas[i].remote()); i++) {
             int rank = (tried & 1L << i) != 0 ? Rank.NONE : rank(replicas[i], partition);
+            spare = replicas[i].isNearlyWell(rank, priority, nowMs) ? i : spare;
             if (rank == Rank.NONE || rank > bestRank) {
                 continue;
             }
+            equals = rank == bestRank ? equals + 1 : 1;
             long appeal = appeal(replicas[i].peer());
             if (rank < bestRank || appeal > bestAppeal) {
                 best = i;
@@ -90,7 +94,8 @@ final class ReplicaSelector {
             }
         }
         chosenRank = bestRank;
-        return best;
+        // If all clients left a server after its hiccup, a single other one couldn't take their reads.
+        return spare >= 0 && equals == 1 && appeal(replicas[spare].peer()) > bestAppeal ? spare : best;
     }
 
     /** The {@link Rank#place} of the latest choice. */

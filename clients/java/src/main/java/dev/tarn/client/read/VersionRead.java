@@ -140,8 +140,11 @@ final class VersionRead {
         List<Part> sent = new ArrayList<>(parts.size());
         for (Part part : parts) {
             part.sentMs = nowMs;
-            part.dueMs =
-                    nowMs + recovery.graceMs() + part.waitMs + part.peer().latency.patienceMs() + part.keys / Part.KEYS_PER_MS;
+            part.dueMs = nowMs
+                    + recovery.graceMs()
+                    + part.waitMs
+                    + part.peer().latency.patienceMs()
+                    + part.keys / Part.KEYS_PER_MS;
             boolean paid = (part.afterFailure || !part.promising)
                     && recovery.tenant().retries.mayFailOver(nowMs);
             boolean send = paid || part.promising;

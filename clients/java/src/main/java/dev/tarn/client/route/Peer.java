@@ -13,6 +13,7 @@ import java.util.function.Function;
 public final class Peer {
     private static final long MIN_PROBE_GAP_MS = 20;
     private static final long MAX_PROBE_GAP_MS = 1000;
+    private static final int MOST_HICCUPS = 3;
     private static final long STALLED_MS = 20;
     private static final long NOT_PROBING = Long.MAX_VALUE;
 
@@ -79,6 +80,11 @@ public final class Peer {
     public void onCallFailed(long nowMs) {
         easedInMs = nowMs + States.EASING_IN_MS;
         suspect(Health.DOWN, nowMs);
+    }
+
+    /** Whether it was slow just now, but isn't so all the time. */
+    public synchronized boolean hadHiccup() {
+        return health == Health.SLOW && probeGapMs <= MIN_PROBE_GAP_MS << MOST_HICCUPS;
     }
 
     public boolean isDown() {

@@ -66,6 +66,11 @@ public final class Replica {
         return (region.keepsUp && !troubled && !peer.drained ? Rank.ABROAD : Rank.ABROAD_AVOIDED) + grade + distance;
     }
 
+    /** Whether only a hiccup has given it this rank, and not the best. */
+    public boolean isNearlyWell(int rank, int priority, long nowMs) {
+        return rank == Rank.HOME + Rank.grade(Health.SLOW) && !peer.isSpared(priority, nowMs) && peer.hadHiccup();
+    }
+
     /**
      * Whether a read has just found no replica of the region fresher than a stale one, as while the log changes a leader. Avoiding
      * them would then only overload the servers that lack the partition.

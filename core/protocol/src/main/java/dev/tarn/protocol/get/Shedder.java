@@ -32,6 +32,10 @@ public final class Shedder {
     private static final double ONSET_NANOS_SQUARED = 1e16;
     /** Or as soon as it grows as under twice the load that can be answered. */
     private static final double STEEP = 0.5;
+    /** A queue that grows while fewer gets are taken than before is the server's own hiccup, unless it lasts so long. */
+    private static final long HICCUP_NANOS = 250 * NANOS_PER_MS;
+
+    private static final double CLEARLY_FEWER = 0.8;
     /** Longer than clients remember a cutoff, so that their return doesn't count as a new burst. */
     private static final long CALM_NANOS = 2_000 * NANOS_PER_MS;
 
@@ -43,6 +47,9 @@ public final class Shedder {
     private long overloadSinceNanos = NEVER;
     private long calmNanos;
     private int longIntervals;
+    private long longNanos;
+    private long longGets;
+    private double calmGetsPerNano;
     private double excess;
     private double lastWaitNanos;
     private double nanosPerGet;
@@ -145,9 +152,16 @@ public final class Shedder {
         longIntervals = tooLong ? longIntervals + 1 : 0;
         excess = tooLong ? excess + (waitNanos - TARGET_NANOS) * Math.min(nanos, 2 * INTERVAL_NANOS) : 0;
         calmNanos = tooLong || cutoff > 0 ? 0 : calmNanos + nanos;
+        longNanos = tooLong ? longNanos + nanos : 0;
+        longGets = tooLong ? longGets + arrived : 0;
+        if (!tooLong) {
+            calmGetsPerNano += ((double) arrived / nanos - calmGetsPerNano) * Math.min(1, nanos / RESPONSE_NANOS);
+        }
+        boolean hiccup = longNanos < HICCUP_NANOS && longGets < CLEARLY_FEWER * calmGetsPerNano * longNanos;
         if (calmNanos > CALM_NANOS) {
             overloadSinceNanos = NEVER;
-        } else if (longIntervals >= ONSET_INTERVALS
+        } else if (!hiccup
+                && longIntervals >= ONSET_INTERVALS
                 && (excess > ONSET_NANOS_SQUARED || (growth > STEEP && waitNanos > 3 * TARGET_NANOS))) {
             overloadSinceNanos = Math.min(overloadSinceNanos, nowNanos);
         }

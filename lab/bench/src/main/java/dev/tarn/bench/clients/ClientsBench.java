@@ -136,6 +136,9 @@ public final class ClientsBench {
                     calls.perRead(calls.repeated()),
                     calls.abroad(),
                     describe(windows.subList(1, 2)));
+            print(
+                    "  The last read that failed was sent %.1f s after the overload was to end",
+                    moments.lastFailure() - 11);
         }
     }
 

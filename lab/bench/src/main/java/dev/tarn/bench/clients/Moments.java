@@ -6,11 +6,11 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import dev.tarn.protocol.TarnException;
-import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Counts reads by the tenth of a second in which they were sent, since a window of 10 s doesn't say when it went wrong. */
 final class Moments {
@@ -59,6 +59,13 @@ final class Moments {
                         .filter(at -> failed.get(at) > quick.get(at) + slow.get(at))
                         .count()
                 / PER_SECOND;
+    }
+
+    /** In seconds since the first read. */
+    double lastFailure() {
+        int last =
+                IntStream.range(0, MOST).filter(at -> failed.get(at) > 0).max().orElse(0);
+        return (double) (last - first()) / PER_SECOND;
     }
 
     /** The worst seconds, each as SECOND:SLOW/FAILED. */

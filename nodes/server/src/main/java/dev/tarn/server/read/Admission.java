@@ -53,7 +53,7 @@ final class Admission {
         }
         int queueCutoff = Math.max(0, shedder.cutoff() - relief);
         int generalCutoff = Math.max(quotaCutoff, popular ? 0 : queueCutoff);
-        int cutoff = Math.max(Math.max(quotaCutoff, queueCutoff), hotPrefix.cutoff(prefix, nowMs));
+        int cutoff = Math.max(quotaCutoff, hotPrefix.cutoff(prefix, queueCutoff, nowMs));
         if (refusal != null) {
             meters.shed.increment();
             throw new ShedException(refusal, cutoff, cutoff > generalCutoff);

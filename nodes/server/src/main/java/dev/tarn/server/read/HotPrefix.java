@@ -5,8 +5,8 @@ import dev.tarn.protocol.get.RecentPrefixes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import org.jspecify.annotations.Nullable;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps popular prefixes from holding up a network thread's other reads. All reads of a prefix go to the same few
@@ -108,10 +108,16 @@ final class HotPrefix {
         return true;
     }
 
-    /** The lowest priority that is admitted. It rises as the prefix gets ahead of its rate. */
-    int cutoff(long prefix, long nowMs) {
+    /** The lowest priority that is admitted: the queue's, or more as the prefix gets ahead of its rate. */
+    int cutoff(long prefix, int queueCutoff, long nowMs) {
         Popular known = find(prefix);
-        return known == null ? 0 : known.cutoff(nowMs);
+        if (known == null) {
+            return queueCutoff;
+        }
+        if (queueCutoff > 0) {
+            known.keptUntilMs = nowMs + MEMORY_MS;
+        }
+        return Math.max(queueCutoff, known.cutoff(nowMs));
     }
 
     boolean isPopular(long prefix) {

@@ -39,6 +39,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
@@ -64,6 +65,12 @@ public final class Rehearsal {
     /** Their replies are more than a socket and its channel hold. */
     private static final int REQUESTS_PER_BACKLOG = 2000;
 
+    /** With these the queue grows for long enough that the server sheds. */
+    private static final int REQUESTS_PER_OVERLOAD = 300;
+
+    private static final long OVERLOADED_NANOS_PER_GET = 400_000;
+    private static final int SHORT_TIMEOUT_MS = 100;
+
     private static final long PATIENCE_MS = 10_000;
     private static final long PATIENCE_WITHOUT_REPLICAS_MS = 2_000;
     private static final long TIMEOUT_MS = 60_000;
@@ -72,6 +79,7 @@ public final class Rehearsal {
     private final SplittableRandom random = new SplittableRandom(1);
 
     private final Stage stage;
+    private volatile boolean overloaded;
 
     /**
      * What a rehearsal shares with the real server.
@@ -154,6 +162,10 @@ public final class Rehearsal {
                 data.moveOn();
                 read(caller, address, round % ROUNDS_PER_BACKLOG == 1);
             }
+            overloaded = true;
+            send(caller, address, REQUESTS_PER_OVERLOAD).forEach(CompletableFuture::join);
+            overloaded = false;
+            read(caller, address, false);
         }
     }
 
@@ -180,11 +192,12 @@ public final class Rehearsal {
     }
 
     /** A real thread's first reads make its buffers grow, so that must not be a branch that was never taken. */
-    private static GetService startingAfresh(ReadService reads) {
+    private GetService startingAfresh(ReadService reads) {
         AtomicInteger flushes = new AtomicInteger();
         return new GetService() {
             @Override
             public void serve(ByteBuf request, Exchange exchange) {
+                LockSupport.parkNanos(overloaded ? OVERLOADED_NANOS_PER_GET : 0);
                 reads.serve(request, exchange);
             }
 
@@ -250,7 +263,7 @@ public final class Rehearsal {
                 0,
                 null,
                 true,
-                GetRequest.NO_TIMEOUT,
+                overloaded && kind % 4 != 0 ? SHORT_TIMEOUT_MS : GetRequest.NO_TIMEOUT,
                 0,
                 false,
                 held,

@@ -35,6 +35,7 @@ class RehearsalTest {
             MeterRegistry meters = new Rehearsal(new Rehearsal.Stage(cluster, HOST, own, loop, gets -> gets))
                     .runWhile(direct, round -> round < 3);
             assertThat(meters.counter("tarn.read.keys").count()).isGreaterThan(1000);
+            assertThat(meters.counter("tarn.read.shed").count()).isGreaterThan(10);
             assertThat(meters.counter("tarn.read.cold.keys").count() > 100).isEqualTo(direct);
         }
         assertThat(own).doesNotExist();
