@@ -65,3 +65,31 @@ longer than its time, even if Kafka failed to announce a move. The cost is that 
 - **Fewer partitions in a push's topic** than in its dataset would have each server read rows that it throws away.
 - **Making a topic in steps** would keep the metadata loader free, which now makes no other change for some seconds for each thousand new logs. It would cost several round trips a step. A node of a real cluster gets about 250.
 - **Never syncing the first epoch's file.** A start can list the epochs again, but only from the last segment.
+
+## Making a topic's logs in steps
+
+While a node made 2,000 logs, its proofs of a stream's end grew 4.1 to 6.1 s old (`trials/LogCost.java`: three log nodes and their clients on four shared cores, quick compiler).
+
+| Option | Oldest proof | From creation until all is read |
+|---|--:|--:|
+| All at once on Kafka's metadata thread; three topics | 4.1 to 6.1 s | 6.2 to 8.5 s |
+| In steps of 32 on another thread, each started at once; twelve topics | 0.4 to 1.2 s | 10 to 30 s |
+| Logs made in steps of 32, and then started 512 at a time (`trials/new-copies-in-steps.patch`) | Not run | Not run |
+| A second reader of the metadata for proofs, `LatestMetadata` (chosen). With 600 partitions and syncs of 10 ms, once | 1.4 s, against 6.4 | 10.1 s, against 9.6 |
+
+Steps were expected to be free. But Kafka reads its list of all partitions' saved ends at each change, which was a fifth of the thread's time, and the partitions that had started
+took CPU for fetches while the rest were made. Steps would also let a failover pass a creation. A real node makes about 250 logs for a push, so that gains about a second, and rarely.
+
+An idle node with 2,000 partitions still took 0.3 of a core there, and 0.55 with 60 lone writes a second. Three fifths to two thirds of that is fetches, which name every partition. No method stood out.
+
+## Saves on separate machines, in release 0.2.0
+
+These are single runs of 25 to 45 s on nine virtual machines of four cores, with disks of 3,000 IOPS and 30, 50 and 80 ms
+between regions. 96 writers append 1,250 records a second to each log node, evenly over datasets of 12 partitions. No server
+reads them.
+
+| Datasets | Record | Save p50 | Save p99 |
+|---|---|---|---|
+| 10 | 15 KB | 0.21–0.27 s | 0.40–0.55 s |
+| 200 | 1 KB | 0.21–0.26 s | 0.41–0.54 s |
+| 200 | 15 KB | 0.48–0.60 s | 1.6–2.2 s, which **misses** the target of 1 s |

@@ -92,6 +92,11 @@ public final class Benchmark {
         return run(workload, cluster, region, clients, servers, progress, (target, _) -> target);
     }
 
+    /** The same, with one client whose writers await room. Their writes are still timed from when they were due. */
+    public static Report runAwaitingRoom(Workload workload, ClusterConfig cluster, String region, Consumer<String> progress) {
+        return run(workload, cluster, region, 1, List.of(), progress, (target, _) -> target.awaitingRoom());
+    }
+
     /** The same, with so many threads that read from an embedded reader, whose files go in the directory. */
     public static Report runEmbedded(
             Workload workload, ClusterConfig cluster, String region, int threads, Path dir, Consumer<String> progress) {

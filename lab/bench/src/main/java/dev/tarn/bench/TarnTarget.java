@@ -203,6 +203,27 @@ public final class TarnTarget implements Target, AutoCloseable {
         return dataset.writeAsync(List.of(Write.put(key, value))).thenAccept(WriteResult::requireSaved);
     }
 
+    /** The same store, whose writers slow down where they would be refused. */
+    Target awaitingRoom() {
+        return new Target() {
+            @Override
+            public List<? extends Reader> readers() {
+                return TarnTarget.this.readers();
+            }
+
+            @Override
+            public CompletableFuture<?> write(byte[] key, byte[] value) {
+                dataset.room().join();
+                return TarnTarget.this.write(key, value);
+            }
+
+            @Override
+            public long serverCpuNanos() {
+                return TarnTarget.this.serverCpuNanos();
+            }
+        };
+    }
+
     @Override
     public long serverCpuNanos() {
         return Cpu.nanosOf(servers);

@@ -108,12 +108,27 @@ final class WriteQueue {
 
         long shedUntilMs = Long.MIN_VALUE;
 
+        int fullPartitions;
+        long second;
+        long endedInSecond;
+        long endedInLastSecond;
+
         Lane(String dataset) {
             this.dataset = dataset;
         }
 
-        boolean hasRoom() {
-            return sentBytes + waitingBytes <= Limits.UNSAVED_PARTITION_BYTES;
+        long endedInLastSecond(long nowMs) {
+ noteEnded(0, nowMs);
+ return endedInLastSecond; }
+
+void noteEnded(long bytes, long nowMs) {
+            long now = nowMs / 1000;
+            if (now != second) {
+                endedInLastSecond = now == second + 1 ? endedInSecond : 0;
+                endedInSecond = 0;
+                second = now;
+            }
+            endedInSecond += bytes;
         }
     }
 
@@ -129,7 +144,8 @@ final class WriteQueue {
     private final Lifetime lifetime;
     private final LongSupplier controllersHeardMs;
     private final long maxWaitingBytes;
-    /** Only those that hold something, since callers can make up names. */
+ private final long mostRoomBytes;
+    /** Only those that hold something or were busy, since callers can make up names. */
     private final Map<String, Lane> lanes = new HashMap<>();
     /** The waiters of lanes that have shed. Refusing millions takes seconds, in which newcomers keep the log busy. */
     private final Deque<Deque<Waiter>> dropped = new ArrayDeque<>();
@@ -144,6 +160,7 @@ final class WriteQueue {
         this.lifetime = lifetime;
         // A waiting write takes two to four times its size in heap, and millions of them swamp the collector.
         maxWaitingBytes = Longs.constrainToRange(heapBytes / 12, Limits.REQUEST_BYTES, MOST_WAITING_BYTES);
+ mostRoomBytes = heapBytes / 32;
     }
 
     CompletableFuture<WriteResult> submit(String dataset, Batch batch) {
@@ -178,12 +195,18 @@ final class WriteQueue {
     /** Completes once the dataset's next batch would go at once, if no other caller writes. */
     synchronized CompletableFuture<Void> room(String dataset) {
         Lane lane = lanes.get(dataset);
-        if (lane == null || lane.hasRoom()) {
+        if (lane == null || hasRoom(lane)) {
             return completedFuture(null);
         }
         CompletableFuture<Void> room = lifetime.bound(new CompletableFuture<>());
         lane.awaitingRoom.add(room);
         return room;
+    }
+
+    /** Beyond what one partition takes, only a second's worth may be unsaved, so that nothing times out on a slow link. */
+    private boolean hasRoom(Lane lane) {
+        return lane.sentBytes + lane.waitingBytes <= Limits.UNSAVED_PARTITION_BYTES
+                || (lane.sentBytes <= Math.min(mostRoomBytes, lane.endedInLastSecond(loop.nowMs())) && lane.waitingBytes == 0 && lane.fullPartitions == 0 && sentBytes <= SENT_BYTES);
     }
 
     /** Refuses the waiters. The lifetime must have ended, so that no more come. */
@@ -289,7 +312,7 @@ final class WriteQueue {
 
     /** A batch fits while its limits are not yet passed, so one of any size gets through. */
     private boolean fits(Lane lane, EncodedWrites writes) {
-        if (lane.sentBytes > Limits.UNSAVED_PARTITION_BYTES) {
+        if (lane.fullPartitions > 0) {
             for (int partition : writes.partitions) {
                 if (lane.sentByPartition.getOrDefault(partition, 0L) > Limits.UNSAVED_PARTITION_BYTES) {
                     return false;
@@ -337,23 +360,25 @@ final class WriteQueue {
 
     private synchronized void ended(Lane lane, KeyTurns.Ticket ticket, EncodedWrites writes, int index) {
         lane.turns.leave(ticket, writes, index);
+ lane.noteEnded(writes.bytes(index), loop.nowMs());
         count(lane, writes.partitions[index], -writes.bytes(index));
         tidy(lane);
     }
 
     private void count(Lane lane, int partition, long bytes) {
-        lane.sentByPartition.merge(partition, bytes, Long::sum);
+        long after = lane.sentByPartition.merge(partition, bytes, Long::sum);
+        lane.fullPartitions += Boolean.compare(after > Limits.UNSAVED_PARTITION_BYTES, after - bytes > Limits.UNSAVED_PARTITION_BYTES);
         lane.sentBytes += bytes;
         sentBytes += bytes;
     }
 
-    /** Wakes those who await room, and forgets a lane that holds nothing. */
+    /** Wakes those who await room, and forgets a lane that holds nothing and has no rate to remember. */
     private void tidy(Lane lane) {
-        if (!lane.awaitingRoom.isEmpty() && lane.hasRoom() && !lifetime.closed()) {
+        if (!lane.awaitingRoom.isEmpty() && hasRoom(lane) && !lifetime.closed()) {
             lane.awaitingRoom.forEach(room -> loop.execute(() -> room.complete(null)));
             lane.awaitingRoom.clear();
         }
-        if (lane.sentBytes == 0 && !lane.advancing) {
+        if (lane.sentBytes == 0 && !lane.advancing && lane.endedInSecond + lane.endedInLastSecond < OWN_BYTES) {
             lanes.remove(lane.dataset, lane);
         }
     }

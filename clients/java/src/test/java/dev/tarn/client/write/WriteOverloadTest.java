@@ -184,21 +184,31 @@ class WriteOverloadTest {
     @Test
     void aWriterThatAwaitsRoomIsNeverRefused() {
         log.stalledUntilMs = loop.nowMs() + 12_000;
-        writeWhenThereIsRoom(3000);
+        writeWhenThereIsRoom(3000, left -> HOT);
         finishAfter(20);
 
         assertThat(calls).hasSize(3000).allMatch(Call::saved);
         assertThat(log.mostBytes).isLessThan(Limits.UNSAVED_PARTITION_BYTES + VALUE_BYTES);
     }
 
-    private void writeWhenThereIsRoom(int left) {
+    @Test
+    void aWriterThatAwaitsRoomKeepsAFastLogBusy() {
+        log.batchBytes = Limits.UNSAVED_PARTITION_BYTES * 3 / 4;
+        writeWhenThereIsRoom(6000, left -> left % 2 == 0 ? HOT : COLD);
+        finishAfter(10);
+
+        assertThat(calls).hasSize(6000).allMatch(Call::saved);
+        assertThat(log.mostBytes).isBetween(2 * log.batchBytes, 2L * (Limits.UNSAVED_PARTITION_BYTES + VALUE_BYTES));
+    }
+
+    private void writeWhenThereIsRoom(int left, IntFunction<byte[]> keys) {
         if (left > 0) {
             var unused = client.raw("d")
                     .room()
                     .thenRunAsync(
                             () -> {
-                                new Call("d", List.of(HOT));
-                                writeWhenThereIsRoom(left - 1);
+                                new Call("d", List.of(keys.apply(left)));
+ writeWhenThereIsRoom(left - 1, keys);
                             },
                             loop);
         }
