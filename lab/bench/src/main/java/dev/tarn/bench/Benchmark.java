@@ -93,7 +93,8 @@ public final class Benchmark {
     }
 
     /** The same, with one client whose writers await room. Their writes are still timed from when they were due. */
-    public static Report runAwaitingRoom(Workload workload, ClusterConfig cluster, String region, Consumer<String> progress) {
+    public static Report runAwaitingRoom(
+            Workload workload, ClusterConfig cluster, String region, Consumer<String> progress) {
         return run(workload, cluster, region, 1, List.of(), progress, (target, _) -> target.awaitingRoom());
     }
 

@@ -18,10 +18,12 @@ import dev.tarn.log.Topic;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +33,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -90,6 +94,7 @@ class KafkaLogIT {
             List<Log.Cursor> cursors = IntStream.range(0, 12)
                     .mapToObj(partition -> own.open(topic, partition, 0, LogRecord.NO_EPOCH))
                     .toList();
+
             boolean moved = false;
             while (!moved) {
                 moved = admin.describe(topic)
@@ -124,6 +129,47 @@ class KafkaLogIT {
             assertThat(read(second, 1000).getFirst().offset()).isEqualTo(4000);
         }
         assertThat(admin.endOffsets(topic, 2).get()).containsExactly(0L, 5000L);
+    }
+
+    /** Only the syncs that run side by side can be stalled. Kafka's own would hold up all of a node's partitions. */
+    @Test
+    void aNewEpochIsSyncedAsideAndBeforeItsFirstRecord() throws Exception {
+        Sample sample = new Sample(cluster, 0, 1, 2);
+        int before = sample.bytes(1).length;
+        List<Integer> order = Stream.of(1, 0, 2)
+                .map(cluster.config.nodes()::get)
+                .map(KafkaLayout::brokerId)
+                .toList();
+        Path leaderStall = Files.createFile(root.resolve("log1.stalled"));
+        Path followerStall = Files.createFile(root.resolve("log2.stalled"));
+        CompletableFuture<Long> append;
+        try (Admin kafka = new KafkaClients(cluster.config).admin()) {
+            kafka.alterPartitionReassignments(
+                            Map.of(sample.partition, Optional.of(new NewPartitionReassignment(order))))
+                    .all()
+                    .get();
+            kafka.electLeaders(ElectionType.PREFERRED, Set.of(sample.partition))
+                    .partitions()
+                    .get();
+            Thread.sleep(1_000);
+            append = log.append(sample.topic, 0, new byte[1]);
+            Thread.sleep(500);
+            assertThat(sample.bytes(1).length).isEqualTo(before);
+            Files.delete(leaderStall);
+            LogCluster.eventually("the new leader has it", () -> sample.bytes(1).length > before);
+            Thread.sleep(500);
+            assertThat(sample.bytes(2).length).isEqualTo(before);
+        } finally {
+            Files.deleteIfExists(leaderStall);
+            Files.delete(followerStall);
+        }
+        assertThat(append.get()).isEqualTo(Sample.RECORDS);
+        sample.awaitCopiesEqual(sample.bytes(1));
+        for (int node = 0; node < 3; node++) {
+            assertThat(sample.segment(node, 0).resolveSibling("leader-epoch-checkpoint"))
+                    .content()
+                    .endsWith(sample.copy(node).epochAt(Sample.RECORDS) + " " + Sample.RECORDS + "\n");
+        }
     }
 
     /** To the log, a writer that is wrong about the time looks the same as a write that was held up. */

@@ -118,10 +118,11 @@ final class WriteQueue {
         }
 
         long endedInLastSecond(long nowMs) {
- noteEnded(0, nowMs);
- return endedInLastSecond; }
+            noteEnded(0, nowMs);
+            return endedInLastSecond;
+        }
 
-void noteEnded(long bytes, long nowMs) {
+        void noteEnded(long bytes, long nowMs) {
             long now = nowMs / 1000;
             if (now != second) {
                 endedInLastSecond = now == second + 1 ? endedInSecond : 0;
@@ -144,7 +145,7 @@ void noteEnded(long bytes, long nowMs) {
     private final Lifetime lifetime;
     private final LongSupplier controllersHeardMs;
     private final long maxWaitingBytes;
- private final long mostRoomBytes;
+    private final long mostRoomBytes;
     /** Only those that hold something or were busy, since callers can make up names. */
     private final Map<String, Lane> lanes = new HashMap<>();
     /** The waiters of lanes that have shed. Refusing millions takes seconds, in which newcomers keep the log busy. */
@@ -160,7 +161,7 @@ void noteEnded(long bytes, long nowMs) {
         this.lifetime = lifetime;
         // A waiting write takes two to four times its size in heap, and millions of them swamp the collector.
         maxWaitingBytes = Longs.constrainToRange(heapBytes / 12, Limits.REQUEST_BYTES, MOST_WAITING_BYTES);
- mostRoomBytes = heapBytes / 32;
+        mostRoomBytes = heapBytes / 32;
     }
 
     CompletableFuture<WriteResult> submit(String dataset, Batch batch) {
@@ -206,7 +207,10 @@ void noteEnded(long bytes, long nowMs) {
     /** Beyond what one partition takes, only a second's worth may be unsaved, so that nothing times out on a slow link. */
     private boolean hasRoom(Lane lane) {
         return lane.sentBytes + lane.waitingBytes <= Limits.UNSAVED_PARTITION_BYTES
-                || (lane.sentBytes <= Math.min(mostRoomBytes, lane.endedInLastSecond(loop.nowMs())) && lane.waitingBytes == 0 && lane.fullPartitions == 0 && sentBytes <= SENT_BYTES);
+                || (lane.sentBytes <= Math.min(mostRoomBytes, lane.endedInLastSecond(loop.nowMs()))
+                        && lane.waitingBytes == 0
+                        && lane.fullPartitions == 0
+                        && sentBytes <= SENT_BYTES);
     }
 
     /** Refuses the waiters. The lifetime must have ended, so that no more come. */
@@ -360,14 +364,15 @@ void noteEnded(long bytes, long nowMs) {
 
     private synchronized void ended(Lane lane, KeyTurns.Ticket ticket, EncodedWrites writes, int index) {
         lane.turns.leave(ticket, writes, index);
- lane.noteEnded(writes.bytes(index), loop.nowMs());
+        lane.noteEnded(writes.bytes(index), loop.nowMs());
         count(lane, writes.partitions[index], -writes.bytes(index));
         tidy(lane);
     }
 
     private void count(Lane lane, int partition, long bytes) {
         long after = lane.sentByPartition.merge(partition, bytes, Long::sum);
-        lane.fullPartitions += Boolean.compare(after > Limits.UNSAVED_PARTITION_BYTES, after - bytes > Limits.UNSAVED_PARTITION_BYTES);
+        lane.fullPartitions +=
+                Boolean.compare(after > Limits.UNSAVED_PARTITION_BYTES, after - bytes > Limits.UNSAVED_PARTITION_BYTES);
         lane.sentBytes += bytes;
         sentBytes += bytes;
     }

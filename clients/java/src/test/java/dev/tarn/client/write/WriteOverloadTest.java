@@ -208,7 +208,7 @@ class WriteOverloadTest {
                     .thenRunAsync(
                             () -> {
                                 new Call("d", List.of(keys.apply(left)));
- writeWhenThereIsRoom(left - 1, keys);
+                                writeWhenThereIsRoom(left - 1, keys);
                             },
                             loop);
         }

@@ -103,13 +103,19 @@ public final class BulkBench {
                         settings.updatesPerSecond(),
                         settings.streamSeconds(),
                         settings.streamSeconds() / 3));
-        List<WindowReport> windows = Benchmark.runAwaitingRoom(workload, cluster.local().config(), FarCluster.HOME, progress)
+        List<WindowReport> windows = Benchmark.runAwaitingRoom(
+                        workload, cluster.local().config(), FarCluster.HOME, progress)
                 .windows();
         // A writer that was slowed down ends late.
         double seconds = settings.streamSeconds() + windows.getLast().saveP99Ms() / 1000;
         figures.put(
                 "stream_updates_per_second",
-                windows.stream().mapToDouble(WindowReport::writesPerSecond).average().orElseThrow() * settings.streamSeconds() / seconds);
+                windows.stream()
+                                .mapToDouble(WindowReport::writesPerSecond)
+                                .average()
+                                .orElseThrow()
+                        * settings.streamSeconds()
+                        / seconds);
         figures.putWorst("stream_save_p99_ms", windows, WindowReport::saveP99Ms);
         figures.putWorst("stream_readable_p99_ms", windows, WindowReport::readableP99Ms);
         figures.putLoad("stream", windows);

@@ -19,7 +19,7 @@ public final class Figures {
 
     void put(String name, double value) {
         values.put(name, Math.round(value * 10) / 10.0);
-progress.accept(name + ": " + values.get(name));
+        progress.accept(name + ": " + values.get(name));
     }
 
     void putWorst(String name, List<WindowReport> windows, ToDoubleFunction<WindowReport> figure) {

@@ -35,7 +35,7 @@ record Saves(int p50Ms, int p99Ms) {
             writes.add(stream.write(Corpus.key(key), corpus.value(key, -1L - writes.size()))
                     .handle((_, failure) ->
                             failure == null ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - due) : FAILED_MS)
-.thenAccept(ms -> millis.recordValue(Math.clamp(ms, 0, FAILED_MS))));
+                    .thenAccept(ms -> millis.recordValue(Math.clamp(ms, 0, FAILED_MS))));
         }
         writes.forEach(CompletableFuture::join);
         return new Saves((int) millis.getValueAtPercentile(50), (int) millis.getValueAtPercentile(99));

@@ -3,6 +3,7 @@ package dev.tarn.broker.kafka;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import dev.tarn.log.KafkaLayout;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -21,13 +22,17 @@ final class FetchLanes {
     static final int WIDEST = 16;
     static final long CALM_MS = 10_000;
 
+    /** A leader that has nothing to send answers after this time. */
+    static final int IDLE_WAIT_MS = 100;
+
     /** Follows the finished pushes, and rarely asks. */
     static final int RESTING = 3 * WIDEST;
 
-    /** A lane widens at one such answer. It narrows as far as would have kept all recent ones under half of this. */
+    /** A lane of pushes or refills widens at one such answer. It narrows as far as would have kept all recent ones under half of this. */
     private static final int LARGE_ANSWER_BYTES = 1 << 20;
 
     private static final int STEP = 4;
+    private static final long CROWDED_MS = 1_500;
     private static final long BUSY_MS = 2_000;
     private static final List<Kind> KINDS = List.of(Kind.values());
 
@@ -47,6 +52,9 @@ final class FetchLanes {
         // Since the width was last chosen.
         long sinceMs;
         long largestAnswer;
+
+        /** By fetcher, the time that its very large answers have taken lately. */
+        final long[] crowdedMs = new long[WIDEST];
 
         long busyUntilMs = Long.MIN_VALUE;
 
@@ -104,7 +112,7 @@ final class FetchLanes {
             return;
         }
         if (lane.kind == Kind.STREAMS) {
-            yieldToStreams(leader, tookMs, nowMs);
+            yieldToStreams(leader, bytes == 0 && tookMs >= IDLE_WAIT_MS ? tookMs - IDLE_WAIT_MS : tookMs, nowMs);
         } else if (bytes >= LARGE_ANSWER_BYTES / STEP) {
             lane.busyUntilMs = nowMs + BUSY_MS;
         }
@@ -113,12 +121,22 @@ final class FetchLanes {
             return;
         }
         lane.largestAnswer = Math.max(lane.largestAnswer, bytes);
-        if (lane.width < widest(lane) && bytes >= (lane.width == 0 ? 1 : LARGE_ANSWER_BYTES)) {
+        if (isCrowded(lane, fetcher % WIDEST, bytes, tookMs) && lane.width < widest(lane)) {
             resize(lane, Math.max(1, STEP * lane.width));
         } else if (nowMs - lane.sinceMs >= CALM_MS) {
             long enough = Math.ceilDiv(lane.width * lane.largestAnswer, LARGE_ANSWER_BYTES / 2);
             resize(lane, 2 * enough <= lane.width ? enough : lane.width);
         }
+    }
+
+    /** A new connection starts slowly, so streams stay where they are if a large answer only makes up for a late one. */
+    private static boolean isCrowded(Lane lane, int seat, int bytes, long tookMs) {
+        if (lane.kind != Kind.STREAMS) {
+            return bytes >= (lane.width == 0 ? 1 : LARGE_ANSWER_BYTES);
+        }
+        lane.crowdedMs[seat] =
+                Math.max(0, lane.crowdedMs[seat] + (bytes >= 2 * LARGE_ANSWER_BYTES ? tookMs : -tookMs / 4));
+        return lane.crowdedMs[seat] >= CROWDED_MS;
     }
 
     private void yieldToStreams(int leader, long tookMs, long nowMs) {
@@ -181,6 +199,7 @@ final class FetchLanes {
         int width = Math.clamp(wanted, lane.kind == Kind.PUSHES ? 0 : 1, widest(lane));
         lane.sinceMs = clockMs.getAsLong();
         lane.largestAnswer = 0;
+        Arrays.fill(lane.crowdedMs, 0);
         if (width != lane.width) {
             lane.width = width;
             reassign.run();

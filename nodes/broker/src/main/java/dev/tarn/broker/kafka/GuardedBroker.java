@@ -7,7 +7,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +14,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.Function;
@@ -34,7 +31,6 @@ import org.apache.kafka.image.LocalReplicaChanges.PartitionInfo;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.util.Scheduler;
 import org.apache.kafka.storage.internals.log.CleanerConfig;
-import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.LogCleaner;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.LogManager;
@@ -132,7 +128,7 @@ public final class GuardedBroker extends BrokerServer {
     void createLogs(Map<TopicPartition, PartitionInfo> partitions) {
         try {
             ((GuardedLogs) logManager()).createTogether(partitions);
-        } catch (IOException | CompletionException | KafkaStorageException failure) {
+        } catch (IOException | KafkaStorageException failure) {
             logDirFailureChannel()
                     .maybeAddOfflineLogDir(
                             config().logDirs().getFirst(), "Can't make new logs", new IOException(failure));
@@ -309,7 +305,7 @@ public final class GuardedBroker extends BrokerServer {
 
         /** Kafka would wait for several syncs for each in turn, and no leader could change meanwhile. */
         void createTogether(Map<TopicPartition, PartitionInfo> partitions) throws IOException {
-            List<CompletableFuture<?>> syncs = new ArrayList<>();
+
             try {
                 for (var partition : partitions.entrySet()) {
                     ofNewTopics.computeIfAbsent(partition.getKey().topic(), this::firstSettings);
@@ -322,14 +318,10 @@ public final class GuardedBroker extends BrokerServer {
                     PartitionRegistration state = partition.getValue().partition();
                     if (state.leaderEpoch == 0 && log.config().flushInterval > 1) {
                         // Epoch 0 begins at offset 0 in every copy. The list needn't be on disk before a record counts.
-                        Fields.call(log.leaderEpochCache(), "assign", new EpochEntry(0, 0));
-                        syncer.created(log, () -> Fields.call(log.leaderEpochCache(), "writeIfDirExists"));
+                        NewEpoch first = new NewEpoch(log.leaderEpochCache(), 0, 0, Runnable::run);
+                        syncer.created(log, () -> first.write().join());
                     } else {
                         syncer.created(log, null);
-                        if (state.leader == config().brokerId()) {
-                            syncs.add(syncer.start(
-                                    () -> log.assignEpochStartOffset(state.leaderEpoch, log.logEndOffset())));
-                        }
                     }
                 }
             } finally {
@@ -337,7 +329,6 @@ public final class GuardedBroker extends BrokerServer {
                 listAgain();
             }
             Utils.flushDir(Path.of(config().logDirs().getFirst()));
-            syncs.forEach(CompletableFuture::join);
         }
 
         /** The first write to an index brings all of it into memory, so a push's are small. */

@@ -1,11 +1,14 @@
 package dev.tarn.broker.kafka;
 
+import dev.tarn.log.KafkaLayout;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.Function;
@@ -30,8 +33,10 @@ import org.apache.kafka.server.partition.AlterPartitionListener;
 import org.apache.kafka.server.partition.AssignmentState;
 import org.apache.kafka.server.partition.PartitionState;
 import org.apache.kafka.server.storage.log.FetchParams;
+import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpoints;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogAppendInfo;
+import org.apache.kafka.storage.internals.log.LogManager;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.LogReadInfo;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -61,10 +66,19 @@ final class GuardedPartition extends Partition implements NoteWaiter {
     private final Uuid id;
     private final Time clock;
     private final BrokerRules rules;
+    private final LogManager logs;
     private final KRaftMetadataCache metadata;
+    private final Executor syncThreads;
     private volatile @Nullable Spread last;
+    private volatile @Nullable NewEpoch led;
 
-    GuardedPartition(TopicPartition partition, Uuid topicId, Time time, ReplicaManager manager, BrokerRules rules) {
+    GuardedPartition(
+            TopicPartition partition,
+            Uuid topicId,
+            Time time,
+            ReplicaManager manager,
+            BrokerRules rules,
+            Executor syncThreads) {
 
         super(
                 partition,
@@ -86,13 +100,43 @@ final class GuardedPartition extends Partition implements NoteWaiter {
                 Option.apply(topicId));
         id = topicId;
         clock = time;
+        logs = manager.logManager();
         this.rules = rules;
+        this.syncThreads = syncThreads;
         metadata = (KRaftMetadataCache) manager.metadataCache();
     }
 
     @Override
     public String loggerName() {
         return Partition.class.getName();
+    }
+
+    /** Its fetcher has been stopped, so the log's end stays where it is until this returns. */
+    @Override
+    public boolean makeLeader(
+            PartitionRegistration state,
+            boolean isNew,
+            OffsetCheckpoints saved,
+            Option<Uuid> topicId,
+            Option<Uuid> dirId) {
+        if (!isLeader() && state.leaderEpoch > getLeaderEpoch() && state.partitionEpoch >= getPartitionEpoch()) {
+            logs.getLog(topicPartition())
+                    .filter(log -> log.topicId().equals(Optional.of(id))
+                            && log.latestEpoch().orElse(-1) < state.leaderEpoch)
+                    .ifPresent(log -> led =
+                            new NewEpoch(log.leaderEpochCache(), state.leaderEpoch, log.logEndOffset(), syncThreads));
+        }
+        // Most of a node's pushes are finished, and get no more records.
+        if (!KafkaLayout.isBatch(topic())) {
+            var _ = writeEpoch();
+        }
+        return super.makeLeader(state, isNew, saved, topicId, dirId);
+    }
+
+    /** Completes once the epoch in which it last began to lead is on disk. */
+    CompletableFuture<?> writeEpoch() {
+        NewEpoch epoch = led;
+        return epoch == null ? CompletableFuture.completedFuture(null) : epoch.write();
     }
 
     /** Kafka asks this before it takes any record for saved. */
@@ -194,7 +238,11 @@ final class GuardedPartition extends Partition implements NoteWaiter {
         if (log.isEmpty()) {
             throw new NotLeaderOrFollowerException("This node doesn't lead " + topicPartition());
         }
-        return rules.appendTimed(log.get(), records, append);
+        writeEpoch().join();
+        LogAppendInfo appended = rules.appendTimed(log.get(), records, append);
+        // It may have lost the lead and regained it meanwhile.
+        writeEpoch().join();
+        return appended;
     }
 
     /** Kafka credits a follower with all that precedes the batch which it finds. Past damage, that is too much. */

@@ -2,8 +2,11 @@ package dev.tarn.broker.kafka;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import kafka.server.BrokerIdAndFetcherId;
 import kafka.server.InitialFetchState;
 import kafka.server.ReplicaFetcherManager;
 import kafka.server.ReplicaFetcherThread;
@@ -19,6 +22,7 @@ import org.apache.kafka.server.quota.ReplicationQuotaManager;
 import scala.collection.Map;
 import scala.collection.Set;
 import scala.jdk.javaapi.CollectionConverters;
+import scala.jdk.javaapi.OptionConverters;
 
 /** Kafka's fetchers, with the partitions where {@link FetchLanes} wants them. */
 abstract class LanedFetchers extends ReplicaFetcherManager {
@@ -26,7 +30,7 @@ abstract class LanedFetchers extends ReplicaFetcherManager {
     private final FetchLanes lanes;
     private final AtomicBoolean due = new AtomicBoolean();
     private boolean stopped;
-    private final AtomicInteger reassignments = new AtomicInteger();
+    private final java.util.Set<BrokerIdAndFetcherId> losers = ConcurrentHashMap.newKeySet();
 
     LanedFetchers(ReplicaManager manager, Metrics metrics, Time time, ReplicationQuotaManager quota) {
         super(
@@ -114,18 +118,35 @@ abstract class LanedFetchers extends ReplicaFetcherManager {
         }
     }
 
-    /** At any change of its pool's size Kafka asks again where each partition belongs, and ends the fetchers that have none. */
+    /** Kafka's own resizing would stop every partition, and so hold up saves whenever a push's lane changed. */
     private synchronized void reassign() {
         due.set(false);
-        if (!stopped) {
-            super.resizeThreadPool(FetchLanes.RESTING + 1 + reassignments.get() % 2);
-            reassignments.incrementAndGet();
+        if (stopped) {
+            return;
         }
+        java.util.Map<TopicPartition, InitialFetchState> moved = new HashMap<>();
+        CollectionConverters.asJava(fetcherThreadMap()).forEach((id, fetcher) -> {
+            java.util.Set<TopicPartition> leaving = new HashSet<>(CollectionConverters.asJava(fetcher.partitions()));
+            leaving.removeIf(partition -> lanes.fetcherOf(partition) == id.fetcherId());
+            CollectionConverters.asJava(fetcher.removePartitions(CollectionConverters.asScala(leaving)))
+                    .forEach((partition, state) -> moved.put(
+                            partition,
+                            new InitialFetchState(
+                                    OptionConverters.toScala(state.topicId()),
+                                    fetcher.leader().brokerEndPoint(),
+                                    state.currentLeaderEpoch(),
+                                    state.fetchOffset())));
+            if (!leaving.isEmpty()) {
+                losers.add(id);
+            }
+        });
+        super.addFetcherForPartitions(CollectionConverters.asScala(moved));
+        shutdownIdleFetcherThreads();
     }
 
-    /** Kafka drops an answer that comes during one, and with it word of what is saved. */
-    int reassignments() {
-        return reassignments.get();
+    /** Since it last asked. Kafka drops the answer for a partition that has left, and with it word of what is saved. */
+    boolean hasLostPartitions(int leader, int fetcher) {
+        return losers.remove(new BrokerIdAndFetcherId(leader, fetcher));
     }
 
     /** The lanes decide, whatever another program sets. */

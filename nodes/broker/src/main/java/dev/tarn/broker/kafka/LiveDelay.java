@@ -10,7 +10,7 @@ import java.util.Map;
 final class LiveDelay {
     private static final long PERIOD_MS = 500;
 
-    /** Beyond the quickest. A leader that has nothing to send waits for 100 of them. */
+    /** Beyond the quickest. */
     private static final long LATE_MS = 150;
 
     private static final int FIRST_WIDTH = 4;

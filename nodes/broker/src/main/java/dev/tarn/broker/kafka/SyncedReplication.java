@@ -6,6 +6,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.tarn.broker.kafka.FollowerThread.Exchange;
 import dev.tarn.broker.kafka.WaitingFetches.Ask;
 import dev.tarn.broker.kafka.WaitingFetches.Fetch;
 import dev.tarn.log.KafkaLayout;
@@ -190,10 +191,11 @@ public final class SyncedReplication extends ReplicaManager {
     @Override
     public Option<Tuple2<Partition, Object>> getOrCreatePartition(
             TopicPartition name, TopicsDelta delta, Uuid topicId) {
+
         if (!KafkaLayout.isGuarded(name) || !(getPartition(name) instanceof HostedPartition.None)) {
             return super.getOrCreatePartition(name, delta, topicId);
         }
-        Partition partition = new GuardedPartition(name, topicId, time, this, rules);
+        Partition partition = new GuardedPartition(name, topicId, time, this, rules, syncer.threads());
         addOnlinePartition(name, partition);
         return Option.apply(new Tuple2<>(partition, true));
     }
@@ -214,10 +216,15 @@ public final class SyncedReplication extends ReplicaManager {
         CollectionConverters.asJava(asked)
                 .forEach((partition, records) -> OptionConverters.toJava(
                                 onlinePartition(partition.topicPartition()).flatMap(Partition::leaderLogIfLocal))
-                        .flatMap(log -> rules.checkAppend(log, records).or(() -> lackOfRegions(log.topicPartition())))
+                        .flatMap(log -> rules.checkAppend(log, records)
+                                .or(() -> guarded(log.topicPartition()).flatMap(GuardedPartition::lackOfRegions)))
                         .ifPresentOrElse(
                                 why -> results.put(partition, refusal(why)), () -> fitting.put(partition, records)));
-        fitting.forEach((partition, records) -> rules.willAppend(partition.topicPartition(), records));
+        fitting.forEach((partition, records) -> {
+            rules.willAppend(partition.topicPartition(), records);
+            // So that the partitions don't wait for theirs in turn.
+            var _ = guarded(partition.topicPartition()).map(GuardedPartition::writeEpoch);
+        });
         results.putAll(CollectionConverters.asJava(super.appendRecordsToLeader(
                 acks,
                 internal,
@@ -230,10 +237,10 @@ public final class SyncedReplication extends ReplicaManager {
         return CollectionConverters.asScala(results);
     }
 
-    private Optional<ApiException> lackOfRegions(TopicPartition name) {
+    private Optional<GuardedPartition> guarded(TopicPartition name) {
         return OptionConverters.toJava(onlinePartition(name))
-                .flatMap(partition ->
-                        partition instanceof GuardedPartition guarded ? guarded.lackOfRegions() : Optional.empty());
+                .filter(GuardedPartition.class::isInstance)
+                .map(GuardedPartition.class::cast);
     }
 
     private static LogAppendResult refusal(ApiException why) {
@@ -336,20 +343,19 @@ public final class SyncedReplication extends ReplicaManager {
                 String name = "ReplicaFetcherThread-" + number + "-" + source.id();
                 LogContext context = new LogContext("[" + name + "] ");
                 LeaderConnection sender = new LeaderConnection(source, config(), metrics, time, name, context);
-                return new ReplicaFetcherThread(
+                return new FollowerThread(
                         name,
                         new Leader(context, sender, quota, this, number),
-                        config(),
                         failedPartitions(),
                         SyncedReplication.this,
                         quota,
-                        context.logPrefix());
+                        syncer.threads());
             }
         };
     }
 
     /** One fetcher thread's way to its leader. */
-    private final class Leader extends RemoteLeaderEndPoint {
+    private final class Leader extends RemoteLeaderEndPoint implements FollowerThread.Source {
         /** Well within the silence after which a connection is given up. */
         private static final int RESTING_WAIT_MS = 1000;
 
@@ -360,9 +366,10 @@ public final class SyncedReplication extends ReplicaManager {
 
         private final LanedFetchers fetchers;
         private final int number;
-        private int reassignments;
+
         private long askedNanos = System.nanoTime();
         private Map<TopicPartition, FetchRequest.PartitionData> next = Map.of();
+        private Exchange last = Exchange.NONE;
         /** These ask only now and then, for word of a trim and in case there is room again. */
         private final Cache<TopicPartition, String> outOfRoom = CacheBuilder.newBuilder()
                 .expireAfterWrite(Duration.ofSeconds(2))
@@ -395,8 +402,7 @@ public final class SyncedReplication extends ReplicaManager {
         public ResultWithPartitions<Optional<ReplicaFetch>> buildFetch(
                 Map<TopicPartition, PartitionFetchState> states) {
             fetchers.willAsk(number, states.keySet());
-            if (reassignments != fetchers.reassignments()) {
-                reassignments = fetchers.reassignments();
+            if (fetchers.hasLostPartitions(brokerEndPoint().id(), number)) {
                 // Within one session a leader says only once how far a partition is saved.
                 fetchSessionHandler().handleError(new KafkaException("Partitions have changed their fetchers"));
             }
@@ -455,7 +461,15 @@ public final class SyncedReplication extends ReplicaManager {
                 }
             });
             rules.confirmations().confirm(dropping);
+            last = new Exchange(next, answers);
             return answers;
+        }
+
+        @Override
+        public Exchange takeExchange() {
+            Exchange taken = last;
+            last = Exchange.NONE;
+            return taken;
         }
 
         private static FetchRequest.Builder resting(FetchRequest.Builder request) {

@@ -81,8 +81,8 @@ public final class Syncer {
         return CompletableFuture.allOf(syncs.toArray(CompletableFuture<?>[]::new));
     }
 
-    CompletableFuture<?> start(Runnable sync) {
-        return CompletableFuture.runAsync(sync, threads);
+    Executor threads() {
+        return threads;
     }
 
     /** What is appended afterwards reuses offsets that were on disk. The next sync puts the cut itself there. */

@@ -1,12 +1,17 @@
 package dev.tarn.broker.supervisor;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
+import dev.tarn.log.KafkaLayout;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
@@ -26,6 +31,9 @@ record Leaders(Controller controller, MetadataImage image) {
     /** Kafka takes 10,000 changes in a request. The rest are left to the next call. */
     private static final int MOST = 5_000;
 
+    /** To one broker. Each partition saves nothing until that has taken over all of them. */
+    static final int RETURNED_AT_ONCE = 64;
+
     static final ControllerRequestContext CONTEXT =
             new ControllerRequestContext(new RequestHeaderData(), KafkaPrincipal.ANONYMOUS, OptionalLong.empty());
 
@@ -42,9 +50,16 @@ record Leaders(Controller controller, MetadataImage image) {
         }
     }
 
-    /** Completes with how many it asked to move. */
-    CompletableFuture<Integer> toPreferred() {
-        return elect(moves(state -> IntStream.of(state.replicas[0])));
+    /** Takes the next step back to the usual leaders, if they are fit. Completes with how many it asked to move. */
+    CompletableFuture<Integer> toPreferred(IntPredicate fit) {
+        Multiset<Integer> taken = HashMultiset.create();
+        List<Move> step = new ArrayList<>();
+        for (Move move : moves(state -> IntStream.of(state.replicas[0]).filter(fit))) {
+            if (taken.add(move.leader, 1) < RETURNED_AT_ONCE) {
+                step.add(move);
+            }
+        }
+        return elect(step);
     }
 
     /**
@@ -65,6 +80,7 @@ record Leaders(Controller controller, MetadataImage image) {
                 .thenCompose(_ -> elected);
     }
 
+    /** Those of pushes come last. */
     private List<Move> moves(Function<PartitionRegistration, IntStream> candidates) {
         List<Move> moves = new ArrayList<>();
         for (TopicImage topic : image.topics().topicsById().values()) {
@@ -75,6 +91,7 @@ record Leaders(Controller controller, MetadataImage image) {
                             .findFirst()
                             .ifPresent(broker -> moves.add(new Move(topic.name(), partition, state, broker))));
         }
+        moves.sort(Comparator.comparing(move -> KafkaLayout.isBatch(move.topic)));
         return moves.subList(0, Math.min(MOST, moves.size()));
     }
 

@@ -55,6 +55,8 @@ public final class Supervisor implements AutoCloseable {
     /** How often leaders go back to their usual brokers. Kafka's own timer for that would undo a hub. */
     private static final long REBALANCE_MS = 30_000;
 
+    private static final long REBALANCE_STEP_MS = 1_000;
+
     private final Supplier<Lineup> lineups;
     private final NodeConfig self;
     private final Supplier<Optional<? extends Supervised>> kafka;
@@ -283,7 +285,15 @@ public final class Supervisor implements AutoCloseable {
             election = leaders.to(Sets.difference(ids(survey.withRoom().stream()), cutOff));
         } else if (nowMs() - rebalancedMs >= REBALANCE_MS) {
             rebalancedMs = nowMs();
-            election = leaders.toPreferred();
+            Set<Integer> suspects = ids(Stream.concat(verdict.suspects().keySet().stream(), survey.stuck().stream()));
+            election = leaders.toPreferred(broker -> !suspects.contains(broker))
+                    .thenAcceptAsync(
+                            moved -> {
+                                if (moved >= Leaders.RETURNED_AT_ONCE) {
+                                    rebalancedMs = nowMs() - REBALANCE_MS + REBALANCE_STEP_MS;
+                                }
+                            },
+                            thread);
         }
     }
 

@@ -46,8 +46,7 @@ class FetchLanesTest {
     void idleLanesEndUpWithOneFetcher() {
         var stream = add(STREAM, 12, 1);
         var push = add(PUSH, 48, 1);
-        answer(stream, FULL);
-        answer(stream, FULL);
+        fill(stream, 4_000);
         answer(push, FULL);
         assertThat(fetchers(stream)).hasSize(12);
         idle(stream);
@@ -58,6 +57,29 @@ class FetchLanesTest {
         idle(stream);
         idle(push);
         assertThat(reassignments).isEqualTo(before);
+    }
+
+    @Test
+    void aStreamKeepsItsWarmConnectionThroughShortBacklogs() {
+        var stream = add(STREAM, 12, 1);
+        var push = add(PUSH, 48, 1);
+        for (int stall = 0; stall < 5; stall++) {
+            fill(stream, 1_000);
+            pushBeside(stream, push, 80, 6_000);
+        }
+        assertThat(fetchers(stream)).hasSize(1);
+    }
+
+    @Test
+    void aLeadersWaitForRecordsIsNoDelay() {
+        var stream = add(STREAM, 12, 1);
+        var push = add(PUSH, 48, 1);
+        pushBeside(stream, push, 30, 5_000);
+        for (int i = 0; i < 20; i++, nowMs += 200) {
+            answer(push, FULL);
+            lanes.answered(0, 0, 0, 200);
+        }
+        assertThat(fetchers(push)).hasSize(16);
     }
 
     @Test
@@ -106,6 +128,13 @@ class FetchLanesTest {
         for (long untilMs = nowMs + forMs; nowMs < untilMs; nowMs += 100) {
             answer(push, FULL);
             lanes.answered(0, lanes.fetcherOf(stream.getFirst()), 1000, streamTakesMs);
+        }
+    }
+
+    private void fill(List<TopicPartition> partitions, long forMs) {
+        for (long untilMs = nowMs + forMs; nowMs < untilMs; ) {
+            nowMs += 250;
+            lanes.answered(0, lanes.fetcherOf(partitions.getFirst()), FULL, 250);
         }
     }
 

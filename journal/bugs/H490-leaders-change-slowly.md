@@ -1,0 +1,25 @@
+# H490: a change of many leaders stalled saves on a slow disk
+
+**Found by** the drill on separate machines, with one log node a region and about 700 partitions on each. One node's disk was slow. When it got its leaders back, saves stalled for 7 s. After a region died they
+took 10 s to resume. Half a minute later leaders went back to the slow node again: 1,098 writes failed, lag reached 19 s, and Fresh broke.
+
+**Causes.**
+
+1. Kafka lists each log's epochs in a file, which it replaces with two syncs. A new leader does that for one partition after another on the one thread that applies the metadata, even for finished pushes.
+2. A follower does the same at each partition's first record of the epoch, while its fetcher's other partitions wait.
+3. The supervisor handed back up to 5,000 leaders at once, even to a node that it knew to be slow but could not bench.
+
+**Fix.** `NewEpoch` lists the epoch in memory, and writes the file on the threads that sync side by side. A record still isn't appended until its epoch is on disk. A finished push gets no record, so it costs no sync. An epoch without
+records needn't be on disk, since Kafka drops it at a start anyway. `FollowerThread` writes all new epochs of an answer together. Leaders return 64 a second to each node, streams first, and not to a suspect.
+
+**Not chosen.** Writing the file with the log's next sync would spare a wait. But a clean stop or a new segment could then leave records whose epoch isn't listed, and a copy would later be cut at the wrong place.
+
+**Measured** with `trials/LogCost.java ... 600 moves` under `trials/slow-sync.c`, which adds 10 ms to each sync. Three log nodes hold a stream and two pushes of 600 partitions, and take 300 writes a second. Both builds ran side by side on four shared cores.
+
+| The slowest save | Before | After |
+|---|--:|--:|
+| 800 leaders move to one node | A write failed | 1.0 s |
+
+The three changes were not measured apart.
+
+**Tests.** `KafkaLogIT.aNewEpochIsSyncedAsideAndBeforeItsFirstRecord` and `LeadersTest`.
