@@ -30,6 +30,11 @@ A crash leaves the feeds paused, and the command can be repeated. No message eve
 
 Partitions of a grown dataset that share a stream are scanned at different positions, and so have different marks, while the stream has one set. Such a backup is exact only if its feeds were idle. Holding the siblings at one position would cure that.
 
+## Groups
+
+Each member's backup is pushed and held, and one control record then serves them all. Every member needs a backup, and all must be of the same full pushes, since a restore must not mix two models either.
+An export therefore names the number under which its group's pushes were first served. Restores have no HTTP or Python call, because those interfaces take no files.
+
 ## Losses without padding
 
 An accepted loss used to pad the stream past every position that a cut or a halted replica named. A replica that was away could have read further, so offsets were still used twice.

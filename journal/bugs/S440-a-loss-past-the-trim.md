@@ -8,4 +8,4 @@
 - **W442.** Writers of 0.3.0 weren't refused. After a push they were told that their writes had failed, though those counted. The state that they get now has a fault that keeps them out.
 
 **Tests.** `AcceptedLossTest.aLossThatPassesTheTrimHidesNoLaterWriteAndIsNoFault` and `LastReleasesStateTest`.
-They failed for H441 and W442. The simulation doesn't show S440, so the suite has no test that fails without its fix.
+They failed for H441 and W442. The simulation doesn't show S440, so `PositionedLogTest` has a log that waits as Kafka's does.

@@ -1,4 +1,6 @@
 package dev.tarn.cli;
+import redis.clients.jedis.Jedis;
+import dev.tarn.protocol.config.NodeConfig;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,6 +128,11 @@ class ErasureIT {
                         .get("values"))
                 .hasToString(left);
         cluster.tarn("verify", "seen");
+NodeConfig gateway = cluster.config().nodes(Role.GATEWAY).getFirst();
+try (Jedis redis = new Jedis(gateway.host(), gateway.redisPort(), (int) PATIENCE.toMillis())) {
+assertThat(redis.mget("seen:a,1", "seen:a,2")).containsExactly(null, "{\"n\":4}");
+assertThat(redis.hget("seen:a,1", "n")).isNull();
+assertThat(redis.exists("seen:a,1")).isFalse(); }
 
         String ledger = dir.resolve("seen.ledger").toString();
         cluster.tarn("erase", "seen", "--save-ledger", ledger);

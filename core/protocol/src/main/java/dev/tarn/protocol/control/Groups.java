@@ -114,7 +114,8 @@ public final class Groups {
                 dataset -> follow(state, dataset.setGroup(group).setGroupFrom(number), first)));
     }
 
-    private static void requireSettled(Dataset member) {
+    /** Throws CONFLICT while a full push is on trial or about to be served. */
+public static void requireSettled(Dataset member) {
         if (member.hasCanary()
                 || member.getPushesList().stream()
                         .anyMatch(push ->

@@ -1,4 +1,12 @@
 package dev.tarn.cli.load;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
+import java.util.TreeMap;
+import java.util.Map;
+import java.time.Duration;
+import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
 
 import static dev.tarn.client.TarnClient.await;
 
@@ -32,15 +40,17 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "restore",
-        description = "Take a dataset back to a backup under traffic, and have its feeds send again what that lacks.")
+        description = "Take a dataset or group back to a backup under traffic, and have its feeds send again what that lacks.")
 public final class RestoreCommand extends Subcommand {
+private static final Duration SWAP_TIMEOUT = Duration.ofHours(1);
+
     @Parameters(
             index = "0",
             paramLabel = "NAME",
-            description = "The dataset. `tarn dataset restore` creates one that is gone.")
+            description = "The dataset or group. `tarn dataset restore` creates one that is gone.")
     String name;
 
-    @Parameters(index = "1..*", arity = "1..*", paramLabel = "PATH", description = "A .backup, or all of its parts.")
+    @Parameters(index = "1..*", arity = "1..*", paramLabel = "PATH", description = "A .backup, or all of its parts. For a group, that of each member.")
     List<Path> paths;
 
     @Option(names = "--confirm", description = "Even though it discards what the dataset has now.")
@@ -53,82 +63,58 @@ public final class RestoreCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException {
-        try (InputFiles files = InputFiles.find(paths);
-                TarnClient client = connect()) {
-            BackupFile backup = files.backup()
-                    .orElseThrow(() -> new TarnException(
-                            ErrorCode.INVALID, "The input is not a .backup of `tarn export`. Use `tarn push`"));
-            Exported export = files.exported().orElse(Exported.getDefaultInstance());
-            Dataset dataset = await(client.admin().describe(name));
-            Groups.requireAlone(dataset, "Push each member's backup with --hold, and then run `tarn activate GROUP`");
-            BackupRows.requireFit(backup, dataset);
-            if (!confirm && !States.neverLoaded(dataset)) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT,
-                        "A restore replaces all rows and streamed writes of " + name + ". To go ahead, add --confirm");
+        try (Closer opened = Closer.create(); TarnClient client = connect()) {
+            List<Dataset> members = Groups.members(await(client.admin().currentState(Duration.ofMinutes(1))), name);
+            List<DatasetRestore> restores = members.isEmpty()
+                    ? List.of(prepareAlone(client, opened))
+                    : prepareGroup(client, members, opened);
+            List<PushResult> pushes = new ArrayList<>();
+            for (DatasetRestore restore : restores) {
+                pushes.add(restore.push(this::note));
             }
-            Optional<FeedRewind> feeds = leaveFeeds ? Optional.empty() : rewind(backup, dataset);
-            if (dataset.hasCanary()) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT, "A canary of " + name + " is running. Activate or abort it first");
-            }
-            // This changes nothing, but finds a lack of the admin right while the feeds still run.
-            retireBelow(client, dataset, 0);
-            InheritedErasures.apply(
-                    client, name, export, Optional.of(backup.definition().getSpec()), false);
-            boolean rewound = feeds.isPresent() && feeds.get().pause(client, dataset);
-            AsOf age = AsOf.restoring(export);
-            FilePush push = new FilePush(
-                    client,
-                    await(PushJob.begin(client, name, age, files.listedBytes())),
-                    null,
-                    false,
-                    ExpectedRows.ANY,
-                    this::note);
-            push.restoreExactly();
-            PushResult result = push.run(files, PushJob.Option.CONFIRM);
-            if (rewound) {
-                // The messages that are sent again would count twice there.
-                retireBelow(client, dataset, result.version());
-            }
-            FeedRewind.resume(client, dataset);
-            print(
-                    Output.object()
-                            .put("version", result.version())
-                            .put("keys", result.keys())
-                            .put("feeds_rewound", rewound),
-                    "Version %d of %s is served, with %s.%s"
-                            .formatted(
-                                    result.version(),
-                                    name,
-                                    Output.count(result.keys(), "key"),
-                                    rewound
-                                            ? " Its feeds go on from the backup."
-                                            : " No feed was taken back, so none sends the messages since the backup again."));
+            long version = members.isEmpty()
+                    ? pushes.getFirst().version()
+                    : await(client.admin().group(name).activate(Lists.transform(pushes, PushResult::pushId), SWAP_TIMEOUT));
+            restores.forEach(restore -> restore.resumeFeeds(version));
+            report(version, pushes.stream().mapToLong(PushResult::keys).sum(), restores.stream().anyMatch(DatasetRestore::hasRewoundFeeds));
         }
     }
 
-    private void retireBelow(TarnClient client, Dataset dataset, long version) {
-        await(client.admin()
-                .submit(dev.tarn.proto.Command.newBuilder()
-                        .setDataset(name)
-                        .setDatasetId(dataset.getId())
-                        .setRetireBelow(version)
-                        .build()));
+    private DatasetRestore prepare(TarnClient client, Dataset dataset, List<Path> backup, Closer opened) {
+        InputFiles files = InputFiles.find(backup);
+        opened.register(files::close);
+        return new DatasetRestore(client, dataset, files, confirm, leaveFeeds);
     }
 
-    private Optional<FeedRewind> rewind(BackupFile backup, Dataset dataset) {
-        List<KeptMarks> marks = new ArrayList<>();
-        backup.readWhile(key -> !key.hasMarks() || marks.add(key.getMarks()));
-        DatasetSpec saved = backup.definition().getSpec();
-        Optional<FeedRewind> rewind = FeedRewind.of(saved, marks)
-                .filter(_ -> saved.getPartitions() == dataset.getSpec().getPartitions());
-        if (rewind.isEmpty()
-                && (dataset.getFeedsCount() > 0 || marks.stream().anyMatch(kept -> kept.getFeedsCount() > 0))) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "The backup doesn't say exactly which of the feeds' messages it has. That is so for one of release 0.3.0 or with other partitions, and for one that was made while a feed was replayed, or wrote to a dataset that has grown. Add --leave-feeds, and then replay the feeds yourself");
+    private DatasetRestore prepareAlone(TarnClient client, Closer opened) {
+Dataset dataset = await(client.admin().describe(name));
+Groups.requireAlone(dataset, "Run `tarn restore GROUP` with a backup of each member");
+return prepare(client, dataset, paths, opened); }
+
+private List<DatasetRestore> prepareGroup(TarnClient client, List<Dataset> members, Closer opened) {
+        Map<String, List<Path>> backups = paths.stream().collect(groupingBy(RestoreCommand::savedName, TreeMap::new, toList()));
+        if (!List.copyOf(backups.keySet()).equals(Groups.names(members))) {
+            throw new TarnException(ErrorCode.INVALID, "Group " + name + " needs a backup of each of " + Groups.names(members) + ", but these are of " + backups.keySet());
         }
-        return rewind;
+        members.forEach(Groups::requireSettled);
+        List<DatasetRestore> restores = members.stream()
+                .map(member -> prepare(client, member, requireNonNull(backups.get(member.getSpec().getName())), opened))
+                .toList();
+        if (restores.stream().map(DatasetRestore::export).map(export -> List.of(export.getLabel(), export.getGroupNumber())).distinct().count() > 1) {
+            throw new TarnException(ErrorCode.CONFLICT, "The backups are not of pushes that were served together. Export all members with the same --of-version. To serve these all the same, use `tarn push --hold` and `tarn activate`");
+        }
+        return restores;
+    }
+
+    private static String savedName(Path path) {
+        try (InputFiles files = InputFiles.find(List.of(path))) {
+            return DatasetRestore.backupIn(files).definition().getSpec().getName();
+        }
+    }
+
+    private void report(long version, long keys, boolean rewound) {
+        print(Output.object().put("version", version).put("keys", keys).put("feeds_rewound", rewound),
+                "Version %d of %s is served, with %s.%s".formatted(version, name, Output.count(keys, "key"),
+                                    rewound ? " Its feeds go on from the backup." : " No feed was taken back, so none sends the messages since the backup again."));
     }
 }

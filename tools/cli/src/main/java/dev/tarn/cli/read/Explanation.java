@@ -1,4 +1,5 @@
 package dev.tarn.cli.read;
+import java.util.Optional;
 
 import static dev.tarn.client.TarnClient.await;
 
@@ -102,11 +103,7 @@ public final class Explanation {
                         Discards.positions(owner.getDiscardsList(), ofRows)),
                 page.getOrigin(),
                 listed);
-        long records = Generations.offset(dataset, partition, page.getPosition())
-                - Generations.offset(dataset, partition, from);
-        if (records >= MANY_RECORDS) {
-            progress.accept("Reading %,d records of partition %d from the log".formatted(records, partition));
-        }
+        noteOfLongRead(dataset, partition, from, page.getPosition()).ifPresent(progress);
         StreamScan.read(client, dataset, partition, from, page.getPosition(), (write, logged) -> {
             if (logged.offset() >= cut) {
                 history.pass(write, logged);
@@ -125,7 +122,11 @@ public final class Explanation {
         return history;
     }
 
-    /** Replicas skip any other. */
+    static Optional<String> noteOfLongRead(Dataset dataset, int partition, long from, long to) {
+long records = Generations.offset(dataset, partition, to) - Generations.offset(dataset, partition, from);
+return records < MANY_RECORDS ? Optional.empty() : Optional.of("Reading %,d records of partition %d from the log".formatted(records, partition)); }
+
+/** Replicas skip any other. */
     private boolean isSound(StreamRecord write) {
         try {
             StreamRecords.validate(write, codec, Origin.SAVED);

@@ -1,0 +1,112 @@
+package dev.tarn.cli.load;
+
+import static dev.tarn.client.TarnClient.await;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.erase.InheritedErasures;
+import dev.tarn.client.TarnClient;
+import dev.tarn.input.BackupFile;
+import dev.tarn.input.InputFiles;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Exported;
+import dev.tarn.proto.KeptMarks;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Groups;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.ExpectedRows;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushResult;
+import dev.tarn.push.feed.FeedRewind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import dev.tarn.proto.Command;
+import java.util.function.Consumer;
+
+/** One dataset's part in a restore. Its steps block, and their order is explained in journal/restores.md. */
+final class DatasetRestore {
+    private final TarnClient client;
+    private final Dataset dataset;
+    private final String name;
+    private final InputFiles files;
+    private final BackupFile backup;
+    private final Exported export;
+    private final Optional<FeedRewind> feeds;
+    private boolean rewound;
+
+    /** Changes nothing, and throws if the restore is to be refused. */
+    DatasetRestore(TarnClient client, Dataset dataset, InputFiles files, boolean confirmed, boolean leaveFeeds) {
+        this.client = client;
+        this.dataset = dataset;
+        this.files = files;
+        name = dataset.getSpec().getName();
+        backup = backupIn(files);
+        export = files.exported().orElse(Exported.getDefaultInstance());
+        BackupRows.requireFit(backup, dataset);
+        if (!confirmed && !States.neverLoaded(dataset)) {
+            throw new TarnException(ErrorCode.CONFLICT, "A restore replaces all rows and streamed writes of " + name + ". To go ahead, add --confirm");
+        }
+        feeds = leaveFeeds ? Optional.empty() : rewind(backup, dataset);
+        if (dataset.hasCanary()) {
+            throw new TarnException(ErrorCode.CONFLICT, "A canary of " + name + " is running. Activate or abort it first");
+        }
+        // This retires nothing, but finds a lack of the admin right while the feeds still run.
+        retireBelow(0);
+    }
+
+    static BackupFile backupIn(InputFiles files) {
+        return files.backup().orElseThrow(() -> new TarnException(
+                            ErrorCode.INVALID, "The input is not one .backup of `tarn export`, or its parts. Use `tarn push` for other files"));
+    }
+
+    Exported export() {
+        return export;
+    }
+
+    boolean hasRewoundFeeds() {
+        return rewound;
+    }
+
+    /** Stops the feeds, and pushes the backup. The push of a group's member is held. */
+    PushResult push(Consumer<String> notes) throws IOException {
+        InheritedErasures.apply(client, name, export, Optional.of(backup.definition().getSpec()), false);
+        rewound = feeds.isPresent() && feeds.get().pause(client, dataset);
+        PushJob job = await(PushJob.begin(client, name, AsOf.restoring(export), files.listedBytes()));
+        FilePush push = new FilePush(client, job, null, false, ExpectedRows.ANY, notes);
+        push.restoreExactly();
+        return dataset.getGroup().isEmpty() ? push.run(files, PushJob.Option.CONFIRM) : push.run(files, PushJob.Option.CONFIRM, PushJob.Option.HOLD);
+    }
+
+    /** Call it once the backup is served, as that version. */
+    void resumeFeeds(long version) {
+        if (rewound) {
+            // The messages that are sent again would count twice there.
+            retireBelow(version);
+        }
+        FeedRewind.resume(client, dataset);
+    }
+
+    private void retireBelow(long version) {
+        await(client.admin().submit(Command.newBuilder().setDataset(name).setDatasetId(dataset.getId()).setRetireBelow(version).build()));
+    }
+
+    private static Optional<FeedRewind> rewind(BackupFile backup, Dataset dataset) {
+        List<KeptMarks> marks = new ArrayList<>();
+        backup.readWhile(key -> !key.hasMarks() || marks.add(key.getMarks()));
+        DatasetSpec saved = backup.definition().getSpec();
+        Optional<FeedRewind> rewind = FeedRewind.of(saved, marks)
+                .filter(_ -> saved.getPartitions() == dataset.getSpec().getPartitions());
+        if (rewind.isEmpty()
+                && (dataset.getFeedsCount() > 0 || marks.stream().anyMatch(kept -> kept.getFeedsCount() > 0))) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The backup doesn't say exactly which of the feeds' messages it has. That is so for one of release 0.3.0 or with other partitions, and for one that was made while a feed was replayed, or wrote to a dataset that has grown. Add --leave-feeds, and then replay the feeds yourself");
+        }
+        return rewind;
+    }
+}
