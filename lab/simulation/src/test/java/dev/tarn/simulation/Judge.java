@@ -41,7 +41,9 @@ final class Judge {
     /** A number that the user was never told, as after an aborted canary, reads as the one before it. */
     private final NavigableMap<Long, List<Version>> numbers = new TreeMap<>(Map.of(0L, List.of(Version.EMPTY)));
 
-    Judge(Oracle oracle) {
+    private long firstJudged;
+
+Judge(Oracle oracle) {
         this.oracle = oracle;
     }
 
@@ -61,13 +63,16 @@ final class Judge {
     }
 
     /** @param ownWrites how many of the writes the reader's session made itself */
-    void add(Answer answer, int ownWrites) {
+    void add(Answer answer, int ownWrites) { if (answer.version() < firstJudged) { return; }
         int promised =
                 (int) savedMs.stream().filter(ms -> ms < answer.freshAsOfMs()).count();
         seen.add(new Seen(answer, Math.max(ownWrites, promised), oracle.writes().size()));
     }
 
-    /** Throws for the first wrong answer, and otherwise returns how many there were. */
+    /** For a loss, which takes writes back: from now on only answers from this version on are judged. */
+void startOverAt(long version) { seen.clear(); firstJudged = version; }
+
+/** Throws for the first wrong answer, and otherwise returns how many there were. */
     int check() {
         Map<String, Floor> floors = new HashMap<>();
         for (Seen next : seen) {

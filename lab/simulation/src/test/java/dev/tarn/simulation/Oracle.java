@@ -1,4 +1,6 @@
 package dev.tarn.simulation;
+import java.util.stream.IntStream;
+import java.util.BitSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,7 +96,12 @@ final class Oracle {
                     : next.cut.writes >= pushes.getFirst().cut.writes;
         }
 
-        Push owner(int key) {
+        boolean discards(int write) {
+Push full = pushes.getFirst();
+if (full.restores == null) { return replaced != null && replaced.discards(write); }
+return write < full.restores.writes ? full.restores.of.discards(write) : write < full.cut.writes; }
+
+Push owner(int key) {
             return pushes.stream()
                     .reduce((older, newer) -> newer.rows.containsKey(key) ? newer : older)
                     .orElseThrow();
@@ -117,6 +124,10 @@ final class Oracle {
 
     private final boolean ordered;
     private final List<Write> writes = new ArrayList<>();
+/** By the index of a write that was sent again: that of its first copy. */
+private final Map<Integer, Integer> originals = new HashMap<>();
+
+private final BitSet lost = new BitSet();
 
     Oracle(boolean ordered) {
         this.ordered = ordered;
@@ -131,7 +142,22 @@ final class Oracle {
         writes.add(write);
     }
 
-    List<Write> writes() {
+    /** The write is sent again with its id. Returns its first copy. */
+int addCopy(int index) {
+originals.put(writes.size(), original(index));
+writes.add(writes.get(index));
+return original(index); }
+
+/** The log has lost the writes from this one on. */
+void lose(int from) { lost.set(from, writes.size()); }
+
+private int original(int index) { return originals.getOrDefault(index, index); }
+
+private boolean counts(Version version, int index) {
+return !lost.get(index) && IntStream.range(original(index), index)
+.noneMatch(earlier -> original(earlier) == original(index) && !lost.get(earlier) && !version.discards(earlier)); }
+
+List<Write> writes() {
         return writes;
     }
 
@@ -148,7 +174,7 @@ final class Oracle {
         State state = pushed(version, key);
         for (int next = version.owner(key).cut.writes; next < upTo; next++) {
             Write write = writes.get(next);
-            if (write.key == key && (write.label.isEmpty() || write.label.equals(version.label()))) {
+            if (write.key == key && counts(version, next) && (write.label.isEmpty() || write.label.equals(version.label()))) {
                 state = apply(state, write);
             }
         }

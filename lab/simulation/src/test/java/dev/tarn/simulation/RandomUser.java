@@ -49,10 +49,10 @@ final class RandomUser {
         scheduler = world.scheduler;
         oracle = new Oracle(world.oneIn(2));
         judge = new Judge(oracle);
-        writes = new UserWrites(simulation, oracle, judge);
+        writes = new UserWrites(simulation, DATASET, oracle, judge);
         spec = someSpec();
         versions = new UserVersions(world, spec, oracle, judge, writes, done);
-        reads = new UserReads(simulation, judge);
+        reads = new UserReads(simulation, DATASET, judge);
     }
 
     RandomUser growingAndRestoring() {

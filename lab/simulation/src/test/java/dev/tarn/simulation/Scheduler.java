@@ -1,4 +1,6 @@
 package dev.tarn.simulation;
+import java.util.HashSet;
+import java.util.Set;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
@@ -34,6 +36,9 @@ final class Scheduler {
     private long hash;
     private int eventsThisMs;
     private @Nullable AssertionError violation;
+
+/** Those whose streams the script has cut short on purpose. */
+final Set<Long> datasetsWithLosses = new HashSet<>();
 
     private static final class Event implements Loop.Timer, Comparable<Event> {
         final long dueMs;

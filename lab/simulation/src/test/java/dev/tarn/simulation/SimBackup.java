@@ -1,4 +1,7 @@
 package dev.tarn.simulation;
+import dev.tarn.protocol.control.Discards;
+import dev.tarn.push.AsOf;
+import dev.tarn.proto.Exported;
 
 import dev.tarn.client.Session;
 import dev.tarn.proto.Call;
@@ -18,14 +21,16 @@ import java.util.concurrent.CompletableFuture;
 /** Makes and restores a backup by the steps of the commands, which can't run here because they block. */
 final class SimBackup {
     final Oracle.Backup meaning;
-    private final List<KeptKey> keys = new ArrayList<>();
+    private final List<KeptKey> keys = new ArrayList<>(); private final Exported.Builder mark = Exported.newBuilder();
 
     SimBackup(Oracle.Backup meaning) {
         this.meaning = meaning;
     }
 
     CompletableFuture<Boolean> take(World world, SimClient client, Dataset dataset, long version, Session writes) {
-        CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
+        mark.getWritesBuilder().setDatasetId(dataset.getId());
+States.version(dataset, version).ifPresent(kept -> mark.addAllDiscards(Discards.of(dataset, kept)));
+CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
         for (int partition = 0; partition < Partitions.count(dataset); partition++) {
             ScanRows.Builder scan = ScanRows.newBuilder()
                     .setDatasetId(dataset.getId())
@@ -46,14 +51,16 @@ final class SimBackup {
                 .transport(client.process())
                 .call(server, Call.newBuilder().setScanRows(scan).build(), 10_000)
                 .thenCompose(reply -> {
-                    keys.addAll(reply.getRowPage().getKeptList());
+                    keys.addAll(reply.getRowPage().getKeptList()); if (reply.getRowPage().getLast()) { mark.addEnds(reply.getRowPage().getRowsEnd()); }
                     return reply.getRowPage().getLast()
                             ? CompletableFuture.completedFuture(true)
                             : pages(world, client, server, scan.setPage(scan.getPage() + 1));
                 });
     }
 
-    boolean hasDeltas() {
+    AsOf restoring() { return AsOf.restoring(mark.setAsOfMs(0).build()); }
+
+boolean hasDeltas() {
         return keys.stream().anyMatch(KeptKey::hasDelta);
     }
 

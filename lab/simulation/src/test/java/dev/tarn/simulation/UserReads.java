@@ -1,4 +1,5 @@
 package dev.tarn.simulation;
+import dev.tarn.client.ReadResult;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,18 +20,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.avro.generic.GenericRecord;
 
-/** Reads the {@link RandomUser}'s dataset through clients and from single replicas, and gives the answers to the judge. */
+/** Reads a simulated user's dataset through clients and from single replicas, and gives the answers to the judge. */
 final class UserReads {
-    private static final List<Integer> ALL =
+    static final List<Integer> ALL =
             IntStream.range(0, Oracle.KEYS).boxed().toList();
 
-    private final World world;
+    private final World world; private final String name;
     private final Scheduler scheduler;
     private final List<SimClient> clients;
     private final Judge judge;
     private boolean stopped;
 
-    UserReads(Simulation simulation, Judge judge) {
+    UserReads(Simulation simulation, String name, Judge judge) { this.name = name;
         world = simulation.world;
         scheduler = world.scheduler;
         clients = simulation.traffic.clients();
@@ -52,20 +53,20 @@ final class UserReads {
         long startMs = scheduler.nowMs();
         CompletableFuture<Boolean> answered = new CompletableFuture<>();
         scheduler.when(
-                client.tarn().records(RandomUser.DATASET).getAllAsync(ALL, ReadOptions.in(session)),
+                client.tarn().records(name).getAllAsync(ALL, ReadOptions.in(session)),
                 result -> {
-                    var rows = result.values().stream().map(UserReads::fields).toList();
-                    judge.add(
-                            new Judge.Answer(
-                                    reader, true, result.version(), result.label(), rows, startMs - result.lagMs()),
-                            ownWrites);
+                    judge.add(answer(reader, result, startMs), ownWrites);
                     answered.complete(true);
                 },
                 _ -> answered.complete(false));
         return answered;
     }
 
-    private void readOften(String reader, List<SimClient> through, Session session) {
+    static Judge.Answer answer(String reader, ReadResult<GenericRecord> result, long startMs) {
+var rows = result.values().stream().map(UserReads::fields).toList();
+return new Judge.Answer(reader, true, result.version(), result.label(), rows, startMs - result.lagMs()); }
+
+private void readOften(String reader, List<SimClient> through, Session session) {
         if (!stopped) {
             var _ = read(reader, world.pick(through), session, 0)
                     .thenRun(() ->
@@ -118,7 +119,7 @@ final class UserReads {
     }
 
     private Dataset dataset() {
-        return States.requireDataset(world.truth.state(), RandomUser.DATASET, 0);
+        return States.requireDataset(world.truth.state(), name, 0);
     }
 
     private GenericRecord decode(byte[] stored) {

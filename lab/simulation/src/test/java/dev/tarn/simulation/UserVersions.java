@@ -31,8 +31,6 @@ import java.util.concurrent.CompletableFuture;
  * learns only numbers and refusals from the cluster, and works out by itself what each number must read as.
  */
 final class UserVersions {
-    private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.CONFLICT, ErrorCode.INVALID, ErrorCode.NOT_FOUND);
-
     private record Moment(AsOf asOf, Oracle.Cut cut) {}
 
     private static final class Job {
@@ -54,7 +52,7 @@ final class UserVersions {
     private final Oracle oracle;
     private final Judge judge;
     private final UserWrites writes;
-    private final Multiset<String> done;
+    private final UserCommands commands;
     private final List<Moment> cuts = new ArrayList<>();
     private final List<Job> jobs = new ArrayList<>();
     private final TreeMap<Long, Version> told = new TreeMap<>(Map.of(0L, Version.EMPTY));
@@ -70,7 +68,6 @@ final class UserVersions {
     private int ranks;
     private int highestRankServed;
     private int highestRankOfFullPush;
-    private int rowsPushed;
     private boolean inDoubt;
     private SimBackup backup;
 
@@ -80,7 +77,7 @@ final class UserVersions {
         this.oracle = oracle;
         this.judge = judge;
         this.writes = writes;
-        this.done = done;
+        commands = new UserCommands(world, done);
         patches = !world.oneIn(3);
         purgeMs = spec.getPurgeMs();
         keepsPrevious = spec.getKeep() > 1 && spec.getRetireMs() == 0 && spec.getCheckpointMs() == 0;
@@ -114,20 +111,20 @@ final class UserVersions {
         if (backup == null || world.oneIn(3)) {
             SimBackup next =
                     new SimBackup(new Oracle.Backup(current, oracle.writes().size()));
-            attempt("backup", next.take(world, client, dataset, told.lastKey(), writes.session), false)
+            commands.attempt("backup", next.take(world, client, dataset, told.lastKey(), writes.session), false)
                     .ifPresent(_ -> backup = next);
             return;
         }
         String label = backup.meaning.of().label();
         var data = new Oracle.Push(
                 "restore " + ranks, false, label, moment(AsOf.NOW).cut(), Map.of(), backup.meaning);
-        attempt(
+        commands.attempt(
                         "begin",
                         PushJob.begin(
                                 client.tarn(), RandomUser.DATASET, AsOf.NOW, 0, PushOptions.DEFAULT.withLabel(label)),
                         true)
                 .map(push -> new Job(push, data))
-                .ifPresent(job -> attempt(
+                .ifPresent(job -> commands.attempt(
                                 backup.hasDeltas() ? "restore of deltas" : "restore", backup.writeTo(job.push), false)
                         .ifPresent(written -> {
                             job.written = written;
@@ -149,7 +146,7 @@ final class UserVersions {
     }
 
     private void cut() {
-        attempt("cut", Cut.take(client.tarn(), RandomUser.DATASET), true)
+        commands.attempt("cut", Cut.take(client.tarn(), RandomUser.DATASET), true)
                 .ifPresent(cut -> cuts.add(moment(AsOf.cut(cut))));
     }
 
@@ -164,12 +161,12 @@ final class UserVersions {
         boolean patch = patches && !current.equals(Version.EMPTY) && world.oneIn(2);
         String label = patch || world.oneIn(2) ? current.label() : writes.someLabel();
         var data =
-                new Oracle.Push((patch ? "patch " : "push ") + rowsPushed, patch, label, moment.cut(), someRows(patch));
+                new Oracle.Push((patch ? "patch " : "push ") + commands.rowsPushed, patch, label, moment.cut(), commands.someRows(patch, writes));
         PushOptions options = (patch ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT).withLabel(label);
         var begun = PushJob.begin(client.tarn(), RandomUser.DATASET, moment.asOf(), 0, options);
         // A dataset with erasures pins a cut for half of its --purge-within.
         boolean pinned = !cuts.contains(moment) || purgeMs == 0;
-        attempt(patch ? "patch" : "begin", begun, pinned && isNewest(data) && (!patch || canary == null))
+        commands.attempt(patch ? "patch" : "begin", begun, pinned && isNewest(data) && (!patch || canary == null))
                 .ifPresent(push -> write(new Job(push, data)));
     }
 
@@ -178,35 +175,8 @@ final class UserVersions {
         return data.cut().rank() > (data.patch() ? highestRankServed : highestRankOfFullPush);
     }
 
-    private Map<Integer, Map<String, Object>> someRows(boolean patch) {
-        Map<Integer, Map<String, Object>> rows = new TreeMap<>();
-        // No read asks for the last key. It keeps two pushes from having the same rows, which would make them repeats.
-        for (int key = 0; key <= Oracle.KEYS; key++) {
-            if (key == Oracle.KEYS || world.oneIn(patch ? 4 : 2)) {
-                rowsPushed++;
-                rows.put(key, Map.of("required", -(long) rowsPushed, "order", writes.someOrder()));
-            } else if (patch && world.oneIn(4)) {
-                rows.put(key, Map.of("order", writes.someOrder()));
-            }
-        }
-        return rows;
-    }
-
     private void write(Job job) {
-        world.scheduler.note(() -> "user: writes " + job.data);
-        DatasetCodec codec = DatasetCodec.of(job.push.dataset());
-        TaskWriter writer = job.push.newTask(1 << 20);
-        job.data.rows().forEach((number, row) -> {
-            byte[] key = number.toString().getBytes(UTF_8);
-            if (row.size() > 1) {
-                writer.put(key, codec.values().fromJava(row));
-            } else if (oracle.ordered()) {
-                writer.delete(key, (long) row.get("order"));
-            } else {
-                writer.delete(key);
-            }
-        });
-        attempt("write", writer.finish(), false).ifPresent(written -> {
+        commands.attempt("write", commands.write(job.push, job.data, oracle), false).ifPresent(written -> {
             job.written = written;
             jobs.add(job);
         });
@@ -214,7 +184,7 @@ final class UserVersions {
 
     private void hold(Job job) {
         var loaded = job.push.commit(List.of(job.written), PushJob.Option.CONFIRM, PushJob.Option.HOLD);
-        job.held = attempt("hold", loaded, isNewest(job.data) && !job.misfit).isPresent();
+        job.held = commands.attempt("hold", loaded, isNewest(job.data) && !job.misfit).isPresent();
         if (!job.held) {
             jobs.remove(job);
         }
@@ -279,7 +249,7 @@ final class UserVersions {
         if (job == canary) {
             mayEndCanary();
         }
-        var aborted = attempt(
+        var aborted = commands.attempt(
                 job == canary ? "abort of a canary" : "abort",
                 job.push.abort("It was given up").thenApply(_ -> true),
                 false);
@@ -321,34 +291,15 @@ final class UserVersions {
     }
 
     private Optional<Long> change(String what, CompletableFuture<Long> command, Version version, boolean valid) {
-        Optional<Long> number = attempt(what, command, valid);
+        Optional<Long> number = commands.attempt(what, command, valid);
         if (number.isPresent()) {
             world.scheduler.note(() -> "user: version " + number.get() + " is " + version);
             judge.served(number.get(), version);
-        } else if (!isRefusal(command)) {
+        } else if (!UserCommands.isRefusal(command)) {
             inDoubt = true;
             judge.mayServe(Math.max(told.lastKey(), canaryNumber) + 1, List.of(current, version));
         }
         return number;
-    }
-
-    /** Any command may fail under faults, but a valid one must not be refused. */
-    private <T> Optional<T> attempt(String what, CompletableFuture<T> command, boolean valid) {
-        world.scheduler.await(RandomUser.PATIENCE_MS, "The user's " + what, command.handle((_, _) -> true));
-        if (!command.isCompletedExceptionally()) {
-            world.scheduler.note(() -> "user: " + what + " succeeded");
-            done.add(what);
-            return Optional.of(command.resultNow());
-        }
-        TarnException failure = world.scheduler.expected(command.exceptionNow());
-        world.scheduler.note(() -> "user: " + what + " failed with " + failure.code() + ": " + failure.getMessage());
-        world.scheduler.check(
-                !valid || !isRefusal(command), () -> "A valid " + what + " was refused: " + failure.getMessage());
-        return Optional.empty();
-    }
-
-    private static boolean isRefusal(CompletableFuture<?> failed) {
-        return REFUSALS.contains(TarnException.from(failed.exceptionNow()).code());
     }
 
     private Version versionOf(Job job) {

@@ -9,12 +9,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Streams to the {@link RandomUser}'s dataset. Each write is sent until it is saved, so their order needs no look at the log. */
+/** Streams to a simulated user's dataset. Each write is sent until it is saved, so their order needs no look at the log. */
 final class UserWrites {
     /** Has made every write. */
     final Session session = new Session();
 
-    private final World world;
+    private final World world; private final String name;
     private final List<SimClient> clients;
     private final Oracle oracle;
     private final Judge judge;
@@ -25,7 +25,7 @@ final class UserWrites {
     /** Null unless the writes have marks in place of ids. */
     UserFeed feed;
 
-    UserWrites(Simulation simulation, Oracle oracle, Judge judge) {
+    UserWrites(Simulation simulation, String name, Oracle oracle, Judge judge) { this.name = name;
         world = simulation.world;
         ids = world.oneIn(3);
         // One client's writes stay in order, so without ids a copy that lands late is next to its twin.
@@ -86,7 +86,15 @@ final class UserWrites {
         }
     }
 
-    private void replayFeed(int made) {
+    /** The same where some of the writes may have been discarded or lost, so the oracle must hear of the copies. */
+int sendAgain() {
+int made = oracle.writes().size();
+for (int index = Math.max(0, made - world.random.nextInt(1, 16)); ids && index < made; index++) {
+save(oracle.addCopy(index));
+judge.saved(world.scheduler.nowMs()); }
+return oracle.writes().size() - made; }
+
+private void replayFeed(int made) {
         if (made > 0 && world.oneIn(4)) {
             feed.nextEpoch();
             List.copyOf(oracle.writes().subList(Math.max(0, made - world.random.nextInt(1, 6)), made))
@@ -125,7 +133,7 @@ final class UserWrites {
                             "An erasure",
                             world.pick(clients)
                                     .admin()
-                                    .erasures(RandomUser.DATASET)
+                                    .erasures(name)
                                     .erase(List.of(write.key()), session)
                                     .handle((_, failure) ->
                                             Optional.ofNullable(failure).map(Throwable::getMessage))));
@@ -147,7 +155,7 @@ final class UserWrites {
         RecordWrite labelled = write.label().isEmpty() ? plain : plain.withLabel(write.label());
         List<RecordWrite> batch = List.of(ids ? labelled.withId("write " + index) : labelled);
         world.scheduler.await(RandomUser.PATIENCE_MS, () -> {
-            var sent = world.pick(clients).tarn().records(RandomUser.DATASET).writeAsync(batch, session);
+            var sent = world.pick(clients).tarn().records(name).writeAsync(batch, session);
             return Optional.ofNullable(world.scheduler
                             .await(RandomUser.PATIENCE_MS, "A write", sent)
                             .failure())

@@ -1,0 +1,87 @@
+package dev.tarn.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import dev.tarn.client.Cut;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushOptions;
+import dev.tarn.push.PushResult;
+import dev.tarn.push.TaskResult;
+import dev.tarn.push.TaskWriter;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.simulation.Oracle.Version;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The steps that the simulated users share. */
+final class UserCommands {
+    private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.CONFLICT, ErrorCode.INVALID, ErrorCode.NOT_FOUND);
+
+private final World world;
+private final Multiset<String> done;
+int rowsPushed;
+
+UserCommands(World world, Multiset<String> done) { this.world = world; this.done = done; }
+
+    Map<Integer, Map<String, Object>> someRows(boolean patch, UserWrites writes) {
+        Map<Integer, Map<String, Object>> rows = new TreeMap<>();
+        // No read asks for the last key. It keeps two pushes from having the same rows, which would make them repeats.
+        for (int key = 0; key <= Oracle.KEYS; key++) {
+            if (key == Oracle.KEYS || world.oneIn(patch ? 4 : 2)) {
+                rowsPushed++;
+                rows.put(key, Map.of("required", -(long) rowsPushed, "order", writes.someOrder()));
+            } else if (patch && world.oneIn(4)) {
+                rows.put(key, Map.of("order", writes.someOrder()));
+            }
+        }
+        return rows;
+    }
+
+CompletableFuture<TaskResult> write(PushJob push, Oracle.Push data, Oracle oracle) {
+        world.scheduler.note(() -> "user: writes " + data);
+        DatasetCodec codec = DatasetCodec.of(push.dataset());
+        TaskWriter writer = push.newTask(1 << 20);
+        data.rows().forEach((number, row) -> {
+            byte[] key = number.toString().getBytes(UTF_8);
+            if (row.size() > 1) {
+                writer.put(key, codec.values().fromJava(row));
+            } else if (oracle.ordered()) {
+                writer.delete(key, (long) row.get("order"));
+            } else {
+                writer.delete(key);
+            }
+        });
+return writer.finish(); }
+
+    /** Any command may fail under faults, but a valid one must not be refused. */
+    <T> Optional<T> attempt(String what, CompletableFuture<T> command, boolean valid) {
+        world.scheduler.await(RandomUser.PATIENCE_MS, "The user's " + what, command.handle((_, _) -> true));
+        if (!command.isCompletedExceptionally()) {
+            world.scheduler.note(() -> "user: " + what + " succeeded");
+            done.add(what);
+            return Optional.of(command.resultNow());
+        }
+        TarnException failure = world.scheduler.expected(command.exceptionNow());
+        world.scheduler.note(() -> "user: " + what + " failed with " + failure.code() + ": " + failure.getMessage());
+        world.scheduler.check(
+                !valid || !isRefusal(command), () -> "A valid " + what + " was refused: " + failure.getMessage());
+        return Optional.empty();
+    }
+
+    static boolean isRefusal(CompletableFuture<?> failed) {
+        return REFUSALS.contains(TarnException.from(failed.exceptionNow()).code());
+    }
+
+}
