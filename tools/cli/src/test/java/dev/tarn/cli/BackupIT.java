@@ -1,4 +1,6 @@
 package dev.tarn.cli;
+import java.util.Base64;
+import java.util.Random;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -202,7 +204,22 @@ class BackupIT {
         cluster.tarn("push", "carried", night, "--as-of", "now");
     }
 
-    @Test
+    /** S470: an export writes several partitions at once, so these keys' pieces lie among each other. */
+@Test
+void largeKeysOfSeveralPartitionsKeepTheirOwnPieces() throws IOException {
+cluster.tarn("dataset", "create", "mingled", "--key=id", "--partitions=4", "--ttl=1d", "--schema", schema(ID, ITEMS));
+Random random = new Random(1);
+for (int piece = 0; piece < 48; piece++) {
+byte[] item = new byte[400_000];
+random.nextBytes(item);
+write("mingled", RecordWrite.append("k" + piece % 12, Map.of("items", List.of(Base64.getEncoder().encodeToString(item))), 9)); }
+Map<String, Integer> before = Map.copyOf(Maps.transformValues(rows("mingled"), JsonNode::hashCode));
+
+backUpAndRestore("mingled");
+
+assertThat(Maps.transformValues(rows("mingled"), JsonNode::hashCode)).isEqualTo(before); }
+
+@Test
     void aWriteThatARestoreDiscardedCountsWhenItIsSentAgain() throws IOException {
         create("resent", schema(ID, A));
         write("resent", RecordWrite.put("k", Map.of("a", 1)));

@@ -1,4 +1,6 @@
 package dev.tarn.server.delta;
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import com.google.common.base.Preconditions;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
@@ -35,14 +37,15 @@ public final class RestoredKeys {
                 layer.getId(), DeltaStore.inlineBytes(Sizes.DEFAULT), (_, part) -> part.getInline());
     }
 
-    /** A key's pieces must come in order. Throws if one is unsound. */
+    /** A key's pieces must come together, and in order. Throws if one is unsound. */
     public void add(KeptKey piece) {
         if (delta == null || !piece.getContinues()) {
             finish();
             key = piece.getKey().toByteArray();
             delta = new DeltaBuilder(Delta.getDefaultInstance(), () -> false, OptionalLong::empty, (_, _) -> false);
         }
-        long beforeCut = Partitions.at(
+        Preconditions.checkArgument(piece.getKey().equals(unsafeWrap(key)), "A piece continues another key");
+long beforeCut = Partitions.at(
                         layer.getRowCutsCount() > 0 ? layer.getRowCutsList() : layer.getCutList(),
                         KeyPlacement.of(dataset.getSpec(), dataset.getSpec().getDoublings())
                                 .partition(key))

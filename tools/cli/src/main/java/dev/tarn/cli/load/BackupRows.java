@@ -1,4 +1,8 @@
 package dev.tarn.cli.load;
+import dev.tarn.input.Input;
+import dev.tarn.proto.KeptKey;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.ConcurrentHashMap;
 
 import static dev.tarn.client.TarnClient.await;
 
@@ -31,12 +35,14 @@ import org.jspecify.annotations.Nullable;
 final class BackupRows {
     private final BackupFile file;
     private final PushJob job;
-    private final Set<KeyPrint> erased = new LinkedHashSet<>();
-    private long keys;
-    private long rows;
+    private final Set<KeyPrint> erased = ConcurrentHashMap.newKeySet();
+    private final LongAdder keys = new LongAdder();
+    private final LongAdder rows = new LongAdder();
     private @Nullable Deltas deltas;
 
-    private record Deltas(PushJob job, TaskWriter task, RestoredKeys keys) {}
+    private record Deltas(PushJob job, TaskWriter task) { RestoredKeys newWriter() {
+Push push = States.push(job.dataset(), job.target().pushId()).orElseThrow();
+return new RestoredKeys(job.dataset(), push, task::putStored); } }
 
     BackupRows(BackupFile file, PushJob job) {
         this.file = file;
@@ -78,41 +84,32 @@ final class BackupRows {
     /** @param exact whether the served version's ordered deletes are to be forgotten, as they are anyway if the backup has deltas */
     TaskResult write(FilledColumns columns, boolean exact) {
         TaskWriter task = job.newTask(Runtime.getRuntime().maxMemory() / 8);
-        boolean hasDurations = DurationKeys.speltAsText(job.dataset());
-        KeyCodec codec = DatasetCodec.of(job.dataset()).keys();
-        file.readWhile(key -> {
-            if (key.hasErased()) {
-                erased.add(key.getErased());
-                return true;
-            }
-            if (hasDurations
-                    && !key.hasMarks()
-                    && !codec.isSpeltAsRead(key.getKey().toByteArray())) {
-                job.doubtKeys();
-            }
-            keys += key.getContinues() ? 0 : 1;
-            if (key.hasRow()) {
-                rows++;
-                task.put(
-                        key.getKey().toByteArray(), columns.noteRow(key.getRow().toByteArray()));
-            }
-            if (key.hasDelta()) {
-                columns.note(key.getDelta());
-                deltas().keys().add(key);
-            }
-            return true;
-        });
+file.readInParallel(Input.threads(), run -> write(run, task, columns));
         if (deltas != null
                 || (exact && (job.dataset().getStreamed() || job.dataset().getFeedsCount() > 0))) {
             Deltas layer = deltas();
-            layer.keys().finish();
-            job.countKeysWithoutRows(keys - rows);
+            
+            job.countKeysWithoutRows(keys.sum() - rows.sum());
             await(layer.job().seal(List.of(await(layer.task().finish())), PushJob.Option.CONFIRM));
         }
         return await(task.finish());
     }
 
-    /** Ask once it has written the rows. */
+    private void write(List<KeptKey> run, TaskWriter task, FilledColumns columns) {
+boolean hasDurations = DurationKeys.speltAsText(job.dataset());
+KeyCodec codec = DatasetCodec.of(job.dataset()).keys();
+RestoredKeys beyondRows = null;
+for (KeptKey key : run) {
+if (key.hasErased()) { erased.add(key.getErased()); continue; }
+if (hasDurations && !key.hasMarks() && !codec.isSpeltAsRead(key.getKey().toByteArray())) { job.doubtKeys(); }
+keys.add(key.getContinues() ? 0 : 1);
+if (key.hasRow()) { rows.increment(); task.put(key.getKey().toByteArray(), columns.noteRow(key.getRow().toByteArray())); }
+if (key.hasDelta()) { columns.note(key.getDelta());
+beyondRows = beyondRows == null ? deltas().newWriter() : beyondRows;
+beyondRows.add(key); } }
+if (beyondRows != null) { beyondRows.finish(); } }
+
+/** Ask once it has written the rows. */
     LedgerCopy erasures() {
         return new LedgerCopy(SavedLedger.newBuilder()
                 .setSpec(file.definition().getSpec())
@@ -120,19 +117,18 @@ final class BackupRows {
                 .build());
     }
 
-    private Deltas deltas() {
+    private synchronized Deltas deltas() {
         if (deltas == null) {
             PushJob layer = await(job.beginDeltas());
             TaskWriter task = layer.newTask(Runtime.getRuntime().maxMemory() / 16);
-            Push push = States.push(layer.dataset(), layer.target().pushId()).orElseThrow();
-            deltas = new Deltas(layer, task, new RestoredKeys(layer.dataset(), push, task::putStored));
+            deltas = new Deltas(layer, task);
         }
         return deltas;
     }
 
     /** Those that it has written, as rows or otherwise. */
     long keys() {
-        return keys;
+        return keys.sum();
     }
 
     private static List<Object> meaning(DatasetSpec spec) {
