@@ -48,3 +48,17 @@ Each was one edit to the product, run from seed 1.
 | A held push keeps the deletes of a version that has since been replaced | None of 100 at first; then 3 |
 
 The last plant needed three changes, of which the first alone caught nothing: a late put to every absent key after each swap, keys that are seldom written, and a step that holds two pushes before it activates either.
+
+## Groups, resent writes and losses
+
+`GroupUser` gives each of a group's two members an oracle. Its pushes don't overlap, which the first user covers. It rolls out, tries, patches, rolls back and restores the group, and one reader asks for both members in each call.
+
+While no fault runs, it also sends earlier writes again with their ids, and has the log lose a stream's end. The oracle counts a copy if every earlier one was lost, or discarded by that version's restores.
+The member's answers between a loss and its acceptance are not judged. Members with checkpoints lose nothing, since a checkpoint may keep lost writes, and no loss passes a cut.
+
+| Planted | Seeds that failed |
+|---|--:|
+| No repeat ever counts (S419) | 2 of 8 |
+| A member that follows its group drops its patches | 4 of 8 |
+| A repeat counts though the backup has an earlier copy | None of 16. `DiscardedWritesTest` catches it |
+| A push forgets what the restore before it discarded | None of 8. `BackupIT` has a case for it |

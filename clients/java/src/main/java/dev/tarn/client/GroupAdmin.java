@@ -83,24 +83,29 @@ public final class GroupAdmin {
             if (ifVersion != null) {
                 release.setIfVersion(ifVersion);
             }
-            return release(members, release, timeout); }); }
+            return release(members, release, timeout);
+        });
+    }
 
-/** The same for exactly these held pushes. */
-public CompletableFuture<Long> activate(List<Long> pushIds, Duration timeout) {
-return members().thenCompose(members -> release(members, ReleaseGroup.newBuilder().addAllPushIds(pushIds), timeout)); }
+    /** The same for exactly these held pushes. */
+    public CompletableFuture<Long> activate(List<Long> pushIds, Duration timeout) {
+        return members()
+                .thenCompose(
+                        members -> release(members, ReleaseGroup.newBuilder().addAllPushIds(pushIds), timeout));
+    }
 
-private CompletableFuture<Long> release(List<Dataset> members, ReleaseGroup.Builder release, Duration timeout) {
-List<Long> ids = release.getPushIdsList();
-return submit(Groups.names(members), Command.newBuilder().setReleaseGroup(release))
-                    .thenCompose(released -> admin.awaitState(
-                                    state -> PushState.of(push(state, ids.get(0))) != PushState.LOADING, timeout)
-                            .exceptionally(failure -> {
-                                throw new TarnException(
-                                        ErrorCode.OUTCOME_UNKNOWN,
-                                        "The pushes are not served yet, but may still be",
-                                        TarnException.from(failure));
-                            }))
-                    .thenCompose(state -> awaitServed(state, versionOf(state, ids)));
+    private CompletableFuture<Long> release(List<Dataset> members, ReleaseGroup.Builder release, Duration timeout) {
+        List<Long> ids = release.getPushIdsList();
+        return submit(Groups.names(members), Command.newBuilder().setReleaseGroup(release))
+                .thenCompose(released -> admin.awaitState(
+                                state -> PushState.of(push(state, ids.get(0))) != PushState.LOADING, timeout)
+                        .exceptionally(failure -> {
+                            throw new TarnException(
+                                    ErrorCode.OUTCOME_UNKNOWN,
+                                    "The pushes are not served yet, but may still be",
+                                    TarnException.from(failure));
+                        }))
+                .thenCompose(state -> awaitServed(state, versionOf(state, ids)));
     }
 
     /** Ends the trial in its canary region, and discards its pushes. */

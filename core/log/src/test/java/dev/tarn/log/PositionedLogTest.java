@@ -1,13 +1,14 @@
 package dev.tarn.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Generation;
-import dev.tarn.proto.ClusterState;
 import dev.tarn.protocol.control.Generations;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** S440: the log has lost all from offset 2 on, and a reader starts at the trim mark of 5. */
 class PositionedLogTest {
@@ -16,7 +17,9 @@ class PositionedLogTest {
 
     private final Dataset.Builder dataset = Dataset.newBuilder().setId(7);
     private final CompletableFuture<Void> regrown = new CompletableFuture<>();
-    private final Log log = new PositionedLog(new WaitingLog(), () -> ClusterState.newBuilder().putDatasets("d", dataset.build()).build());
+    private final Log log = new PositionedLog(
+            new WaitingLog(),
+            () -> ClusterState.newBuilder().putDatasets("d", dataset.build()).build());
 
     @Test
     void aCursorDoesNotWaitAtALostOffsetWhileTheLossHasNoGeneration() {

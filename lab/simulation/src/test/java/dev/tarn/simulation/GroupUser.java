@@ -1,38 +1,32 @@
 package dev.tarn.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.tarn.simulation.RandomUser.PATIENCE_MS;
+
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
-import dev.tarn.client.Cut;
+import dev.tarn.client.GroupAdmin;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.Session;
+import dev.tarn.client.Together;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
+import dev.tarn.proto.Nothing;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.TaskResult;
-import dev.tarn.push.TaskWriter;
-import dev.tarn.records.DatasetCodec;
 import dev.tarn.simulation.Oracle.Version;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import static dev.tarn.simulation.RandomUser.PATIENCE_MS;
-import dev.tarn.client.GroupAdmin;
-import dev.tarn.client.Session;
-import dev.tarn.client.Together;
-import dev.tarn.client.ReadOptions;
-import dev.tarn.log.Topic;
-import dev.tarn.proto.Command;
-import dev.tarn.proto.Nothing;
-import java.util.LinkedHashMap;
 import java.util.function.Function;
 
 /** As {@link RandomUser}, with a group whose members each have an oracle. It also restores the group, and accepts losses of its streams. */
@@ -128,14 +122,15 @@ final class GroupUser {
         for (long endMs = world.scheduler.nowMs() + durationMs; world.scheduler.nowMs() < endMs; ) {
             Member member = world.pick(members);
             writeSome(member);
-            List<Runnable> choices = new ArrayList<>(List.of(
-                    () -> readOwnWrites(member), () -> world.scheduler.runFor(world.random.nextLong(4_000))));
+            List<Runnable> choices = new ArrayList<>(
+                    List.of(() -> readOwnWrites(member), () -> world.scheduler.runFor(world.random.nextLong(4_000))));
             if (!inDoubt) {
                 choices.addAll(List.of(this::rollOut, this::rollBack, () -> patch(member)));
             }
             // Under faults a write's copy could land at a time that the user doesn't know.
             if (calm && !inDoubt) {
-                choices.addAll(List.of(this::backUpOrRestore, this::backUpOrRestore, () -> sendAgain(member), () -> lose(member)));
+                choices.addAll(List.of(
+                        this::backUpOrRestore, this::backUpOrRestore, () -> sendAgain(member), () -> lose(member)));
             }
             world.pick(choices).run();
         }
@@ -163,14 +158,22 @@ final class GroupUser {
     }
 
     private Oracle.Push draw(Member member, boolean patch, String label) {
-        return new Oracle.Push((patch ? "patch " : "push ") + commands.rowsPushed, patch, label, member.now(), commands.someRows(patch, member.writes));
+        return new Oracle.Push(
+                (patch ? "patch " : "push ") + commands.rowsPushed,
+                patch,
+                label,
+                member.now(),
+                commands.someRows(patch, member.writes));
     }
 
-    private Optional<Held> hold(Member member, Oracle.Push data, AsOf asOf, Function<PushJob, CompletableFuture<TaskResult>> rows) {
-        PushOptions options = (data.patch() ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT).withLabel(data.label());
+    private Optional<Held> hold(
+            Member member, Oracle.Push data, AsOf asOf, Function<PushJob, CompletableFuture<TaskResult>> rows) {
+        PushOptions options =
+                (data.patch() ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT).withLabel(data.label());
         return commands.attempt("begin", PushJob.begin(client.tarn(), member.name, asOf, 0, options), true)
                 .flatMap(job -> commands.attempt("write", rows.apply(job), calm)
-                        .flatMap(task -> commands.attempt("hold", job.commit(List.of(task), PushJob.Option.CONFIRM, PushJob.Option.HOLD), calm))
+                        .flatMap(task -> commands.attempt(
+                                "hold", job.commit(List.of(task), PushJob.Option.CONFIRM, PushJob.Option.HOLD), calm))
                         .map(_ -> new Held(job, member.current().after(data))));
     }
 
@@ -180,7 +183,8 @@ final class GroupUser {
         if (held.size() < pushed.size()) {
             return;
         }
-        Function<Member, Version> next = member -> held.containsKey(member) ? held.get(member).version : member.current();
+        Function<Member, Version> next =
+                member -> held.containsKey(member) ? held.get(member).version : member.current();
         Map<Member, Version> before = Maps.toMap(members, Member::current);
         if (calm && world.oneIn(3)) {
             change("canary", group.activate(null, world.pick(World.REGIONS), null, WAIT), next, true);
@@ -190,34 +194,56 @@ final class GroupUser {
                 return;
             }
         }
-        List<Long> ids = held.values().stream().map(one -> one.job.target().pushId()).toList();
+        List<Long> ids =
+                held.values().stream().map(one -> one.job.target().pushId()).toList();
         change(what, group.activate(ids, WAIT), next, calm);
     }
 
     private void patch(Member member) {
         Oracle.Push data = draw(member, true, member.current().label());
-        hold(member, data, AsOf.NOW, job -> commands.write(job, data, member.oracle)).ifPresent(held -> change(
-                "patch",
-                client.admin().releasePush(member.name, held.job.target().pushId()).thenCompose(_ -> held.job.awaitDone()).thenApply(PushResult::version),
-                other -> other == member ? held.version : other.current(), calm));
+        hold(member, data, AsOf.NOW, job -> commands.write(job, data, member.oracle))
+                .ifPresent(held -> change(
+                        "patch",
+                        client.admin()
+                                .releasePush(member.name, held.job.target().pushId())
+                                .thenCompose(_ -> held.job.awaitDone())
+                                .thenApply(PushResult::version),
+                        other -> other == member ? held.version : other.current(),
+                        calm));
     }
 
     private void rollBack() {
-        long number = world.pick(members.getFirst().told.tailMap(2L, true).descendingKeySet().stream().limit(4).toList());
+        long number = world.pick(members.getFirst().told.tailMap(2L, true).descendingKeySet().stream()
+                .limit(4)
+                .toList());
         change("rollback", group.rollBack(number, null), member -> member.told.get(number), false);
     }
 
     private void backUpOrRestore() {
         if (backups.isEmpty() || world.oneIn(3)) {
-            Map<Member, SimBackup> next = Maps.toMap(members, member -> new SimBackup(new Oracle.Backup(member.current(), member.oracle.writes().size())));
-            boolean whole = members.stream().allMatch(member -> commands.attempt("backup",
-                    next.get(member).take(world, client, describe(member), member.told.lastKey(), member.writes.session), false).isPresent());
+            Map<Member, SimBackup> next = Maps.toMap(
+                    members,
+                    member -> new SimBackup(new Oracle.Backup(
+                            member.current(), member.oracle.writes().size())));
+            boolean whole = members.stream()
+                    .allMatch(member -> commands.attempt(
+                                    "backup",
+                                    next.get(member)
+                                            .take(
+                                                    world,
+                                                    client,
+                                                    describe(member),
+                                                    member.told.lastKey(),
+                                                    member.writes.session),
+                                    false)
+                            .isPresent());
             backups = whole ? next : backups;
             return;
         }
         serve("restore", members, member -> {
             SimBackup backup = backups.get(member);
-            var data = new Oracle.Push("restore " + ranks, false, backup.meaning.of().label(), member.now(), Map.of(), backup.meaning);
+            var data = new Oracle.Push(
+                    "restore " + ranks, false, backup.meaning.of().label(), member.now(), Map.of(), backup.meaning);
             return hold(member, data, backup.restoring(), backup::writeTo);
         });
         sendAgain(world.pick(members));
@@ -228,7 +254,8 @@ final class GroupUser {
             return;
         }
         long id = describe(member).getId();
-        long keptOffset = await(world.log.memory().endOffsets(Topic.stream(id), 1)).getFirst();
+        long keptOffset =
+                await(world.log.memory().endOffsets(Topic.stream(id), 1)).getFirst();
         int keptWrites = member.oracle.writes().size();
         writeSome(member);
         world.scheduler.runFor(1_000);
@@ -236,9 +263,14 @@ final class GroupUser {
         done.add("answer", member.judge.check());
         member.judge.startOverAt(number);
         member.oracle.lose(keptWrites);
-        world.scheduler.datasetsWithLosses.add(id); world.log.truncate(Topic.stream(id), keptOffset);
+        world.scheduler.datasetsWithLosses.add(id);
+        world.log.truncate(Topic.stream(id), keptOffset);
         world.scheduler.runFor(8_000);
-        Command accept = Command.newBuilder().setDataset(member.name).setDatasetId(id).setAcceptLoss(Nothing.getDefaultInstance()).build();
+        Command accept = Command.newBuilder()
+                .setDataset(member.name)
+                .setDatasetId(id)
+                .setAcceptLoss(Nothing.getDefaultInstance())
+                .build();
         change("accepted loss", client.admin().submit(accept).thenApply(_ -> number), Member::current, true);
         world.scheduler.runFor(10_000);
         sendAgain(member);
@@ -263,13 +295,21 @@ final class GroupUser {
         long startMs = world.scheduler.nowMs();
         SimClient reader = world.pick(simulation.traffic.clients());
         Together call = reader.tarn().together();
-        var results = Maps.toMap(members, member -> call.add(member.name, ReadOptions.in(sessions.get(member)),
-                options -> reader.tarn().records(member.name).getAllAsync(UserReads.ALL, options)));
+        var results = Maps.toMap(
+                members,
+                member -> call.add(
+                        member.name,
+                        ReadOptions.in(sessions.get(member)),
+                        options -> reader.tarn().records(member.name).getAllAsync(UserReads.ALL, options)));
         call.send().whenComplete((_, failure) -> {
             if (failure == null) {
                 done.add("call");
-                results.forEach((member, result) -> member.judge.add(UserReads.answer("one call", result.resultNow(), startMs), 0));
-                List<Long> numbers = results.values().stream().map(result -> result.resultNow().version()).distinct().toList();
+                results.forEach((member, result) ->
+                        member.judge.add(UserReads.answer("one call", result.resultNow(), startMs), 0));
+                List<Long> numbers = results.values().stream()
+                        .map(result -> result.resultNow().version())
+                        .distinct()
+                        .toList();
                 if (numbers.size() > 1) {
                     mixed.add(numbers.toString());
                 }
@@ -281,7 +321,11 @@ final class GroupUser {
     }
 
     private boolean readOwnWrites(Member member) {
-        return await(member.reads.read("the writer", world.pick(simulation.traffic.clients()), member.writes.session, member.oracle.writes().size()));
+        return await(member.reads.read(
+                "the writer",
+                world.pick(simulation.traffic.clients()),
+                member.writes.session,
+                member.oracle.writes().size()));
     }
 
     private Dataset describe(Member member) {

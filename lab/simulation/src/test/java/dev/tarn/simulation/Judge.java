@@ -43,7 +43,7 @@ final class Judge {
 
     private long firstJudged;
 
-Judge(Oracle oracle) {
+    Judge(Oracle oracle) {
         this.oracle = oracle;
     }
 
@@ -63,16 +63,22 @@ Judge(Oracle oracle) {
     }
 
     /** @param ownWrites how many of the writes the reader's session made itself */
-    void add(Answer answer, int ownWrites) { if (answer.version() < firstJudged) { return; }
+    void add(Answer answer, int ownWrites) {
+        if (answer.version() < firstJudged) {
+            return;
+        }
         int promised =
                 (int) savedMs.stream().filter(ms -> ms < answer.freshAsOfMs()).count();
         seen.add(new Seen(answer, Math.max(ownWrites, promised), oracle.writes().size()));
     }
 
     /** For a loss, which takes writes back: from now on only answers from this version on are judged. */
-void startOverAt(long version) { seen.clear(); firstJudged = version; }
+    void startOverAt(long version) {
+        seen.clear();
+        firstJudged = version;
+    }
 
-/** Throws for the first wrong answer, and otherwise returns how many there were. */
+    /** Throws for the first wrong answer, and otherwise returns how many there were. */
     int check() {
         Map<String, Floor> floors = new HashMap<>();
         for (Seen next : seen) {

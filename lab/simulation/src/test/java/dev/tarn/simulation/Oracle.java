@@ -1,11 +1,11 @@
 package dev.tarn.simulation;
-import java.util.stream.IntStream;
-import java.util.BitSet;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -97,11 +97,14 @@ final class Oracle {
         }
 
         boolean discards(int write) {
-Push full = pushes.getFirst();
-if (full.restores == null) { return replaced != null && replaced.discards(write); }
-return write < full.restores.writes ? full.restores.of.discards(write) : write < full.cut.writes; }
+            Push full = pushes.getFirst();
+            if (full.restores == null) {
+                return replaced != null && replaced.discards(write);
+            }
+            return write < full.restores.writes ? full.restores.of.discards(write) : write < full.cut.writes;
+        }
 
-Push owner(int key) {
+        Push owner(int key) {
             return pushes.stream()
                     .reduce((older, newer) -> newer.rows.containsKey(key) ? newer : older)
                     .orElseThrow();
@@ -124,10 +127,10 @@ Push owner(int key) {
 
     private final boolean ordered;
     private final List<Write> writes = new ArrayList<>();
-/** By the index of a write that was sent again: that of its first copy. */
-private final Map<Integer, Integer> originals = new HashMap<>();
+    /** By the index of a write that was sent again: that of its first copy. */
+    private final Map<Integer, Integer> originals = new HashMap<>();
 
-private final BitSet lost = new BitSet();
+    private final BitSet lost = new BitSet();
 
     Oracle(boolean ordered) {
         this.ordered = ordered;
@@ -143,21 +146,30 @@ private final BitSet lost = new BitSet();
     }
 
     /** The write is sent again with its id. Returns its first copy. */
-int addCopy(int index) {
-originals.put(writes.size(), original(index));
-writes.add(writes.get(index));
-return original(index); }
+    int addCopy(int index) {
+        originals.put(writes.size(), original(index));
+        writes.add(writes.get(index));
+        return original(index);
+    }
 
-/** The log has lost the writes from this one on. */
-void lose(int from) { lost.set(from, writes.size()); }
+    /** The log has lost the writes from this one on. */
+    void lose(int from) {
+        lost.set(from, writes.size());
+    }
 
-private int original(int index) { return originals.getOrDefault(index, index); }
+    private int original(int index) {
+        return originals.getOrDefault(index, index);
+    }
 
-private boolean counts(Version version, int index) {
-return !lost.get(index) && IntStream.range(original(index), index)
-.noneMatch(earlier -> original(earlier) == original(index) && !lost.get(earlier) && !version.discards(earlier)); }
+    private boolean counts(Version version, int index) {
+        return !lost.get(index)
+                && IntStream.range(original(index), index)
+                        .noneMatch(earlier -> original(earlier) == original(index)
+                                && !lost.get(earlier)
+                                && !version.discards(earlier));
+    }
 
-List<Write> writes() {
+    List<Write> writes() {
         return writes;
     }
 
@@ -174,7 +186,9 @@ List<Write> writes() {
         State state = pushed(version, key);
         for (int next = version.owner(key).cut.writes; next < upTo; next++) {
             Write write = writes.get(next);
-            if (write.key == key && counts(version, next) && (write.label.isEmpty() || write.label.equals(version.label()))) {
+            if (write.key == key
+                    && counts(version, next)
+                    && (write.label.isEmpty() || write.label.equals(version.label()))) {
                 state = apply(state, write);
             }
         }

@@ -1,6 +1,4 @@
 package dev.tarn.simulation;
-import java.util.HashSet;
-import java.util.Set;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
@@ -9,11 +7,13 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,8 +37,8 @@ final class Scheduler {
     private int eventsThisMs;
     private @Nullable AssertionError violation;
 
-/** Those whose streams the script has cut short on purpose. */
-final Set<Long> datasetsWithLosses = new HashSet<>();
+    /** Those whose streams the script has cut short on purpose. */
+    final Set<Long> datasetsWithLosses = new HashSet<>();
 
     private static final class Event implements Loop.Timer, Comparable<Event> {
         final long dueMs;

@@ -1,15 +1,15 @@
 package dev.tarn.simulation;
-import dev.tarn.protocol.control.Discards;
-import dev.tarn.push.AsOf;
-import dev.tarn.proto.Exported;
 
 import dev.tarn.client.Session;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.ScanRows;
+import dev.tarn.protocol.control.Discards;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
+import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
@@ -21,7 +21,8 @@ import java.util.concurrent.CompletableFuture;
 /** Makes and restores a backup by the steps of the commands, which can't run here because they block. */
 final class SimBackup {
     final Oracle.Backup meaning;
-    private final List<KeptKey> keys = new ArrayList<>(); private final Exported.Builder mark = Exported.newBuilder();
+    private final List<KeptKey> keys = new ArrayList<>();
+    private final Exported.Builder mark = Exported.newBuilder();
 
     SimBackup(Oracle.Backup meaning) {
         this.meaning = meaning;
@@ -29,8 +30,8 @@ final class SimBackup {
 
     CompletableFuture<Boolean> take(World world, SimClient client, Dataset dataset, long version, Session writes) {
         mark.getWritesBuilder().setDatasetId(dataset.getId());
-States.version(dataset, version).ifPresent(kept -> mark.addAllDiscards(Discards.of(dataset, kept)));
-CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
+        States.version(dataset, version).ifPresent(kept -> mark.addAllDiscards(Discards.of(dataset, kept)));
+        CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
         for (int partition = 0; partition < Partitions.count(dataset); partition++) {
             ScanRows.Builder scan = ScanRows.newBuilder()
                     .setDatasetId(dataset.getId())
@@ -51,16 +52,21 @@ CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
                 .transport(client.process())
                 .call(server, Call.newBuilder().setScanRows(scan).build(), 10_000)
                 .thenCompose(reply -> {
-                    keys.addAll(reply.getRowPage().getKeptList()); if (reply.getRowPage().getLast()) { mark.addEnds(reply.getRowPage().getRowsEnd()); }
+                    keys.addAll(reply.getRowPage().getKeptList());
+                    if (reply.getRowPage().getLast()) {
+                        mark.addEnds(reply.getRowPage().getRowsEnd());
+                    }
                     return reply.getRowPage().getLast()
                             ? CompletableFuture.completedFuture(true)
                             : pages(world, client, server, scan.setPage(scan.getPage() + 1));
                 });
     }
 
-    AsOf restoring() { return AsOf.restoring(mark.setAsOfMs(0).build()); }
+    AsOf restoring() {
+        return AsOf.restoring(mark.setAsOfMs(0).build());
+    }
 
-boolean hasDeltas() {
+    boolean hasDeltas() {
         return keys.stream().anyMatch(KeptKey::hasDelta);
     }
 

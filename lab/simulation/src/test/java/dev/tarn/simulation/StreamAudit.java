@@ -67,9 +67,10 @@ final class StreamAudit {
         long limit = 2L * (Math.max(sizes.liveChunk(), sizes.bulkChunk()) + largestRecordBytes + 4 * OVERHEAD_BYTES);
         scheduler.check(encoded.size() <= limit, () -> "A feed chunk has " + encoded.size() + " bytes, over " + limit);
         if (scheduler.datasetsWithLosses.contains(fetch.getDatasetId())) {
-// Its positions no longer count its records.
-return; }
-long own = OVERHEAD_BYTES
+            // Its positions no longer count its records.
+            return;
+        }
+        long own = OVERHEAD_BYTES
                 + records(fetch.getDatasetId(), fetch.getPartition())
                         .subList((int) chunk.from(), (int) chunk.to())
                         .stream()

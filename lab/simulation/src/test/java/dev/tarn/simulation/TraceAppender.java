@@ -15,7 +15,8 @@ public final class TraceAppender extends UnsynchronizedAppenderBase<ILoggingEven
         Scheduler scheduler = SCHEDULER.get();
         scheduler.note(() -> event.getLevel() + " " + message);
         boolean foreseen = !scheduler.datasetsWithLosses.isEmpty() && message.contains("The log has lost records");
-scheduler.check((foreseen || !event.getLevel().equals(Level.ERROR)) && !message.contains("java.lang."),
+        scheduler.check(
+                (foreseen || !event.getLevel().equals(Level.ERROR)) && !message.contains("java.lang."),
                 () -> "Tarn logged: " + message + " " + ThrowableProxyUtil.asString(event.getThrowableProxy()));
     }
 }

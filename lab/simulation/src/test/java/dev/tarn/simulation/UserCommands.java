@@ -1,24 +1,14 @@
 package dev.tarn.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.collect.Maps;
+
 import com.google.common.collect.Multiset;
-import dev.tarn.client.Cut;
-import dev.tarn.proto.Dataset;
-import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
-import dev.tarn.push.PushOptions;
-import dev.tarn.push.PushResult;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.simulation.Oracle.Version;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,11 +19,14 @@ import java.util.concurrent.CompletableFuture;
 final class UserCommands {
     private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.CONFLICT, ErrorCode.INVALID, ErrorCode.NOT_FOUND);
 
-private final World world;
-private final Multiset<String> done;
-int rowsPushed;
+    private final World world;
+    private final Multiset<String> done;
+    int rowsPushed;
 
-UserCommands(World world, Multiset<String> done) { this.world = world; this.done = done; }
+    UserCommands(World world, Multiset<String> done) {
+        this.world = world;
+        this.done = done;
+    }
 
     Map<Integer, Map<String, Object>> someRows(boolean patch, UserWrites writes) {
         Map<Integer, Map<String, Object>> rows = new TreeMap<>();
@@ -49,7 +42,7 @@ UserCommands(World world, Multiset<String> done) { this.world = world; this.done
         return rows;
     }
 
-CompletableFuture<TaskResult> write(PushJob push, Oracle.Push data, Oracle oracle) {
+    CompletableFuture<TaskResult> write(PushJob push, Oracle.Push data, Oracle oracle) {
         world.scheduler.note(() -> "user: writes " + data);
         DatasetCodec codec = DatasetCodec.of(push.dataset());
         TaskWriter writer = push.newTask(1 << 20);
@@ -63,7 +56,8 @@ CompletableFuture<TaskResult> write(PushJob push, Oracle.Push data, Oracle oracl
                 writer.delete(key);
             }
         });
-return writer.finish(); }
+        return writer.finish();
+    }
 
     /** Any command may fail under faults, but a valid one must not be refused. */
     <T> Optional<T> attempt(String what, CompletableFuture<T> command, boolean valid) {
@@ -83,5 +77,4 @@ return writer.finish(); }
     static boolean isRefusal(CompletableFuture<?> failed) {
         return REFUSALS.contains(TarnException.from(failed.exceptionNow()).code());
     }
-
 }

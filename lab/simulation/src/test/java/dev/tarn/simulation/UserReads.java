@@ -1,10 +1,10 @@
 package dev.tarn.simulation;
-import dev.tarn.client.ReadResult;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
 import dev.tarn.client.ReadOptions;
+import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.batch.PackedValues;
@@ -22,16 +22,17 @@ import org.apache.avro.generic.GenericRecord;
 
 /** Reads a simulated user's dataset through clients and from single replicas, and gives the answers to the judge. */
 final class UserReads {
-    static final List<Integer> ALL =
-            IntStream.range(0, Oracle.KEYS).boxed().toList();
+    static final List<Integer> ALL = IntStream.range(0, Oracle.KEYS).boxed().toList();
 
-    private final World world; private final String name;
+    private final World world;
+    private final String name;
     private final Scheduler scheduler;
     private final List<SimClient> clients;
     private final Judge judge;
     private boolean stopped;
 
-    UserReads(Simulation simulation, String name, Judge judge) { this.name = name;
+    UserReads(Simulation simulation, String name, Judge judge) {
+        this.name = name;
         world = simulation.world;
         scheduler = world.scheduler;
         clients = simulation.traffic.clients();
@@ -63,10 +64,11 @@ final class UserReads {
     }
 
     static Judge.Answer answer(String reader, ReadResult<GenericRecord> result, long startMs) {
-var rows = result.values().stream().map(UserReads::fields).toList();
-return new Judge.Answer(reader, true, result.version(), result.label(), rows, startMs - result.lagMs()); }
+        var rows = result.values().stream().map(UserReads::fields).toList();
+        return new Judge.Answer(reader, true, result.version(), result.label(), rows, startMs - result.lagMs());
+    }
 
-private void readOften(String reader, List<SimClient> through, Session session) {
+    private void readOften(String reader, List<SimClient> through, Session session) {
         if (!stopped) {
             var _ = read(reader, world.pick(through), session, 0)
                     .thenRun(() ->

@@ -37,15 +37,22 @@ class UserSchedulesTest {
     }
 
     @Test
-void everyAnswerOfAGroupIsTheOraclesThroughRestoresAndLosses() {
-long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 125);
-Multiset<String> done = ConcurrentHashMultiset.create();
-Schedules.check(Long.getLong("simulation.seed", 1), count, _ -> Shape.of(3, 1), simulation -> new GroupUser(simulation, done).run());
+    void everyAnswerOfAGroupIsTheOraclesThroughRestoresAndLosses() {
+        long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 125);
+        Multiset<String> done = ConcurrentHashMultiset.create();
+        Schedules.check(
+                Long.getLong("simulation.seed", 1),
+                count,
+                _ -> Shape.of(3, 1),
+                simulation -> new GroupUser(simulation, done).run());
 
-System.out.println(count + " schedules passed, with " + done);
-if (count >= 10) { assertThat(done).contains("call", "patch", "canary", "rollback", "restore", "copy", "accepted loss"); } }
+        System.out.println(count + " schedules passed, with " + done);
+        if (count >= 10) {
+            assertThat(done).contains("call", "patch", "canary", "rollback", "restore", "copy", "accepted loss");
+        }
+    }
 
-@Test
+    @Test
     void everyAnswerIsTheOracles() {
         long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 20);
         Multiset<String> done = ConcurrentHashMultiset.create();

@@ -1,28 +1,21 @@
 package dev.tarn.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import dev.tarn.client.Cut;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.TaskResult;
-import dev.tarn.push.TaskWriter;
-import dev.tarn.records.DatasetCodec;
 import dev.tarn.simulation.Oracle.Version;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -160,8 +153,12 @@ final class UserVersions {
                 : world.oneIn(2) ? cuts.getLast() : world.pick(cuts);
         boolean patch = patches && !current.equals(Version.EMPTY) && world.oneIn(2);
         String label = patch || world.oneIn(2) ? current.label() : writes.someLabel();
-        var data =
-                new Oracle.Push((patch ? "patch " : "push ") + commands.rowsPushed, patch, label, moment.cut(), commands.someRows(patch, writes));
+        var data = new Oracle.Push(
+                (patch ? "patch " : "push ") + commands.rowsPushed,
+                patch,
+                label,
+                moment.cut(),
+                commands.someRows(patch, writes));
         PushOptions options = (patch ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT).withLabel(label);
         var begun = PushJob.begin(client.tarn(), RandomUser.DATASET, moment.asOf(), 0, options);
         // A dataset with erasures pins a cut for half of its --purge-within.
@@ -176,15 +173,17 @@ final class UserVersions {
     }
 
     private void write(Job job) {
-        commands.attempt("write", commands.write(job.push, job.data, oracle), false).ifPresent(written -> {
-            job.written = written;
-            jobs.add(job);
-        });
+        commands.attempt("write", commands.write(job.push, job.data, oracle), false)
+                .ifPresent(written -> {
+                    job.written = written;
+                    jobs.add(job);
+                });
     }
 
     private void hold(Job job) {
         var loaded = job.push.commit(List.of(job.written), PushJob.Option.CONFIRM, PushJob.Option.HOLD);
-        job.held = commands.attempt("hold", loaded, isNewest(job.data) && !job.misfit).isPresent();
+        job.held = commands.attempt("hold", loaded, isNewest(job.data) && !job.misfit)
+                .isPresent();
         if (!job.held) {
             jobs.remove(job);
         }

@@ -14,7 +14,8 @@ final class UserWrites {
     /** Has made every write. */
     final Session session = new Session();
 
-    private final World world; private final String name;
+    private final World world;
+    private final String name;
     private final List<SimClient> clients;
     private final Oracle oracle;
     private final Judge judge;
@@ -25,7 +26,8 @@ final class UserWrites {
     /** Null unless the writes have marks in place of ids. */
     UserFeed feed;
 
-    UserWrites(Simulation simulation, String name, Oracle oracle, Judge judge) { this.name = name;
+    UserWrites(Simulation simulation, String name, Oracle oracle, Judge judge) {
+        this.name = name;
         world = simulation.world;
         ids = world.oneIn(3);
         // One client's writes stay in order, so without ids a copy that lands late is next to its twin.
@@ -87,14 +89,16 @@ final class UserWrites {
     }
 
     /** The same where some of the writes may have been discarded or lost, so the oracle must hear of the copies. */
-int sendAgain() {
-int made = oracle.writes().size();
-for (int index = Math.max(0, made - world.random.nextInt(1, 16)); ids && index < made; index++) {
-save(oracle.addCopy(index));
-judge.saved(world.scheduler.nowMs()); }
-return oracle.writes().size() - made; }
+    int sendAgain() {
+        int made = oracle.writes().size();
+        for (int index = Math.max(0, made - world.random.nextInt(1, 16)); ids && index < made; index++) {
+            save(oracle.addCopy(index));
+            judge.saved(world.scheduler.nowMs());
+        }
+        return oracle.writes().size() - made;
+    }
 
-private void replayFeed(int made) {
+    private void replayFeed(int made) {
         if (made > 0 && world.oneIn(4)) {
             feed.nextEpoch();
             List.copyOf(oracle.writes().subList(Math.max(0, made - world.random.nextInt(1, 6)), made))

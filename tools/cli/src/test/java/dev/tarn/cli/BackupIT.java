@@ -1,6 +1,4 @@
 package dev.tarn.cli;
-import java.util.Base64;
-import java.util.Random;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,9 +31,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
@@ -205,33 +205,53 @@ class BackupIT {
     }
 
     /** S470: an export writes several partitions at once, so these keys' pieces lie among each other. */
-@Test
-void largeKeysOfSeveralPartitionsKeepTheirOwnPieces() throws IOException {
-cluster.tarn("dataset", "create", "mingled", "--key=id", "--partitions=4", "--ttl=1d", "--schema", schema(ID, ITEMS));
-Random random = new Random(1);
-for (int piece = 0; piece < 48; piece++) {
-byte[] item = new byte[400_000];
-random.nextBytes(item);
-write("mingled", RecordWrite.append("k" + piece % 12, Map.of("items", List.of(Base64.getEncoder().encodeToString(item))), 9)); }
-Map<String, Integer> before = Map.copyOf(Maps.transformValues(rows("mingled"), JsonNode::hashCode));
+    @Test
+    void largeKeysOfSeveralPartitionsKeepTheirOwnPieces() throws IOException {
+        cluster.tarn(
+                "dataset",
+                "create",
+                "mingled",
+                "--key=id",
+                "--partitions=4",
+                "--ttl=1d",
+                "--schema",
+                schema(ID, ITEMS));
+        Random random = new Random(1);
+        for (int piece = 0; piece < 48; piece++) {
+            byte[] item = new byte[400_000];
+            random.nextBytes(item);
+            write(
+                    "mingled",
+                    RecordWrite.append(
+                            "k" + piece % 12,
+                            Map.of("items", List.of(Base64.getEncoder().encodeToString(item))),
+                            9));
+        }
+        Map<String, Integer> before = Map.copyOf(Maps.transformValues(rows("mingled"), JsonNode::hashCode));
 
-backUpAndRestore("mingled");
+        backUpAndRestore("mingled");
 
-assertThat(Maps.transformValues(rows("mingled"), JsonNode::hashCode)).isEqualTo(before); }
+        assertThat(Maps.transformValues(rows("mingled"), JsonNode::hashCode)).isEqualTo(before);
+    }
 
-@Test
+    @Test
     void aWriteThatARestoreDiscardedCountsWhenItIsSentAgain() throws IOException {
         create("resent", schema(ID, A));
         write("resent", RecordWrite.put("k", Map.of("a", 1)));
         cluster.tarn("export", "resent", path("resent.backup"));
         RecordWrite later = RecordWrite.put("k", Map.of("a", 2)).withId("later");
         write("resent", later);
+        RecordWrite other = RecordWrite.put("other", Map.of("a", 3)).withId("other");
+        write("resent", other);
         cluster.tarn("restore", "resent", path("resent.backup"), "--confirm");
         write("resent", later);
 
         assertThat(rows("resent").get("k").get("a").asInt())
                 .as("the write that was sent again")
                 .isEqualTo(2);
+        cluster.tarn("push", "resent", file("next.jsonl", "{'id':'k','a':2}"), "--as-of=now");
+        write("resent", other);
+        assertThat(rows("resent")).containsKey("other");
     }
 
     @Test

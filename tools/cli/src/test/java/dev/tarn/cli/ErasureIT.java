@@ -1,6 +1,4 @@
 package dev.tarn.cli;
-import redis.clients.jedis.Jedis;
-import dev.tarn.protocol.config.NodeConfig;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +19,7 @@ import dev.tarn.embedded.Row;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.LedgerState;
+import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.TestCluster;
 import java.io.File;
@@ -48,6 +47,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
 
 @Tag("long")
 class ErasureIT {
@@ -128,11 +128,12 @@ class ErasureIT {
                         .get("values"))
                 .hasToString(left);
         cluster.tarn("verify", "seen");
-NodeConfig gateway = cluster.config().nodes(Role.GATEWAY).getFirst();
-try (Jedis redis = new Jedis(gateway.host(), gateway.redisPort(), (int) PATIENCE.toMillis())) {
-assertThat(redis.mget("seen:a,1", "seen:a,2")).containsExactly(null, "{\"n\":4}");
-assertThat(redis.hget("seen:a,1", "n")).isNull();
-assertThat(redis.exists("seen:a,1")).isFalse(); }
+        NodeConfig gateway = cluster.config().nodes(Role.GATEWAY).getFirst();
+        try (Jedis redis = new Jedis(gateway.host(), gateway.redisPort(), (int) PATIENCE.toMillis())) {
+            assertThat(redis.mget("seen:a,1", "seen:a,2")).containsExactly(null, "{\"n\":4}");
+            assertThat(redis.hget("seen:a,1", "n")).isNull();
+            assertThat(redis.exists("seen:a,1")).isFalse();
+        }
 
         String ledger = dir.resolve("seen.ledger").toString();
         cluster.tarn("erase", "seen", "--save-ledger", ledger);

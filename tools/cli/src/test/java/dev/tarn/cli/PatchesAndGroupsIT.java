@@ -1,11 +1,4 @@
 package dev.tarn.cli;
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tarn.client.RecordDataset;
-import dev.tarn.client.ReadOptions;
-import dev.tarn.client.Together;
-import redis.clients.jedis.Jedis;
-import dev.tarn.protocol.config.NodeConfig;
-import java.util.HashSet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -14,11 +7,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.RecordDataset;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
+import dev.tarn.client.Together;
 import dev.tarn.embedded.EmbeddedOptions;
 import dev.tarn.embedded.EmbeddedReader;
 import dev.tarn.local.LocalNode;
+import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
@@ -28,6 +26,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
 
 @Tag("long")
 class PatchesAndGroupsIT {
@@ -178,39 +178,48 @@ class PatchesAndGroupsIT {
     }
 
     @Test
-void aGroupIsRestoredInOneStepWithItsFeeds() throws Exception {
-List<String> names = List.of("buyers", "goods");
-for (String name : names) {
-cluster.tarn("dataset", "create", name, "--key=id", "--partitions=1");
-cluster.tarn("push", name, file("{'id':1,'n':1}"));
-}
-cluster.tarn("group", "create", "shop", "buyers", "goods");
-cluster.tarn("write", "goods", file("{'id':1,'n':10}"), "--add=n", "--feed=sales");
-String buyers = backUp("buyers");
-String goods = backUp("goods");
-String since = file("{'id':1,'n':100}");
-cluster.tarn("write", "goods", since, "--add=n", "--feed=sales");
-cluster.tarn("push", "buyers", file("{'id':1,'n':2}"), "--hold");
-long bad = cluster.tarn("activate", "shop").get("version").asLong();
+    void aGroupIsRestoredInOneStepWithItsFeeds() throws Exception {
+        List<String> names = List.of("buyers", "goods");
+        for (String name : names) {
+            cluster.tarn("dataset", "create", name, "--key=id", "--partitions=1");
+            cluster.tarn("push", name, file("{'id':1,'n':1}"));
+        }
+        cluster.tarn("group", "create", "shop", "buyers", "goods");
+        cluster.tarn("write", "goods", file("{'id':1,'n':10}"), "--add=n", "--feed=sales");
+        String buyers = backUp("buyers");
+        String goods = backUp("goods");
+        String since = file("{'id':1,'n':100}");
+        cluster.tarn("write", "goods", since, "--add=n", "--feed=sales");
+        cluster.tarn("push", "buyers", file("{'id':1,'n':2}"), "--hold");
+        long bad = cluster.tarn("activate", "shop").get("version").asLong();
 
-assertThat(cluster.run("restore", "goods", goods, "--confirm").stderr()).contains("tarn restore shop");
-assertThat(cluster.run("restore", "shop", goods, "--confirm").stderr()).contains("each of [buyers, goods]");
-assertThat(cluster.run("restore", "shop", goods, backUp("buyers"), "--confirm").stderr()).contains("served together");
-assertThat(cluster.tarn("restore", "shop", goods, buyers, "--confirm").get("version").asLong()).isEqualTo(bad + 1);
+        assertThat(cluster.run("restore", "goods", goods, "--confirm").stderr()).contains("tarn restore shop");
+        assertThat(cluster.run("restore", "shop", goods, "--confirm").stderr()).contains("each of [buyers, goods]");
+        assertThat(cluster.run("restore", "shop", goods, backUp("buyers"), "--confirm")
+                        .stderr())
+                .contains("served together");
+        assertThat(cluster.tarn("restore", "shop", goods, buyers, "--confirm")
+                        .get("version")
+                        .asLong())
+                .isEqualTo(bad + 1);
 
-String both = "{'gets':[{'dataset':'buyers','keys':[1]},{'dataset':'goods','keys':[1]}]}";
-assertThat(post("get", both).findValuesAsText("n")).containsExactly("1", "11");
-cluster.tarn("write", "goods", since, "--add=n", "--feed=sales");
-await().atMost(PATIENCE).untilAsserted(() -> assertThat(post("get", both).findValuesAsText("n")).containsExactly("1", "111"));
-cluster.tarn("group", "delete", "shop");
-}
+        String both = "{'gets':[{'dataset':'buyers','keys':[1]},{'dataset':'goods','keys':[1]}]}";
+        assertThat(post("get", both).findValuesAsText("n")).containsExactly("1", "11");
+        cluster.tarn("write", "goods", since, "--add=n", "--feed=sales");
+        await().atMost(PATIENCE)
+                .untilAsserted(() ->
+                        assertThat(post("get", both).findValuesAsText("n")).containsExactly("1", "111"));
+        cluster.tarn("group", "delete", "shop");
+    }
 
-private String backUp(String name) throws IOException {
-String backup = Files.createTempDirectory(dir, name).resolve("all.backup").toString();
-cluster.tarn("export", name, backup);
-return backup; }
+    private String backUp(String name) throws IOException {
+        String backup =
+                Files.createTempDirectory(dir, name).resolve("all.backup").toString();
+        cluster.tarn("export", name, backup);
+        return backup;
+    }
 
-@Test
+    @Test
     void noCallMixesTwoModelsWhileNodesAreKilled() throws Exception {
         for (String name : List.of("left", "right")) {
             cluster.tarn("dataset", "create", name, "--key=id", "--partitions=2");
@@ -222,7 +231,8 @@ return backup; }
 
         AtomicBoolean reading = new AtomicBoolean(true);
         CompletableFuture<Multiset<String>> seen = CompletableFuture.supplyAsync(() -> readModels(reading));
-var seenOtherwise = CompletableFuture.supplyAsync(() -> readByRedisAndEmbedded(reading), Thread.ofPlatform()::start);
+        var seenOtherwise =
+                CompletableFuture.supplyAsync(() -> readByRedisAndEmbedded(reading), Thread.ofPlatform()::start);
         try {
             List<LocalNode> victims =
                     cluster.local().nodes(node -> node.role() == Role.SERVER || node.role() == Role.CONTROLLER);
@@ -248,7 +258,8 @@ var seenOtherwise = CompletableFuture.supplyAsync(() -> readByRedisAndEmbedded(r
             reading.set(false);
         }
         System.out.println("Answers by model: " + seen.join());
-        assertThat(seen.join()).contains("m0", "m1", "m2", "m3"); assertThat(seenOtherwise.join()).contains("m1", "m2", "m3");
+        assertThat(seen.join()).contains("m0", "m1", "m2", "m3");
+        assertThat(seenOtherwise.join()).contains("m1", "m2", "m3");
         cluster.tarn("verify", "left");
         String saved = dir.resolve("definitions.txt").toString();
         cluster.tarn("dataset", "save", saved, "left", "right");
@@ -276,25 +287,34 @@ var seenOtherwise = CompletableFuture.supplyAsync(() -> readByRedisAndEmbedded(r
     }
 
     private Set<String> readByRedisAndEmbedded(AtomicBoolean reading) {
-Set<String> seen = new HashSet<>();
-NodeConfig gateway = cluster.config().nodes(Role.GATEWAY).getFirst();
-try (Jedis redis = new Jedis(gateway.host(), gateway.redisPort(), (int) PATIENCE.toMillis());
-TarnClient client = TarnClient.connect(cluster.config(), "east");
-EmbeddedReader embedded = EmbeddedReader.open(client, EmbeddedOptions.of("left", dir.resolve("embedded")), PATIENCE)) {
-RecordDataset remote = client.records("right");
-while (reading.get()) {
-assertThat(Set.copyOf(redis.mget("left:1", "right:1", "left:2", "right:2"))).hasSize(1);
-Together call = client.together();
-var left = call.add("left", ReadOptions.DEFAULT, options -> embedded.records().getAllAsync(List.of(1), options));
-var right = call.add("right", ReadOptions.DEFAULT, options -> remote.getAllAsync(List.of(1), options));
-TarnClient.await(call.send());
-assertThat(List.of(left.join(), right.join())).map(read -> read.values().getFirst().get("model").toString()).containsOnly(left.join().label());
-seen.add(left.join().label());
-Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
-} }
-return seen; }
+        Set<String> seen = new HashSet<>();
+        NodeConfig gateway = cluster.config().nodes(Role.GATEWAY).getFirst();
+        try (Jedis redis = new Jedis(gateway.host(), gateway.redisPort(), (int) PATIENCE.toMillis());
+                TarnClient client = TarnClient.connect(cluster.config(), "east");
+                EmbeddedReader embedded =
+                        EmbeddedReader.open(client, EmbeddedOptions.of("left", dir.resolve("embedded")), PATIENCE)) {
+            RecordDataset remote = client.records("right");
+            while (reading.get()) {
+                assertThat(Set.copyOf(redis.mget("left:1", "right:1", "left:2", "right:2")))
+                        .hasSize(1);
+                Together call = client.together();
+                var left = call.add(
+                        "left",
+                        ReadOptions.DEFAULT,
+                        options -> embedded.records().getAllAsync(List.of(1), options));
+                var right = call.add("right", ReadOptions.DEFAULT, options -> remote.getAllAsync(List.of(1), options));
+                TarnClient.await(call.send());
+                assertThat(List.of(left.join(), right.join()))
+                        .map(read -> read.values().getFirst().get("model").toString())
+                        .containsOnly(left.join().label());
+                seen.add(left.join().label());
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+            }
+        }
+        return seen;
+    }
 
-private long version() {
+    private long version() {
         return cluster.tarn("group", "list").findValue("version").asLong();
     }
 

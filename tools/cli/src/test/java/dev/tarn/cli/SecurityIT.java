@@ -147,22 +147,28 @@ class SecurityIT {
     }
 
     /** H426. */
-@Test
-void aRestoreWithoutTheAdminRightLeavesTheFeedsAsTheyAre(@TempDir Path dir) throws IOException {
-String rows = Files.writeString(dir.resolve("rows.jsonl"), "{\"id\":1,\"n\":2}\n").toString();
-String backup = dir.resolve("fed.backup").toString();
-cluster.tarn("dataset", "create", "ads.fed", "--key=id", "--partitions=1");
-cluster.tarn("write", "ads.fed", rows, "--feed=rows");
-cluster.tarn("export", "ads.fed", backup);
-try (TarnClient owner = connect("owner")) {
-var feeds = owner.admin().describe("ads.fed").join().getFeedsList();
+    @Test
+    void aRestoreWithoutTheAdminRightLeavesTheFeedsAsTheyAre(@TempDir Path dir) throws IOException {
+        String rows = Files.writeString(dir.resolve("rows.jsonl"), "{\"id\":1,\"n\":2}\n")
+                .toString();
+        String backup = dir.resolve("fed.backup").toString();
+        cluster.tarn("dataset", "create", "ads.fed", "--key=id", "--partitions=1");
+        cluster.tarn("write", "ads.fed", rows, "--feed=rows");
+        cluster.tarn("export", "ads.fed", backup);
+        try (TarnClient owner = connect("owner")) {
+            var feeds = owner.admin().describe("ads.fed").join().getFeedsList();
 
-assertThat(cluster.run("--user", "writer", "restore", "ads.fed", backup, "--confirm").stderr()).contains("lacks the admin");
+            assertThat(cluster.run("--user", "writer", "restore", "ads.fed", backup, "--confirm")
+                            .stderr())
+                    .contains("lacks the admin");
 
-assertThat(owner.admin().describe("ads.fed").join().getFeedsList()).isNotEmpty().isEqualTo(feeds);
-} }
+            assertThat(owner.admin().describe("ads.fed").join().getFeedsList())
+                    .isNotEmpty()
+                    .isEqualTo(feeds);
+        }
+    }
 
-@Test
+    @Test
     void aDatasetsOwnAdminErasesKeys(@TempDir Path dir) {
         cluster.tarn("--user", "owner", "dataset", "create", "ads.erased", "--bytes", "--partitions=1");
         cluster.tarn("--user", "owner", "erase", "ads.erased", "a");

@@ -1,15 +1,6 @@
 package dev.tarn.input;
-import java.util.stream.Gatherers;
-import java.util.function.Consumer;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
-import java.util.Queue;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import dev.tarn.client.TarnClient;
 
+import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Definitions;
 import dev.tarn.proto.KeptKey;
@@ -19,11 +10,20 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileReader;
@@ -38,7 +38,7 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
     public static final Schema SCHEMA = Schema.create(Schema.Type.BYTES);
     static final String KEY = "tarn.backup";
     private static final int RUN_BYTES = 128 << 10;
-private static final int WHOLE_FORMAT = 1;
+    private static final int WHOLE_FORMAT = 1;
     /** The same for a part, which earlier releases would take for the whole. */
     private static final int FORMAT = 2;
 
@@ -53,9 +53,11 @@ private static final int WHOLE_FORMAT = 1;
     }
 
     /** Empty if it is another Avro file. */
-    static Optional<BackupFile> of(InputFile file) { return of(file.path(), file.name()); }
+    static Optional<BackupFile> of(InputFile file) {
+        return of(file.path(), file.name());
+    }
 
-private static Optional<BackupFile> of(Path path, String name) {
+    private static Optional<BackupFile> of(Path path, String name) {
         Definitions saved;
         try (DataFileReader<ByteBuffer> reader = new AvroFile<>(path)) {
             byte[] mark = reader.getMeta(KEY);
@@ -69,8 +71,7 @@ private static Optional<BackupFile> of(Path path, String name) {
         if (saved.getFormat() < WHOLE_FORMAT || saved.getFormat() > FORMAT || saved.getDatasetsCount() != 1) {
             throw new TarnException(
                     saved.getFormat() > FORMAT ? ErrorCode.NEWER_FORMAT : ErrorCode.INVALID,
-                    name + " is a backup in format " + saved.getFormat() + "; this release reads format "
-                            + FORMAT);
+                    name + " is a backup in format " + saved.getFormat() + "; this release reads format " + FORMAT);
         }
         return Optional.of(new BackupFile(name, List.of(path), saved.getDatasets(0)));
     }
@@ -92,36 +93,57 @@ private static Optional<BackupFile> of(Path path, String name) {
     }
 
     /** Gives runs of whole keys, in no order and on so many threads at once. */
-public void readInParallel(int threads, Consumer<List<KeptKey>> action) {
-int runsPerPart = Math.max(1, 2 * threads / paths.size());
-try (ExecutorService workers = Executors.newFixedThreadPool(threads)) {
-paths.stream().gather(Gatherers.mapConcurrent(threads, path -> readRuns(path, workers, runsPerPart, action))).flatMap(Queue::stream).forEach(TarnClient::await);
-} }
+    public void readInParallel(int threads, Consumer<List<KeptKey>> action) {
+        int runsPerPart = Math.max(1, 2 * threads / paths.size());
+        try (ExecutorService workers = Executors.newFixedThreadPool(threads)) {
+            paths.stream()
+                    .gather(Gatherers.mapConcurrent(threads, path -> readRuns(path, workers, runsPerPart, action)))
+                    .flatMap(Queue::stream)
+                    .forEach(TarnClient::await);
+        }
+    }
 
-/** Returns the runs that may still be at work. */
-private Queue<CompletableFuture<Void>> readRuns(Path path, Executor workers, int atOnce, Consumer<List<KeptKey>> action) {
-Queue<CompletableFuture<Void>> running = new ArrayDeque<>();
-List<KeptKey> next = new ArrayList<>();
-long[] bytes = {0};
-Runnable start = () -> {
-List<KeptKey> run = List.copyOf(next);
-running.add(CompletableFuture.runAsync(() -> action.accept(run), workers));
-// Many very large rows at once could fill the heap.
-int allowed = bytes[0] > 4 * RUN_BYTES ? 0 : atOnce;
-while (running.size() > allowed) { TarnClient.await(running.remove()); }
-next.clear();
-bytes[0] = 0; };
-WholeKeys keys = new WholeKeys(of(path, path.toString()).orElseThrow().definition.getSpec(), pieces -> {
-for (KeptKey piece : pieces) { next.add(piece); bytes[0] += piece.getSerializedSize(); }
-if (bytes[0] >= RUN_BYTES) { start.run(); } });
-readWhile(path, piece -> { keys.add(piece); return true; });
-keys.finish();
-start.run();
-return running; }
+    /** Returns the runs that may still be at work. */
+    private Queue<CompletableFuture<Void>> readRuns(
+            Path path, Executor workers, int atOnce, Consumer<List<KeptKey>> action) {
+        Queue<CompletableFuture<Void>> running = new ArrayDeque<>();
+        List<KeptKey> next = new ArrayList<>();
+        long[] bytes = {0};
+        Runnable start = () -> {
+            List<KeptKey> run = List.copyOf(next);
+            running.add(CompletableFuture.runAsync(() -> action.accept(run), workers));
+            // Many very large rows at once could fill the heap.
+            int allowed = bytes[0] > 4 * RUN_BYTES ? 0 : atOnce;
+            while (running.size() > allowed) {
+                TarnClient.await(running.remove());
+            }
+            next.clear();
+            bytes[0] = 0;
+        };
+        WholeKeys keys =
+                new WholeKeys(of(path, path.toString()).orElseThrow().definition.getSpec(), pieces -> {
+                    for (KeptKey piece : pieces) {
+                        next.add(piece);
+                        bytes[0] += piece.getSerializedSize();
+                    }
+                    if (bytes[0] >= RUN_BYTES) {
+                        start.run();
+                    }
+                });
+        readWhile(path, piece -> {
+            keys.add(piece);
+            return true;
+        });
+        keys.finish();
+        start.run();
+        return running;
+    }
 
-private boolean readWhile(Path path, Predicate<KeptKey> action) { return readWhile(path, paths.size() == 1 ? name : path.toString(), action); }
+    private boolean readWhile(Path path, Predicate<KeptKey> action) {
+        return readWhile(path, paths.size() == 1 ? name : path.toString(), action);
+    }
 
-private static boolean readWhile(Path path, String name, Predicate<KeptKey> action) {
+    private static boolean readWhile(Path path, String name, Predicate<KeptKey> action) {
         try (DataFileReader<ByteBuffer> reader = new AvroFile<>(path)) {
             for (ByteBuffer item : reader) {
                 if (!item.hasRemaining()) {

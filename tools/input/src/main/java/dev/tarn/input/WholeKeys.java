@@ -2,8 +2,8 @@ package dev.tarn.input;
 
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.KeptKey;
-import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -2,16 +2,18 @@ package dev.tarn.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.KeptKey;
-import dev.tarn.proto.Delta;
+
 import com.google.protobuf.ByteString;
-import java.util.List;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Delta;
+import dev.tarn.proto.KeptKey;
 import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class WholeKeysTest {
-    private static final DatasetSpec GROWN = DatasetSpec.newBuilder().setPartitions(1).setDoublings(6).build();
+    private static final DatasetSpec GROWN =
+            DatasetSpec.newBuilder().setPartitions(1).setDoublings(6).build();
 
     private final List<List<KeptKey>> given = new ArrayList<>();
     private final WholeKeys keys = new WholeKeys(GROWN, given::add);
@@ -35,6 +37,10 @@ class WholeKeysTest {
     }
 
     private static KeptKey piece(String key, boolean continues) {
-        return KeptKey.newBuilder().setKey(ByteString.copyFromUtf8(key)).setDelta(Delta.getDefaultInstance()).setContinues(continues).build();
+        return KeptKey.newBuilder()
+                .setKey(ByteString.copyFromUtf8(key))
+                .setDelta(Delta.getDefaultInstance())
+                .setContinues(continues)
+                .build();
     }
 }

@@ -115,7 +115,7 @@ public final class Groups {
     }
 
     /** Throws CONFLICT while a full push is on trial or about to be served. */
-public static void requireSettled(Dataset member) {
+    public static void requireSettled(Dataset member) {
         if (member.hasCanary()
                 || member.getPushesList().stream()
                         .anyMatch(push ->

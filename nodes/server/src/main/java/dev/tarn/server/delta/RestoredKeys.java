@@ -1,7 +1,8 @@
 package dev.tarn.server.delta;
-import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
-import com.google.common.base.Preconditions;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.common.base.Preconditions;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.KeptKey;
@@ -45,7 +46,7 @@ public final class RestoredKeys {
             delta = new DeltaBuilder(Delta.getDefaultInstance(), () -> false, OptionalLong::empty, (_, _) -> false);
         }
         Preconditions.checkArgument(piece.getKey().equals(unsafeWrap(key)), "A piece continues another key");
-long beforeCut = Partitions.at(
+        long beforeCut = Partitions.at(
                         layer.getRowCutsCount() > 0 ? layer.getRowCutsList() : layer.getCutList(),
                         KeyPlacement.of(dataset.getSpec(), dataset.getSpec().getDoublings())
                                 .partition(key))

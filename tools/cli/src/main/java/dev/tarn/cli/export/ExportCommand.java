@@ -136,7 +136,8 @@ public final class ExportCommand extends Subcommand {
         age.getWritesBuilder().setDatasetId(dataset.getId()).setBeforeMs(0);
         age.addAllEnds(Collections.nCopies(Partitions.count(dataset), ServerScan.UNKNOWN_END))
                 .setLossesAccepted(dataset.getLossesAccepted())
-                .setHasErasures(dataset.hasLedger()).setGroupNumber(version.getGroupNumber())
+                .setHasErasures(dataset.hasLedger())
+                .setGroupNumber(version.getGroupNumber())
                 .addAllDiscards(Discards.of(dataset, version))
                 .setTakesEventTimes(States.mayTakeEventTimes(client.admin().state(), dataset));
         wantedPart().ifPresent(wanted -> age.setPart(fitting(wanted, dataset)));

@@ -1,16 +1,14 @@
 package dev.tarn.cli.load;
-import dev.tarn.input.Input;
-import dev.tarn.proto.KeptKey;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.ConcurrentHashMap;
 
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.cli.erase.LedgerCopy;
 import dev.tarn.input.BackupFile;
+import dev.tarn.input.Input;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
+import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SavedLedger;
@@ -26,9 +24,10 @@ import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
 import dev.tarn.server.delta.RestoredKeys;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a push what a backup has, as it was stored. */
@@ -40,9 +39,12 @@ final class BackupRows {
     private final LongAdder rows = new LongAdder();
     private @Nullable Deltas deltas;
 
-    private record Deltas(PushJob job, TaskWriter task) { RestoredKeys newWriter() {
-Push push = States.push(job.dataset(), job.target().pushId()).orElseThrow();
-return new RestoredKeys(job.dataset(), push, task::putStored); } }
+    private record Deltas(PushJob job, TaskWriter task) {
+        RestoredKeys newWriter() {
+            Push push = States.push(job.dataset(), job.target().pushId()).orElseThrow();
+            return new RestoredKeys(job.dataset(), push, task::putStored);
+        }
+    }
 
     BackupRows(BackupFile file, PushJob job) {
         this.file = file;
@@ -84,11 +86,11 @@ return new RestoredKeys(job.dataset(), push, task::putStored); } }
     /** @param exact whether the served version's ordered deletes are to be forgotten, as they are anyway if the backup has deltas */
     TaskResult write(FilledColumns columns, boolean exact) {
         TaskWriter task = job.newTask(Runtime.getRuntime().maxMemory() / 8);
-file.readInParallel(Input.threads(), run -> write(run, task, columns));
+        file.readInParallel(Input.threads(), run -> write(run, task, columns));
         if (deltas != null
                 || (exact && (job.dataset().getStreamed() || job.dataset().getFeedsCount() > 0))) {
             Deltas layer = deltas();
-            
+
             job.countKeysWithoutRows(keys.sum() - rows.sum());
             await(layer.job().seal(List.of(await(layer.task().finish())), PushJob.Option.CONFIRM));
         }
@@ -96,20 +98,37 @@ file.readInParallel(Input.threads(), run -> write(run, task, columns));
     }
 
     private void write(List<KeptKey> run, TaskWriter task, FilledColumns columns) {
-boolean hasDurations = DurationKeys.speltAsText(job.dataset());
-KeyCodec codec = DatasetCodec.of(job.dataset()).keys();
-RestoredKeys beyondRows = null;
-for (KeptKey key : run) {
-if (key.hasErased()) { erased.add(key.getErased()); continue; }
-if (hasDurations && !key.hasMarks() && !codec.isSpeltAsRead(key.getKey().toByteArray())) { job.doubtKeys(); }
-keys.add(key.getContinues() ? 0 : 1);
-if (key.hasRow()) { rows.increment(); task.put(key.getKey().toByteArray(), columns.noteRow(key.getRow().toByteArray())); }
-if (key.hasDelta()) { columns.note(key.getDelta());
-beyondRows = beyondRows == null ? deltas().newWriter() : beyondRows;
-beyondRows.add(key); } }
-if (beyondRows != null) { beyondRows.finish(); } }
+        boolean hasDurations = DurationKeys.speltAsText(job.dataset());
+        KeyCodec codec = DatasetCodec.of(job.dataset()).keys();
+        RestoredKeys beyondRows = null;
+        for (KeptKey key : run) {
+            if (key.hasErased()) {
+                erased.add(key.getErased());
+                continue;
+            }
+            if (hasDurations
+                    && !key.hasMarks()
+                    && !codec.isSpeltAsRead(key.getKey().toByteArray())) {
+                job.doubtKeys();
+            }
+            keys.add(key.getContinues() ? 0 : 1);
+            if (key.hasRow()) {
+                rows.increment();
+                task.put(
+                        key.getKey().toByteArray(), columns.noteRow(key.getRow().toByteArray()));
+            }
+            if (key.hasDelta()) {
+                columns.note(key.getDelta());
+                beyondRows = beyondRows == null ? deltas().newWriter() : beyondRows;
+                beyondRows.add(key);
+            }
+        }
+        if (beyondRows != null) {
+            beyondRows.finish();
+        }
+    }
 
-/** Ask once it has written the rows. */
+    /** Ask once it has written the rows. */
     LedgerCopy erasures() {
         return new LedgerCopy(SavedLedger.newBuilder()
                 .setSpec(file.definition().getSpec())

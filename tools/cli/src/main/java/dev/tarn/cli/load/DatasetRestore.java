@@ -1,19 +1,18 @@
 package dev.tarn.cli.load;
 
 import static dev.tarn.client.TarnClient.await;
-import dev.tarn.cli.Output;
-import dev.tarn.cli.Subcommand;
+
 import dev.tarn.cli.erase.InheritedErasures;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.Groups;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.ExpectedRows;
@@ -21,11 +20,9 @@ import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.feed.FeedRewind;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import dev.tarn.proto.Command;
 import java.util.function.Consumer;
 
 /** One dataset's part in a restore. Its steps block, and their order is explained in journal/restores.md. */
@@ -49,19 +46,25 @@ final class DatasetRestore {
         export = files.exported().orElse(Exported.getDefaultInstance());
         BackupRows.requireFit(backup, dataset);
         if (!confirmed && !States.neverLoaded(dataset)) {
-            throw new TarnException(ErrorCode.CONFLICT, "A restore replaces all rows and streamed writes of " + name + ". To go ahead, add --confirm");
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "A restore replaces all rows and streamed writes of " + name + ". To go ahead, add --confirm");
         }
         feeds = leaveFeeds ? Optional.empty() : rewind(backup, dataset);
         if (dataset.hasCanary()) {
-            throw new TarnException(ErrorCode.CONFLICT, "A canary of " + name + " is running. Activate or abort it first");
+            throw new TarnException(
+                    ErrorCode.CONFLICT, "A canary of " + name + " is running. Activate or abort it first");
         }
         // This retires nothing, but finds a lack of the admin right while the feeds still run.
         retireBelow(0);
     }
 
     static BackupFile backupIn(InputFiles files) {
-        return files.backup().orElseThrow(() -> new TarnException(
-                            ErrorCode.INVALID, "The input is not one .backup of `tarn export`, or its parts. Use `tarn push` for other files"));
+        return files.backup()
+                .orElseThrow(
+                        () -> new TarnException(
+                                ErrorCode.INVALID,
+                                "The input is not one .backup of `tarn export`, or its parts. Use `tarn push` for other files"));
     }
 
     Exported export() {
@@ -74,12 +77,15 @@ final class DatasetRestore {
 
     /** Stops the feeds, and pushes the backup. The push of a group's member is held. */
     PushResult push(Consumer<String> notes) throws IOException {
-        InheritedErasures.apply(client, name, export, Optional.of(backup.definition().getSpec()), false);
+        InheritedErasures.apply(
+                client, name, export, Optional.of(backup.definition().getSpec()), false);
         rewound = feeds.isPresent() && feeds.get().pause(client, dataset);
         PushJob job = await(PushJob.begin(client, name, AsOf.restoring(export), files.listedBytes()));
         FilePush push = new FilePush(client, job, null, false, ExpectedRows.ANY, notes);
         push.restoreExactly();
-        return dataset.getGroup().isEmpty() ? push.run(files, PushJob.Option.CONFIRM) : push.run(files, PushJob.Option.CONFIRM, PushJob.Option.HOLD);
+        return dataset.getGroup().isEmpty()
+                ? push.run(files, PushJob.Option.CONFIRM)
+                : push.run(files, PushJob.Option.CONFIRM, PushJob.Option.HOLD);
     }
 
     /** Call it once the backup is served, as that version. */
@@ -92,7 +98,12 @@ final class DatasetRestore {
     }
 
     private void retireBelow(long version) {
-        await(client.admin().submit(Command.newBuilder().setDataset(name).setDatasetId(dataset.getId()).setRetireBelow(version).build()));
+        await(client.admin()
+                .submit(Command.newBuilder()
+                        .setDataset(name)
+                        .setDatasetId(dataset.getId())
+                        .setRetireBelow(version)
+                        .build()));
     }
 
     private static Optional<FeedRewind> rewind(BackupFile backup, Dataset dataset) {

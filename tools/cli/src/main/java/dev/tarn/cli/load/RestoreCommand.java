@@ -1,48 +1,38 @@
 package dev.tarn.cli.load;
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toList;
-import static java.util.stream.Collectors.groupingBy;
-import java.util.TreeMap;
-import java.util.Map;
-import java.time.Duration;
-import com.google.common.collect.Lists;
-import com.google.common.io.Closer;
 
 import static dev.tarn.client.TarnClient.await;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.erase.InheritedErasures;
 import dev.tarn.client.TarnClient;
-import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Exported;
-import dev.tarn.proto.KeptMarks;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Groups;
-import dev.tarn.protocol.control.States;
-import dev.tarn.push.AsOf;
-import dev.tarn.push.ExpectedRows;
-import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
-import dev.tarn.push.feed.FeedRewind;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "restore",
-        description = "Take a dataset or group back to a backup under traffic, and have its feeds send again what that lacks.")
+        description =
+                "Take a dataset or group back to a backup under traffic, and have its feeds send again what that lacks.")
 public final class RestoreCommand extends Subcommand {
-private static final Duration SWAP_TIMEOUT = Duration.ofHours(1);
+    private static final Duration SWAP_TIMEOUT = Duration.ofHours(1);
 
     @Parameters(
             index = "0",
@@ -50,7 +40,11 @@ private static final Duration SWAP_TIMEOUT = Duration.ofHours(1);
             description = "The dataset or group. `tarn dataset restore` creates one that is gone.")
     String name;
 
-    @Parameters(index = "1..*", arity = "1..*", paramLabel = "PATH", description = "A .backup, or all of its parts. For a group, that of each member.")
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "PATH",
+            description = "A .backup, or all of its parts. For a group, that of each member.")
     List<Path> paths;
 
     @Option(names = "--confirm", description = "Even though it discards what the dataset has now.")
@@ -63,20 +57,25 @@ private static final Duration SWAP_TIMEOUT = Duration.ofHours(1);
 
     @Override
     protected void run() throws IOException {
-        try (Closer opened = Closer.create(); TarnClient client = connect()) {
+        try (Closer opened = Closer.create();
+                TarnClient client = connect()) {
             List<Dataset> members = Groups.members(await(client.admin().currentState(Duration.ofMinutes(1))), name);
-            List<DatasetRestore> restores = members.isEmpty()
-                    ? List.of(prepareAlone(client, opened))
-                    : prepareGroup(client, members, opened);
+            List<DatasetRestore> restores =
+                    members.isEmpty() ? List.of(prepareAlone(client, opened)) : prepareGroup(client, members, opened);
             List<PushResult> pushes = new ArrayList<>();
             for (DatasetRestore restore : restores) {
                 pushes.add(restore.push(this::note));
             }
             long version = members.isEmpty()
                     ? pushes.getFirst().version()
-                    : await(client.admin().group(name).activate(Lists.transform(pushes, PushResult::pushId), SWAP_TIMEOUT));
+                    : await(client.admin()
+                            .group(name)
+                            .activate(Lists.transform(pushes, PushResult::pushId), SWAP_TIMEOUT));
             restores.forEach(restore -> restore.resumeFeeds(version));
-            report(version, pushes.stream().mapToLong(PushResult::keys).sum(), restores.stream().anyMatch(DatasetRestore::hasRewoundFeeds));
+            report(
+                    version,
+                    pushes.stream().mapToLong(PushResult::keys).sum(),
+                    restores.stream().anyMatch(DatasetRestore::hasRewoundFeeds));
         }
     }
 
@@ -87,21 +86,37 @@ private static final Duration SWAP_TIMEOUT = Duration.ofHours(1);
     }
 
     private DatasetRestore prepareAlone(TarnClient client, Closer opened) {
-Dataset dataset = await(client.admin().describe(name));
-Groups.requireAlone(dataset, "Run `tarn restore GROUP` with a backup of each member");
-return prepare(client, dataset, paths, opened); }
+        Dataset dataset = await(client.admin().describe(name));
+        Groups.requireAlone(dataset, "Run `tarn restore GROUP` with a backup of each member");
+        return prepare(client, dataset, paths, opened);
+    }
 
-private List<DatasetRestore> prepareGroup(TarnClient client, List<Dataset> members, Closer opened) {
-        Map<String, List<Path>> backups = paths.stream().collect(groupingBy(RestoreCommand::savedName, TreeMap::new, toList()));
+    private List<DatasetRestore> prepareGroup(TarnClient client, List<Dataset> members, Closer opened) {
+        Map<String, List<Path>> backups =
+                paths.stream().collect(groupingBy(RestoreCommand::savedName, TreeMap::new, toList()));
         if (!List.copyOf(backups.keySet()).equals(Groups.names(members))) {
-            throw new TarnException(ErrorCode.INVALID, "Group " + name + " needs a backup of each of " + Groups.names(members) + ", but these are of " + backups.keySet());
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "Group " + name + " needs a backup of each of " + Groups.names(members) + ", but these are of "
+                            + backups.keySet());
         }
         members.forEach(Groups::requireSettled);
         List<DatasetRestore> restores = members.stream()
-                .map(member -> prepare(client, member, requireNonNull(backups.get(member.getSpec().getName())), opened))
+                .map(member -> prepare(
+                        client,
+                        member,
+                        requireNonNull(backups.get(member.getSpec().getName())),
+                        opened))
                 .toList();
-        if (restores.stream().map(DatasetRestore::export).map(export -> List.of(export.getLabel(), export.getGroupNumber())).distinct().count() > 1) {
-            throw new TarnException(ErrorCode.CONFLICT, "The backups are not of pushes that were served together. Export all members with the same --of-version. To serve these all the same, use `tarn push --hold` and `tarn activate`");
+        if (restores.stream()
+                        .map(DatasetRestore::export)
+                        .map(export -> List.of(export.getLabel(), export.getGroupNumber()))
+                        .distinct()
+                        .count()
+                > 1) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The backups are not of pushes that were served together. Export all members with the same --of-version. To serve these all the same, use `tarn push --hold` and `tarn activate`");
         }
         return restores;
     }
@@ -113,8 +128,15 @@ private List<DatasetRestore> prepareGroup(TarnClient client, List<Dataset> membe
     }
 
     private void report(long version, long keys, boolean rewound) {
-        print(Output.object().put("version", version).put("keys", keys).put("feeds_rewound", rewound),
-                "Version %d of %s is served, with %s.%s".formatted(version, name, Output.count(keys, "key"),
-                                    rewound ? " Its feeds go on from the backup." : " No feed was taken back, so none sends the messages since the backup again."));
+        print(
+                Output.object().put("version", version).put("keys", keys).put("feeds_rewound", rewound),
+                "Version %d of %s is served, with %s.%s"
+                        .formatted(
+                                version,
+                                name,
+                                Output.count(keys, "key"),
+                                rewound
+                                        ? " Its feeds go on from the backup."
+                                        : " No feed was taken back, so none sends the messages since the backup again."));
     }
 }

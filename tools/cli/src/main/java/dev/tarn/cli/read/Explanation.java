@@ -1,5 +1,4 @@
 package dev.tarn.cli.read;
-import java.util.Optional;
 
 import static dev.tarn.client.TarnClient.await;
 
@@ -33,6 +32,7 @@ import dev.tarn.records.StreamRecords;
 import dev.tarn.status.DatasetRows;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -123,10 +123,13 @@ public final class Explanation {
     }
 
     static Optional<String> noteOfLongRead(Dataset dataset, int partition, long from, long to) {
-long records = Generations.offset(dataset, partition, to) - Generations.offset(dataset, partition, from);
-return records < MANY_RECORDS ? Optional.empty() : Optional.of("Reading %,d records of partition %d from the log".formatted(records, partition)); }
+        long records = Generations.offset(dataset, partition, to) - Generations.offset(dataset, partition, from);
+        return records < MANY_RECORDS
+                ? Optional.empty()
+                : Optional.of("Reading %,d records of partition %d from the log".formatted(records, partition));
+    }
 
-/** Replicas skip any other. */
+    /** Replicas skip any other. */
     private boolean isSound(StreamRecord write) {
         try {
             StreamRecords.validate(write, codec, Origin.SAVED);
