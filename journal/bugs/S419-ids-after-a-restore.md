@@ -12,11 +12,11 @@ A push of an older export as of `now` had the same fault, and a second run of `t
 | Each repeat names its first copy | Repeats renew an id, so the first copy can lie below the trim mark. A replica that is rebuilt from the log would judge otherwise |
 | The backup holds the recent ids | At 150,000 writes a second those are 90 million, and they matter only if the backup is under ten minutes old |
 
-**Choice.** In a restored version, the discarded writes never happened, and renewed no id either.
+**Choice.** In a restored version, a repeat counts if all its earlier copies were discarded.
 
 - The push records the stretch from the backup's end to its cut (`Discards`). Later pushes and exports carry it on until its ids are forgotten.
 - A repeat is stored with its change and the offset of its last copy. That depends on the log alone, so it doesn't matter when a replica hears of the restore.
-- A version folds a repeat in if that copy is discarded, and no copy outside the discarded stretches is remembered (`DiscardedIds`). This needs only the ten minutes before the write, which every replica has.
+- A version folds a repeat in if that copy is discarded, and the stream that the restore keeps has no copy outside the discarded stretches (`DiscardedIds`). Every replica has that part of the stream. See also W520.
 
 A repeat now takes its own size on the servers' disks, as it does in the log. Servers of 0.3.0 pass over such an entry, and that release's embedded readers are refused while a restored version is kept.
 An accepted loss needs none of this, since replicas that have the lost records are rebuilt. A replay's ids have their own scope.

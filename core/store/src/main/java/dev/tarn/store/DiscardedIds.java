@@ -7,17 +7,19 @@ import dev.tarn.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which repeats count in one version, because a restore has discarded each earlier copy that is remembered. It indexes the
+ * Tells which repeats count in one version, because a restore has discarded each earlier copy. It indexes the
  * ids that survived only once a repeat of a discarded write comes. For one thread at a time. See journal/bugs/S419-ids-after-a-restore.md.
  */
 public final class DiscardedIds implements AutoCloseable {
+    private static final LogClock FORGETS_NOTHING = LogClock.at(0);
+
     private final StreamStore store;
     private final RangeSet<Long> discarded;
     private @Nullable RecentIds survivors;
-    private long indexedFor;
+
     private long indexedAtMs;
 
-    /** @param discarded positions below the version's cut */
+    /** The positions must lie below the version's cut, and include all that a replica may have trimmed. */
     public DiscardedIds(StreamStore store, RangeSet<Long> discarded) {
         this.store = store;
         this.discarded = discarded;
@@ -27,23 +29,24 @@ public final class DiscardedIds implements AutoCloseable {
         if (!discarded.contains(repeat.getPrevious())) {
             return false;
         }
-        LogClock clock = StoredWrites.clock(repeat);
-        // An index lacks the ids that were forgotten by the write that it was made for.
-        RecentIds known = survivors == null || entry.offset() < indexedFor ? index(entry.offset(), clock) : survivors;
-        return known.find(entry.key(), repeat.getId(), clock) < 0;
+        if (survivors == null) {
+            survivors = index();
+        }
+        return survivors.find(entry.key(), repeat.getId(), FORGETS_NOTHING) < 0;
     }
 
-    private RecentIds index(long offset, LogClock clock) {
-        close();
+    private RecentIds index() {
         RecentIds ids = new RecentIds(store);
-        survivors = ids;
-        // It stays so if reading fails.
-        indexedFor = Long.MAX_VALUE;
+
         Range<Long> below = Range.closedOpen(0L, discarded.span().upperEndpoint());
-        for (Range<Long> kept : discarded.complement().subRangeSet(below).asRanges()) {
-            ids.read(kept.lowerEndpoint(), kept.upperEndpoint(), clock);
+        try {
+            for (Range<Long> kept : discarded.complement().subRangeSet(below).asRanges()) {
+                ids.read(kept.lowerEndpoint(), kept.upperEndpoint(), FORGETS_NOTHING);
+            }
+        } catch (RuntimeException e) {
+            ids.close();
+            throw e;
         }
-        indexedFor = offset;
         indexedAtMs = store.state().clock().latestMs();
         return ids;
     }

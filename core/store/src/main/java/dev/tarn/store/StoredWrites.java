@@ -4,9 +4,7 @@ import static com.google.common.collect.ImmutableList.toImmutableList;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -23,7 +21,6 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.batch.LittleEndian;
 import dev.tarn.store.StreamEntry.Kind;
 import java.io.IOException;
-import java.util.List;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
@@ -129,40 +126,19 @@ public final class StoredWrites {
         chunk.add(key, write.getDelta().getOffset(), Kind.UPDATE, write.build().toByteString());
     }
 
-    public static Repeat repeat(long previous, ByteString id, LogClock clock) {
-        return Repeat.newBuilder()
-                .setPrevious(previous)
-                .setId(id)
-                .setClockMs(clock.latestMs())
-                .addAllClockPeaks(messages(clock.storedPeaks()))
-                .build();
-    }
-
     public static void setClock(StoredWrite.Builder write, LogClock clock) {
-        write.setClockMs(clock.latestMs()).addAllClockPeaks(messages(clock.peaks()));
+        write.setClockMs(clock.latestMs());
+        clock.peaks()
+                .forEach(peak -> write.addClockPeaks(
+                        ClockPeak.newBuilder().setEnd(peak.end()).setMs(peak.ms())));
     }
 
     public static LogClock clock(StoredWrite write) {
-        return new LogClock(write.getClockMs(), peaks(write.getClockPeaksList()));
-    }
-
-    static LogClock clock(Repeat repeat) {
-        return LogClock.stored(repeat.getClockMs(), peaks(repeat.getClockPeaksList()));
-    }
-
-    private static List<ClockPeak> messages(List<LogClock.Peak> peaks) {
-        return Lists.transform(
-                peaks,
-                peak -> ClockPeak.newBuilder()
-                        .setEnd(peak.end())
-                        .setMs(peak.ms())
-                        .build());
-    }
-
-    private static ImmutableList<LogClock.Peak> peaks(List<ClockPeak> messages) {
-        return messages.stream()
-                .map(peak -> new LogClock.Peak(peak.getEnd(), peak.getMs()))
-                .collect(toImmutableList());
+        return new LogClock(
+                write.getClockMs(),
+                write.getClockPeaksList().stream()
+                        .map(peak -> new LogClock.Peak(peak.getEnd(), peak.getMs()))
+                        .collect(toImmutableList()));
     }
 
     /** The message's bytes fields share the input's array. Throws CORRUPT if it is malformed. */

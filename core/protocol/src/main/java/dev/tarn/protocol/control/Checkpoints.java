@@ -116,6 +116,7 @@ public final class Checkpoints {
                 .mapToLong(patch -> Rewrites.storage(dataset, patch).getOmitsThrough())
                 .min()
                 .ifPresent(merge::setOmitsThrough);
+        States.push(dataset, current.getPushId()).ifPresent(base -> merge.addAllKeptIdsFrom(base.getKeptIdsFromList()));
         dataset.addPushes(merge);
     }
 

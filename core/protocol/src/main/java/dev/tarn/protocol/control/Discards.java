@@ -33,6 +33,15 @@ public final class Discards {
                 : ImmutableRangeSet.unionOf(Lists.transform(discards, discard -> range(discard, partition)));
     }
 
+    /** The same, with all positions from before the ids that the push knows. */
+    public static ImmutableRangeSet<Long> forgotten(Push push, int partition) {
+        return push.getKeptIdsFromCount() == 0
+                ? ImmutableRangeSet.of()
+                : positions(push.getDiscardsList(), partition)
+                        .union(ImmutableRangeSet.of(
+                                Range.closedOpen(0L, Partitions.at(push.getKeptIdsFromList(), partition))));
+    }
+
     /** An export says what its rows lack, and any other push goes on from the version before. */
     static void begin(Dataset.Builder dataset, Push.Builder push, Version before, BeginPush begin, List<Long> cut) {
         List<Long> cuts = push.getRowCutsCount() > 0 ? push.getRowCutsList() : cut;
@@ -57,6 +66,17 @@ public final class Discards {
                             .allMatch(i -> range(discard, i).upperEndpoint() <= Partitions.at(cuts, i))
                     && IntStream.range(0, partitions).anyMatch(i -> isRecent(range(discard, i), push, i))) {
                 push.addDiscards(discard);
+            }
+        }
+        if (push.getDiscardsCount() > 0) {
+            push.addAllKeptIdsFrom(
+                    begin.getDiscardsFromCount() > 0
+                            ? List.copyOf(push.getKeepFromList())
+                            : States.push(dataset, before.getPushId())
+                                    .orElseThrow()
+                                    .getKeptIdsFromList());
+            for (int i = 0; i < push.getKeptIdsFromCount(); i++) {
+                push.setKeepFrom(i, Math.min(push.getKeepFrom(i), push.getKeptIdsFrom(i)));
             }
         }
     }

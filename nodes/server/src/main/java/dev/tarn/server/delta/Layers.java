@@ -43,7 +43,7 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
      * @param deletesFrom where the base's {@link CarriedDeletes} begin in its batch log, or -1 if it has none
      * @param patch whether the base is a patch, whose deletes are among its rows
      * @param label writes with another label don't count
-     * @param discarded the positions whose writes a restore has taken back
+     * @param discarded see {@link Discards#forgotten}
      */
     public record Beneath(
             @Nullable Base base,
@@ -97,7 +97,7 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                     deletesFrom,
                     push.getPatch(),
                     push.getLabel(),
-                    Discards.positions(push.getDiscardsList(), partition));
+                    Discards.forgotten(push, partition));
         }
 
         /** The same push, under another checkpoint or cut. */

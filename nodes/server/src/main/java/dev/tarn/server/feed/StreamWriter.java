@@ -347,7 +347,9 @@ public final class StreamWriter {
             long previous = earlier == null
                     ? ids.lastCopy(key, id, clock)
                     : RecentIds.isInWindow(earlier.offset(), earlier.appendTimeMs(), clock) ? earlier.offset() : -1;
-            return previous < 0 ? null : StoredWrites.repeat(previous, id, clock);
+            return previous < 0
+                    ? null
+                    : Repeat.newBuilder().setPrevious(previous).setId(id).build();
         }
 
         Optional<FeedChunk> finish() {

@@ -73,8 +73,9 @@ class DiscardedWritesTest {
         }
     }
 
+    /** W520. */
     @Test
-    void aDiscardedCopyRenewsNoId() {
+    void aDiscardedCopyStillRenewsTheIdOfAWriteThatTheBackupHas() {
         replica.write(add(1));
         long backup = replica.position();
         replica.nowMs += Limits.ID_WINDOW_MS;
@@ -84,7 +85,7 @@ class DiscardedWritesTest {
         replica.nowMs++;
         replica.write(add(1));
 
-        assertThat(n(replica, restored)).isEqualTo(2);
+        assertThat(n(replica, restored)).isEqualTo(1);
     }
 
     @Test

@@ -100,7 +100,7 @@ public final class Explanation {
                         cut,
                         owner.hasEventsFromMs() ? owner.getEventsFromMs() : Long.MIN_VALUE,
                         version.getLabel(),
-                        Discards.positions(owner.getDiscardsList(), ofRows)),
+                        Discards.forgotten(owner, ofRows)),
                 page.getOrigin(),
                 listed);
         noteOfLongRead(dataset, partition, from, page.getPosition()).ifPresent(progress);

@@ -1,5 +1,6 @@
 package dev.tarn.cli.read;
 
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
@@ -19,11 +20,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +82,9 @@ final class KeyHistory {
     private final Map<Effect, Long> counts = new EnumMap<>(Effect.class);
     /** When each came last, oldest first. */
     private final SequencedMap<ByteString, Sent> ids = new LinkedHashMap<>();
+
+    /** Those that the last restore has kept. */
+    private final Set<ByteString> keptIds = new HashSet<>();
 
     private LogClock idClock = LogClock.at(0);
 
@@ -157,9 +163,7 @@ final class KeyHistory {
 
     /** Writes from before the cut, and those that a checkpoint has, only tell repeats. */
     void add(StreamRecord write, long offset, long savedMs, boolean passedOverByMark) {
-        if (rules.discarded.contains(offset)) {
-            return;
-        }
+
         boolean admitted = AppendWindows.admit(write, savedMs);
         boolean repeat = passedOverByMark || (admitted && isRepeat(write, new Sent(offset, savedMs)));
         if (offset < Math.max(rules.cut, summedBelow)) {
@@ -216,7 +220,12 @@ final class KeyHistory {
             ids.pollFirstEntry();
         }
         Sent earlier = write.getId().isEmpty() ? null : ids.putLast(StreamRecords.identity(write), now);
-        return earlier != null && earlier.isRemembered(idClock);
+        if (!rules.discarded.contains(now.offset) && rules.discarded.intersects(Range.atLeast(now.offset))) {
+            keptIds.add(StreamRecords.identity(write));
+        }
+        return earlier != null
+                && earlier.isRemembered(idClock)
+                && (!rules.discarded.contains(earlier.offset) || keptIds.contains(StreamRecords.identity(write)));
     }
 
     private Effect judge(StreamRecord write) {
