@@ -40,6 +40,7 @@ public final class Load {
     private final double maxReadsInFlight;
     private final Window warmup = new Window();
     private final List<Window> windows;
+    private final SlowReads slowReads;
     private final AtomicInteger readsInFlight = new AtomicInteger();
     private final AtomicInteger writesInFlight = new AtomicInteger();
     private final AtomicLong lastWriteTag = new AtomicLong();
@@ -66,6 +67,7 @@ public final class Load {
         windows = Stream.generate(Window::new)
                 .limit(Math.ceilDiv(workload.seconds(), WINDOW_SECONDS))
                 .toList();
+        slowReads = new SlowReads(workload.seconds());
         drivers = prepareDrivers(new SplittableRandom(workload.seed() + salt));
     }
 
@@ -146,6 +148,11 @@ public final class Load {
                 .filter(error -> !error.isEmpty())
                 .distinct()
                 .toList();
+    }
+
+    /** How many reads failed or took over 5 ms, and the half seconds that had most of them. */
+    public String slowReads() {
+        return slowReads.toString();
     }
 
     /** A task to run alongside, which acts so long after the warm-up, or when the run gives up. */
@@ -291,6 +298,7 @@ public final class Load {
                 window.keys.add(numbers.length);
                 window.maxLagMs.accumulate(answer.lagMs());
             }
+            slowReads.record(dueNanos - startNanos, System.nanoTime() - startNanos, failure != null);
             if (failure == null) {
                 answer.close();
             }

@@ -22,13 +22,14 @@ record Trial(
         double supportCores,
         boolean complete,
         double reloadSeconds,
+        String slowReads,
         Usage usage) {
     static final double P99_LIMIT_MS = 5;
     private static final double MOST_STOLEN = 0.005;
 
     /** Of a run about which only its windows are known. */
     Trial(List<WindowReport> windows) {
-        this(windows, 0, 0, true, 0, Usage.UNKNOWN);
+        this(windows, 0, 0, true, 0, "", Usage.UNKNOWN);
     }
 
     void requireRightAnswers() {

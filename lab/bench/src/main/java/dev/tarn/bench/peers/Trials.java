@@ -89,7 +89,7 @@ final class Trials {
     }
 
     private String describeFully(Trial trial) {
-        return describe(trial) + "\n" + trial.usage().threadLines();
+        return describe(trial) + "\n" + trial.usage().threadLines() + "\n  slow reads: " + trial.slowReads();
     }
 
     /** The generator's compilers may use the readers' cores meanwhile. On their own few, they would need minutes. */
@@ -176,6 +176,7 @@ final class Trials {
                         && (!reloads || resultOf(reload).plus(AFTER_RELOAD).compareTo(length) <= 0)
                         && store.keysReadElsewhere() - elsewhereBefore <= keys * MOST_READ_ELSEWHERE,
                 resultOf(reload).toMillis() / 1000.0,
+                load.slowReads(),
                 Usage.between(
                         resultOf(first),
                         resultOf(last),
