@@ -44,7 +44,7 @@ final class Buffers {
             if (totalBytes > limitBytes && !spared) {
                 oldest.evicted = true;
                 count(oldest);
-                oldest.channel.close();
+                Sockets.close(oldest.channel);
             }
         }
     }
@@ -97,7 +97,7 @@ final class Buffers {
             return bytes <= OWN_BYTES || evicted || !channel.isOpen() ? 0 : bytes;
         }
 
-        private long unsentBytes() {
+        long unsentBytes() {
             long room = channel.bytesBeforeUnwritable();
             return room > 0
                     ? channel.config().getWriteBufferHighWaterMark() - room

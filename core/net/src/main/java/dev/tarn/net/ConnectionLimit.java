@@ -52,7 +52,7 @@ public final class ConnectionLimit {
                 return false;
             }
             forget(victim.channel());
-            victim.channel().close();
+            Sockets.close(victim.channel());
         }
         open.put(channel, new Open(channel, machine, lastUsedNanos));
         byMachine.add(machine);

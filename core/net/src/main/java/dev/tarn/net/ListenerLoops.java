@@ -1,5 +1,8 @@
 package dev.tarn.net;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.function.Supplier;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tarn.protocol.runtime.ThreadRank;
@@ -18,12 +21,32 @@ final class ListenerLoops extends MultiThreadIoEventLoopGroup {
     private static final AttributeKey<Runnable> UNCOUNT = AttributeKey.valueOf(ListenerLoops.class, "uncount");
 
     private final Multiset<EventExecutor> connections = ConcurrentHashMultiset.create();
+    private final List<LoopQueue> queues = new ArrayList<>();
 
     ListenerLoops(int threads, ThreadRank rank) {
         super(threads, rank.of(new DaemonThreads("tarn-listener")), Sockets.ioHandlers());
+        forEach(loop -> queues.add(new LoopQueue((EventLoop) loop, queues)));
     }
 
-    /** For a connection that has closed, or has moved to one of the {@link CallLoops}. */
+    /** For a connection that is on one of these loops. */
+    LoopQueue queueOf(Channel channel) {
+        return queues.stream().filter(queue -> queue.loop.equals(channel.eventLoop())).findFirst().orElseThrow();
+    }
+
+    /**
+     * Call it on the connection's thread. No other thread may use the connection meanwhile, but for {@link Sockets#close}.
+     *
+     * @param target is asked once this thread has stopped reading from it
+     */
+    void move(Channel channel, Supplier<EventLoop> target) {
+        channel.deregister().addListener(left -> {
+            if (channel.isOpen()) {
+                var unused = register(channel, target.get());
+            }
+        });
+    }
+
+    /** For a connection that has closed, or has left its loop. */
     static void left(Channel channel) {
         Runnable uncount = channel.attr(UNCOUNT).getAndSet(null);
         if (uncount != null) {
@@ -33,7 +56,10 @@ final class ListenerLoops extends MultiThreadIoEventLoopGroup {
 
     @Override
     public ChannelFuture register(Channel channel) {
-        EventLoop loop = emptiest();
+        return register(channel, emptiest());
+    }
+
+    private ChannelFuture register(Channel channel, EventLoop loop) {
         if (channel.parent() != null) {
             connections.add(loop);
             channel.attr(UNCOUNT).set(() -> connections.remove(loop));

@@ -116,7 +116,7 @@ public final class RpcServer implements AutoCloseable {
             Consumer<ChannelConfig> adjust) {
         Tls tls = Tls.of(cluster);
         boolean answersGets = !services.gets().equals(NO_GETS);
-        EventLoopGroup eventLoops = new ListenerLoops(threads, answersGets ? ThreadRank.READS : ThreadRank.INHERITED);
+        ListenerLoops eventLoops = new ListenerLoops(threads, answersGets ? ThreadRank.READS : ThreadRank.INHERITED);
         CallLoops callLoops =
                 answersGets ? new CallLoops(Math.max(1, threads / READ_THREADS_PER_CALL_THREAD), answering) : null;
         ChannelFuture bound = Sockets.listener(eventLoops)
@@ -128,7 +128,7 @@ public final class RpcServer implements AutoCloseable {
                         adjust.accept(channel.config());
                         Services allowed = tls == null ? services : services.behind(tls, channel);
                         channel.pipeline()
-                                .addLast(new ServedConnection(cluster.id(), allowed, channel, capacity, callLoops));
+                                .addLast(new ServedConnection(cluster.id(), allowed, channel, capacity, eventLoops, callLoops));
                     }
                 })
                 .bind(listen, port)

@@ -1,5 +1,6 @@
 package dev.tarn.net;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
@@ -40,8 +41,12 @@ final class ServedConnection extends Frames.Reader {
     private final int maxRequestBytes;
     private final boolean admitted;
     private final CallLoops.Move move;
+    private final ListenerLoops listeners;
+    private final LoopQueue.Part part = new LoopQueue.Part();
+    private final AtomicInteger unanswered = new AtomicInteger();
     private final GatheredReplies gathered = new GatheredReplies();
     private volatile long lastUsedNanos = System.nanoTime();
+    private LoopQueue queue;
     private long arrivalNanos;
     private boolean greeted;
     private boolean reading;
@@ -52,7 +57,10 @@ final class ServedConnection extends Frames.Reader {
             RpcServer.Services services,
             Channel channel,
             Capacity capacity,
+            ListenerLoops listeners,
             @Nullable CallLoops callLoops) {
+        this.listeners = listeners;
+        queue = listeners.queueOf(channel);
         move = new CallLoops.Move(callLoops);
         this.clusterId = clusterId;
         calls = services.calls();
@@ -92,7 +100,11 @@ final class ServedConnection extends Frames.Reader {
             switch (type) {
                 case Frames.GET -> {
                     move.onGet();
-                    Turns.ofThisThread().onGet(context.executor(), arrivalNanos);
+                    Turns turns = Turns.ofThisThread();
+                    turns.onGet(context.executor(), arrivalNanos);
+                    if (isOnReadThread(context)) {
+                        queue.onGet(part, turns.waitedNanos());
+                    }
                     gets.serve(body, exchange);
                 }
                 case Frames.CALL -> call(body, exchange);
@@ -135,7 +147,26 @@ final class ServedConnection extends Frames.Reader {
         if (greeted) {
             lastUsedNanos = arrivalNanos;
         }
+        if (move.done.isDone() && isOnReadThread(context)) {
+            leaveLongQueue(context.channel());
+        }
         move.startIfDue(context.channel());
+    }
+
+    private boolean isOnReadThread(ChannelHandlerContext context) {
+        return queue.loop.equals(context.executor());
+    }
+
+    private void leaveLongQueue(Channel channel) {
+        long lastArrivalNanos = arrivalNanos;
+        LoopQueue better = queue.betterFor(part, lastArrivalNanos);
+        if (better != null && unanswered.get() == 0 && share.unsentBytes() <= 0) {
+            listeners.move(channel, () -> {
+                // A request that has slipped in may be with another thread, which will hand its reply to this one.
+                queue = arrivalNanos == lastArrivalNanos ? better : queue;
+                return queue.loop;
+            });
+        }
     }
 
     @Override
@@ -194,11 +225,13 @@ final class ServedConnection extends Frames.Reader {
         private final ChannelHandlerContext context;
         private final int id;
         private boolean isGathered;
+        private boolean answered;
         private int start;
 
         Exchange(ChannelHandlerContext context, int id) {
             this.context = context;
             this.id = id;
+            unanswered.incrementAndGet();
         }
 
         @Override
@@ -275,6 +308,10 @@ final class ServedConnection extends Frames.Reader {
                     context.writeAndFlush(frame, context.voidPromise());
                     share.update();
                 });
+            }
+            if (!answered) {
+                answered = true;
+                unanswered.decrementAndGet();
             }
         }
     }

@@ -1,5 +1,7 @@
 package dev.tarn.net;
 
+import io.netty.channel.EventLoop;
+import java.util.concurrent.RejectedExecutionException;
 import dev.tarn.protocol.runtime.ThreadRank;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -77,6 +79,20 @@ public final class Sockets {
                 channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(CUBIC));
             } catch (ChannelException refused) {
                 // Only speed depends on it.
+            }
+        }
+    }
+
+    /** From any thread. Netty's own would hand the job to a loop that the channel may be leaving. */
+    static void close(Channel channel) {
+        EventLoop loop = channel.eventLoop();
+        if (loop.inEventLoop() && channel.isRegistered()) {
+            channel.close();
+        } else if (channel.isOpen()) {
+            try {
+                loop.execute(() -> close(channel));
+            } catch (RejectedExecutionException stopping) {
+                // The loop closes all its channels.
             }
         }
     }

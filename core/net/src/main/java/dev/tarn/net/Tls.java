@@ -109,7 +109,7 @@ public final class Tls {
     }
 
     private SSLEngine watch(Channel channel, SSLEngine engine) {
-        keyring.watch(engine, unused -> channel.close());
+        keyring.watch(engine, unused -> Sockets.close(channel));
         channel.closeFuture().addListener(closed -> keyring.forget(engine));
         return engine;
     }
