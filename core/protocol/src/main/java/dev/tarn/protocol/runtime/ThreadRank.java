@@ -46,6 +46,11 @@ public enum ThreadRank {
         return OF_THREAD.get();
     }
 
+    /** Whether this thread gives way to reads. */
+    public static boolean isLowered() {
+        return lowered && (ofThisThread() == LIVE || ofThisThread() == SPARE);
+    }
+
     public ThreadFactory of(ThreadFactory threads) {
         return task -> threads.newThread(runs(task));
     }

@@ -75,7 +75,9 @@ public final class JobBatches {
 
         void run() {
             if (taken.compareAndSet(false, true)) {
+                long startNanos = loop.nowNanos();
                 outcome.completeAsync(work, Runnable::run);
+                ShortTurns.giveWayAfter(loop.nowNanos() - startNanos);
             }
         }
 
