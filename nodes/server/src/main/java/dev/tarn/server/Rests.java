@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import dev.tarn.protocol.get.Shedder;
 import com.google.common.base.Suppliers;
 import dev.tarn.net.Turns;
 import dev.tarn.protocol.get.GetService;
@@ -14,24 +15,30 @@ import java.util.function.Supplier;
 /**
  * Keeps the spare threads from starving. They run in the pauses between reads, and an overloaded thread has none. So it
  * rests for a tenth of its time while they have work. Any more would deepen an overload, unless slow code is its cause. So if
- * it lasts, and the compiler is waiting, the thread rests for a third. Each network thread has its own instance.
+ * it lasts, and the compiler is waiting, the thread rests for a third. A thread that is full but keeps up rests later and less, since
+ * its rests would be what overloads it. Each network thread has its own instance.
  */
 final class Rests {
     private static final long WINDOW_NANOS = 250_000_000;
     private static final double FULL_SHARE = 0.95;
     private static final long TURN_NANOS = 2_000_000;
     // The kernel adds about 50 microseconds to each.
+    private static final long SHORT_REST_NANOS = 50_000;
     private static final long REST_NANOS = 150_000;
     private static final long COMPILER_REST_NANOS = 600_000;
     private static final int MOST_TURNS_OWED = 10;
     private static final int WINDOWS_BEFORE_REST = 2;
     private static final int WINDOWS_BEFORE_COMPILER_REST = 4;
+    private static final int WINDOWS_BEFORE_SHORT_REST = 8;
+    private static final long BEHIND_NANOS = Shedder.TARGET_NANOS / 2;
 
     private final Supplier<List<KernelThread>> threads;
     private long windowStartNanos;
     private long workedBeforeNanos;
     private int queuedMinusUnqueued;
+    private int behindMinusOthers;
     private int fullWindows;
+    private int overloadedWindows;
     private long restNanos;
     private long lastRestNanos;
 
@@ -55,7 +62,7 @@ final class Rests {
             public void serve(ByteBuf request, Exchange exchange) {
                 Turns turns = Turns.ofThisThread();
                 LockSupport.parkNanos(
-                        ofThread.get().dueNanos(turns.nowNanos(), turns.workedNanos(), queueAtDisk.getAsBoolean()));
+                        ofThread.get().dueNanos(turns.nowNanos(), turns.workedNanos(), turns.waitedNanos(), queueAtDisk.getAsBoolean()));
                 reads.serve(request, exchange);
             }
 
@@ -70,9 +77,11 @@ final class Rests {
      * How long to rest before the next get.
      *
      * @param workedNanos the time for which the thread has had gets to answer, in all
+     * @param waitedNanos for how long that get has waited
      * @param queueAtDisk whether reads are waiting for their turn at the disk
      */
-    long dueNanos(long nowNanos, long workedNanos, boolean queueAtDisk) {
+    long dueNanos(long nowNanos, long workedNanos, long waitedNanos, boolean queueAtDisk) {
+        behindMinusOthers += queueAtDisk || waitedNanos > BEHIND_NANOS ? 1 : -1;
         queuedMinusUnqueued += queueAtDisk ? 1 : -1;
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             endWindow(nowNanos, workedNanos);
@@ -90,10 +99,12 @@ final class Rests {
         boolean full =
                 workedNanos - workedBeforeNanos > FULL_SHARE * (nowNanos - windowStartNanos) || queuedMinusUnqueued > 0;
         queuedMinusUnqueued = 0;
-        fullWindows = full ? Math.min(fullWindows + 1, WINDOWS_BEFORE_COMPILER_REST) : 0;
+        fullWindows = full ? Math.min(fullWindows + 1, WINDOWS_BEFORE_SHORT_REST) : 0;
+        overloadedWindows = full && behindMinusOthers > 0 ? Math.min(overloadedWindows + 1, WINDOWS_BEFORE_COMPILER_REST) : 0;
+        behindMinusOthers = 0;
         windowStartNanos = nowNanos;
         workedBeforeNanos = workedNanos;
-        restNanos = fullWindows < WINDOWS_BEFORE_REST
+        restNanos = overloadedWindows < WINDOWS_BEFORE_REST && fullWindows < WINDOWS_BEFORE_SHORT_REST
                 ? 0
                 : threads.get().stream()
                         .filter(KernelThread::isWaitingSpare)
@@ -103,7 +114,10 @@ final class Rests {
     }
 
     private long restFor(KernelThread waiting) {
-        return waiting.isOptimisingCompiler() && fullWindows == WINDOWS_BEFORE_COMPILER_REST
+        if (overloadedWindows == 0) {
+            return SHORT_REST_NANOS;
+        }
+        return waiting.isOptimisingCompiler() && overloadedWindows == WINDOWS_BEFORE_COMPILER_REST
                 ? COMPILER_REST_NANOS
                 : REST_NANOS;
     }

@@ -13,6 +13,7 @@ class RestsTest {
 
     private List<KernelThread> threads = List.of();
     private boolean queueAtDisk;
+    private long waitedNanos = 10_000_000;
     private long nowNanos;
     private long workedNanos;
     private final Rests rests = new Rests(() -> threads, 0);
@@ -22,7 +23,7 @@ class RestsTest {
         for (int get = 0; get < ms * 10; get++) {
             nowNanos += 100_000;
             workedNanos += (long) (100_000 * busy);
-            restedNanos += rests.dueNanos(nowNanos, workedNanos, queueAtDisk);
+            restedNanos += rests.dueNanos(nowNanos, workedNanos, waitedNanos, queueAtDisk);
         }
         return restedNanos / 1e6 / ms;
     }
@@ -43,6 +44,14 @@ class RestsTest {
         assertThat(shareRested(5000, 1)).isBetween(0.06, 0.1);
         assertThat(shareRested(250, 0.8)).isPositive();
         assertThat(shareRested(1000, 0.8)).isZero();
+    }
+
+    @Test
+    void aFullThreadThatKeepsUpRestsLaterAndLess() {
+        threads = List.of(PUSH, COMPILER);
+        waitedNanos = 2_000_000;
+        assertThat(shareRested(1900, 1)).isZero();
+        assertThat(shareRested(5000, 1)).isBetween(0.02, 0.03);
     }
 
     @Test
