@@ -45,7 +45,7 @@ class RateSearchTest {
         RateSearch search = new RateSearch(
                 1000,
                 RateSearch.Effort.QUICK,
-                (rate, _) -> new Trial(trial(rate, true, 0, 0).windows(), 0.3, 0, true, 0, Usage.UNKNOWN));
+                (rate, _) -> new Trial(trial(rate, true, 0, 0).windows(), 0.3, 0, true, 0, "", Usage.UNKNOWN));
         assertThatThrownBy(search::peak).hasMessageContaining("The host keeps 30%");
     }
 
