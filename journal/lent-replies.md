@@ -76,21 +76,3 @@ the wiping of a retired base. Sleeps in Tarn's own long loops can't reach the co
 
 The waking thread replaced the sleeps. Staying with a replica saved up to 9% of a server's CPU, but within 2 ms it more than doubled
 the median, and within 1 ms its gain was inside the noise. It was dropped.
-
-## Lending is gone
-
-Measured again in Java, once connections were no longer [paced](flat-look-up.md), lending paid at no size. These are ns a key on the read thread, with lending and then
-without, from two servers that took turns every 50 ms (`trials/reads/Stand.java`):
-
-| A reply | Linux 6.18, with a few percent stolen by the host | Linux 7.3, a shared machine |
-|---|---|---|
-| 22 × 1 KB | 1,297, 1,223 | |
-| 50 × 1 KB | 1,367, 1,380; 1,225, 1,155; 1,250, 1,249 | 959, 1,008; 907, 934; 924, 919; 962, 963; 909, 900 |
-| 100 and 200 × 1 KB | 968, 1,008; 986, 979 | |
-| 10 × 15 KB | 8,190, 8,027; 6,247, 6,580; 6,596, 6,612 | 7,164, 7,013; 6,861, 6,457; 6,547, 6,297; 5,611, 5,867 |
-| 30 × 15 KB | | 4,126, 4,042 |
-
-Switched inside the main job's cluster on a quiet machine, the whole server took 1,119 and 1,079, then 1,101 and 1,135, and with the defaults 750 and 756.
-
-So it was removed, with its 32 to 128 MB of slabs. `trials/reads/lending.patch` restores it. It was never tried over a real network card, which might favour it. Clients still return receipts,
-which servers of 0.3.0 need.

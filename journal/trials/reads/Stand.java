@@ -50,6 +50,7 @@ import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.server.read.ReadService;
+import dev.tarn.server.send.ReplySlabs;
 import java.util.ArrayList;
 
 /** A server's read path with nothing behind it. Arguments: folder, port, keys, value bytes, partitions. */
@@ -102,7 +103,7 @@ public class Stand {
         ReadService reads = new ReadService(catalog, new ThreadLoop("loop"), new io.micrometer.prometheusmetrics.PrometheusMeterRegistry(io.micrometer.prometheusmetrics.PrometheusConfig.DEFAULT));
         if (Boolean.getBoolean("own")) new OwnLoop(reads, Integer.parseInt(a[1]));
         else RpcServer.start(new ClusterConfig("c", List.of()), "127.0.0.1", Integer.parseInt(a[1]),
-                new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null));
+                new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null, Boolean.getBoolean("nolend") ? Lender.NONE : ReplySlabs.forCores(1)));
         System.out.println("up");
         Thread.sleep(3_600_000);
     }

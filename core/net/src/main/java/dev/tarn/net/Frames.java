@@ -41,7 +41,7 @@ final class Frames {
 
     static final byte GET = 3;
 
-    /** Has no body. See {@link Receipts}. */
+    /** Has no body, and its id is a number of {@link Loans}. */
     static final byte RECEIPT = 4;
 
     /** Offers to return receipts, under an id that is no request's. */

@@ -13,11 +13,16 @@ final class GatheredReplies {
     /** Each write may have to wake the peer, which costs more than copying replies that have left the processor's cache. */
     private static final int FLUSH_BYTES = 1 << 20;
 
+    private final Loans loans;
     private @Nullable ByteBuf buffer;
     /** Bytes past this belong to a reply that was given up. */
     private int committed;
 
     private int unflushedBytes;
+
+    GatheredReplies(Loans loans) {
+        this.loans = loans;
+    }
 
     /** Room for a frame. The caller holds a reference, and passes it to {@link #commit} or releases it. */
     ByteBuf reserve(ChannelHandlerContext context, int bytes) {
@@ -26,7 +31,8 @@ final class GatheredReplies {
             // The first may be the only one.
             int capacity = shared == null ? bytes : Math.max(bytes, SHARED_BYTES);
             write(context);
-            shared = context.alloc().directBuffer(capacity);
+            shared = loans.allocate(context, bytes);
+            shared = shared == null ? context.alloc().directBuffer(capacity) : shared;
             buffer = shared;
         }
         return shared.writerIndex(committed).retain();
@@ -53,7 +59,11 @@ final class GatheredReplies {
             full.writerIndex(committed);
             buffer = null;
             committed = 0;
-            context.write(full, context.voidPromise());
+            if (full instanceof Loans.Lendable lendable) {
+                loans.send(context, lendable);
+            } else {
+                context.write(full, context.voidPromise());
+            }
         }
     }
 }

@@ -2,7 +2,7 @@ package dev.tarn.net;
 
 import io.netty.buffer.ByteBuf;
 
-/** A server of release 0.3.0 keeps the memory of a large reply until its receipt comes back. Receipts also keep a connection alive. A receipt travels with the next request, or alone once the connection is idle. */
+/** The calling side of {@link Loans}. A receipt travels with the next request, or alone once the connection is idle. */
 final class Receipts {
     private int lastRead = Frames.FIRST_RECEIPT;
     private boolean due;

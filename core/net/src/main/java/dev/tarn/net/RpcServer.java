@@ -31,7 +31,12 @@ public final class RpcServer implements AutoCloseable {
             (request, exchange) -> exchange.fail(new TarnException(ErrorCode.UNAVAILABLE, "This node is not a server"));
 
     /** What a server answers with. Datasets' names, by id, are for checking a caller's rights. */
-    public record Services(CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames) {
+    public record Services(
+            CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames, Lender lender) {
+        public Services(CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames) {
+            this(calls, gets, datasetNames, Lender.NONE);
+        }
+
         private Services behind(Tls tls, Channel channel) {
             RequestAuthorizer authorizer = new RequestAuthorizer(
                     tls.keyring(), tls.acceptCertified(channel), new CallRules(datasetNames), calls, gets);

@@ -44,7 +44,8 @@ final class ServedConnection extends Frames.Reader {
     private final ListenerLoops listeners;
     private final LoopQueue.Part part = new LoopQueue.Part();
     private final AtomicInteger unanswered = new AtomicInteger();
-    private final GatheredReplies gathered = new GatheredReplies();
+    private final Loans loans;
+    private final GatheredReplies gathered;
     private volatile long lastUsedNanos = System.nanoTime();
     private LoopQueue queue;
     private long arrivalNanos;
@@ -65,6 +66,8 @@ final class ServedConnection extends Frames.Reader {
         this.clusterId = clusterId;
         calls = services.calls();
         gets = services.gets();
+        loans = new Loans(services.lender());
+        gathered = new GatheredReplies(loans);
         share = capacity.buffers().shareOf(channel);
         maxRequestBytes = (int) Math.min(Frames.MAX_BODY_BYTES, capacity.buffers().limitBytes);
         admitted = capacity.connections().admit(channel, () -> lastUsedNanos);
@@ -73,6 +76,7 @@ final class ServedConnection extends Frames.Reader {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
         arrivalNanos = System.nanoTime();
+        loans.heardAfter(arrivalNanos - lastUsedNanos);
         super.channelRead(context, bytes);
     }
 
@@ -90,6 +94,7 @@ final class ServedConnection extends Frames.Reader {
             return;
         }
         if (type == Frames.RECEIPT && !body.isReadable()) {
+            loans.returned(context, id);
             return;
         }
 
@@ -196,6 +201,7 @@ final class ServedConnection extends Frames.Reader {
         setStalled(context, false);
         gets.flush();
         gathered.flush(context);
+        loans.close();
     }
 
     private void setStalled(ChannelHandlerContext context, boolean stalled) {

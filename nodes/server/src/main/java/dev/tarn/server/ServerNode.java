@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.log.KafkaLog;
+import dev.tarn.net.Lender;
 import dev.tarn.net.RpcServer;
 import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.ErrorCode;
@@ -16,6 +17,7 @@ import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.read.Rehearsal;
 import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.send.ReplySlabs;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -67,12 +69,13 @@ public final class ServerNode implements RunningNode {
         core = ServerCore.start(cluster, node, resources, catalog, reads::p99Micros, warm);
         parts.register(this::closeCore);
         core.keepWithin(Threads.memory(bytesFrom(MEMORY_VARIABLE)));
+        Lender lender = ReplySlabs.forCores(Runtime.getRuntime().availableProcessors());
         UnaryOperator<GetService> wrapping = Scheduling.LOWERS_THREADS
                 ? gets -> Rests.between(gets, reads::hasQueueAtDisk)
                 : UnaryOperator.identity();
         if (REHEARSES) {
-            Rehearsal rehearsal = new Rehearsal(
-                    new Rehearsal.Stage(cluster, node.host(), Path.of(node.dir(), "rehearsal"), loop, wrapping));
+            Rehearsal rehearsal = new Rehearsal(new Rehearsal.Stage(
+                    cluster, node.host(), Path.of(node.dir(), "rehearsal"), loop, lender, wrapping));
             Thread.ofPlatform().daemon().name("tarn-rehearsal").start(() -> {
                 try {
                     rehearsal.run(catalog, reads, WARMS_FIRST);
@@ -83,7 +86,7 @@ public final class ServerNode implements RunningNode {
         }
         GetService gets = wrapping.apply(reads);
         RpcServer listener = RpcServer.start(
-                cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf), (ThreadLoop)
+                cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf, lender), (ThreadLoop)
                         loop);
         parts.register(listener::close);
     }

@@ -45,6 +45,11 @@ public final class Libc {
     private static final int IOPRIO_SET = ARM ? 30 : 251;
     private static final int IOPRIO_WHO_PROCESS = 1;
     private static final int IOPRIO_LOWEST_BEST_EFFORT = 2 << 13 | 7;
+    private static final int FCNTL = ARM ? 25 : 72;
+    private static final int VMSPLICE = ARM ? 75 : 278;
+    private static final int SPLICE = ARM ? 76 : 275;
+    private static final int F_SETPIPE_SZ = 1031;
+    private static final int SPLICE_F_NONBLOCK = 2;
     private static final int AT_FDCWD = -100;
     private static final int O_CLOEXEC = 0x80000;
 
@@ -149,6 +154,19 @@ public final class Libc {
     /** A thread of the idle policy would also use the disk only while that is idle, which beside steady reads is never. */
     public static void keepShareOfDisk(int thread) {
         syscall(IOPRIO_SET, IOPRIO_WHO_PROCESS, thread, IOPRIO_LOWEST_BEST_EFFORT, 0, 0);
+    }
+
+    public static void setPipeBytes(int pipe, int bytes) {
+        syscall(FCNTL, pipe, F_SETPIPE_SZ, bytes, 0, 0);
+    }
+
+    /** Puts the memory that one iovec names into a pipe, by reference. */
+    public static long vmsplice(int pipe, MemorySegment vector) {
+        return syscall(VMSPLICE, pipe, vector.address(), 1, SPLICE_F_NONBLOCK, 0);
+    }
+
+    public static long splice(int pipe, int target, long bytes) {
+        return syscall(SPLICE, pipe, 0, target, 0, bytes, SPLICE_F_NONBLOCK);
     }
 
     private static long syscall(long number, long a, long b, long c, long d, long e) {

@@ -11,6 +11,7 @@ import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
+import dev.tarn.server.send.ReplySlabs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -90,7 +91,10 @@ final class RocksDbServer implements GetService {
                 "127.0.0.1",
                 0,
                 new RpcServer.Services(
-                        _ -> CompletableFuture.failedFuture(new UnsupportedOperationException()), server, _ -> null));
+                        _ -> CompletableFuture.failedFuture(new UnsupportedOperationException()),
+                        server,
+                        _ -> null,
+                        ReplySlabs.forCores(Runtime.getRuntime().availableProcessors())));
         System.out.println("127.0.0.1:" + listener.port());
         server.update();
     }

@@ -8,6 +8,7 @@ import static dev.tarn.server.read.RehearsalData.key;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.net.Lender;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
 import dev.tarn.proto.Call;
@@ -88,7 +89,13 @@ public final class Rehearsal {
      * @param host the name in the server's certificate
      * @param wrapping what stands between the server's sockets and its reads
      */
-    public record Stage(ClusterConfig cluster, String host, Path dir, Loop loop, UnaryOperator<GetService> wrapping) {}
+    public record Stage(
+            ClusterConfig cluster,
+            String host,
+            Path dir,
+            Loop loop,
+            Lender lender,
+            UnaryOperator<GetService> wrapping) {}
 
     public Rehearsal(Stage stage) {
         this.stage = stage;
@@ -144,7 +151,7 @@ public final class Rehearsal {
             data.createIn(stage.dir);
             GetService reads =
                     stage.wrapping.apply(startingAfresh(new ReadService(data.catalog, stage.loop, aside, meters)));
-            RpcServer.Services services = new RpcServer.Services(_ -> answerLate(), reads, _ -> null);
+            RpcServer.Services services = new RpcServer.Services(_ -> answerLate(), reads, _ -> null, stage.lender);
             for (int round = 0; goesOn.test(round); round += ROUNDS_PER_ACT) {
                 act(services, data);
             }

@@ -2,6 +2,7 @@ package dev.tarn.server.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.net.Lender;
 import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
@@ -32,7 +33,8 @@ class RehearsalTest {
         Path own =
                 Files.createDirectories(dir.resolve("rehearsal/left-by-a-kill")).getParent();
         try (ThreadLoop loop = new ThreadLoop("test")) {
-            MeterRegistry meters = new Rehearsal(new Rehearsal.Stage(cluster, HOST, own, loop, gets -> gets))
+            MeterRegistry meters = new Rehearsal(
+                            new Rehearsal.Stage(cluster, HOST, own, loop, Lender.NONE, gets -> gets))
                     .runWhile(direct, round -> round < 3);
             assertThat(meters.counter("tarn.read.keys").count()).isGreaterThan(1000);
             assertThat(meters.counter("tarn.read.shed").count()).isGreaterThan(10);
