@@ -97,7 +97,7 @@ final class Buffers {
             return bytes <= OWN_BYTES || evicted || !channel.isOpen() ? 0 : bytes;
         }
 
-        long unsentBytes() {
+        private long unsentBytes() {
             long room = channel.bytesBeforeUnwritable();
             return room > 0
                     ? channel.config().getWriteBufferHighWaterMark() - room

@@ -41,7 +41,8 @@ final class ListenerLoops extends MultiThreadIoEventLoopGroup {
     void move(Channel channel, Supplier<EventLoop> target) {
         channel.deregister().addListener(left -> {
             if (channel.isOpen()) {
-                var unused = register(channel, target.get());
+                // The new thread doesn't know that the old one was waiting for room in the socket.
+                register(channel, target.get()).addListener(arrived -> channel.flush());
             }
         });
     }

@@ -14,6 +14,9 @@ final class LoopQueue {
     /** At most one connection leaves in each. */
     private static final long WINDOW_NANOS = 10_000_000;
 
+    /** Behind a backlog, one connection's gets could fill a whole window. */
+    private static final int FEWEST_FLUSHES = 4;
+
     private static final long LONG_WAIT_NANOS = 1_000_000;
 
     final EventLoop loop;
@@ -24,6 +27,7 @@ final class LoopQueue {
     private volatile long meanWaitNanos;
 
     private long waitsNanos;
+    private int flushes;
     private int gets;
 
     /** One connection's part of the present window. */
@@ -48,7 +52,8 @@ final class LoopQueue {
     /** Where a connection should go whose gets have just been answered; null if it stays. */
     @Nullable
     LoopQueue betterFor(Part connection, long nowNanos) {
-        if (nowNanos - windowStartNanos < WINDOW_NANOS || gets == 0) {
+        flushes++;
+        if (nowNanos - windowStartNanos < WINDOW_NANOS || flushes < FEWEST_FLUSHES || gets == 0) {
             return null;
         }
         long waitNanos = waitsNanos / gets;
@@ -58,6 +63,7 @@ final class LoopQueue {
         windowStartNanos = nowNanos;
         waitsNanos = 0;
         gets = 0;
+        flushes = 0;
         return mayLeave ? muchShorterThan(waitNanos, nowNanos) : null;
     }
 

@@ -165,7 +165,7 @@ final class ServedConnection extends Frames.Reader {
     private void leaveLongQueue(Channel channel) {
         long lastArrivalNanos = arrivalNanos;
         LoopQueue better = queue.betterFor(part, lastArrivalNanos);
-        if (better != null && unanswered.get() == 0 && share.unsentBytes() <= 0) {
+        if (better != null && unanswered.get() == 0 && channel.isWritable()) {
             listeners.move(channel, () -> {
                 // A request that has slipped in may be with another thread, which will hand its reply to this one.
                 queue = arrivalNanos == lastArrivalNanos ? better : queue;

@@ -77,7 +77,10 @@ class ListenerLoopsTest {
         LoopQueue.Part light = new LoopQueue.Part();
         long nowNanos = System.nanoTime();
         for (LoopQueue.Part last : List.of(heavy, light)) {
-            Stream.of(heavy, heavy, light).forEach(part -> queues.get(0).onGet(part, 5_000_000));
+            for (LoopQueue.Part part : List.of(heavy, heavy, light)) {
+ queues.get(0).onGet(part, 5_000_000);
+ assertThat(queues.get(0).betterFor(part, nowNanos)).isNull();
+}
             nowNanos += 10_000_000;
             assertThat(queues.get(0).betterFor(last, nowNanos)).isEqualTo(last.equals(light) ? queues.get(1) : null);
         }
