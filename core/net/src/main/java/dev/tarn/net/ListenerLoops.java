@@ -1,8 +1,5 @@
 package dev.tarn.net;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.function.Supplier;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tarn.protocol.runtime.ThreadRank;
@@ -12,6 +9,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Gives each new connection to the loop that has the fewest. Taking turns would not do: a client opens one connection for
@@ -30,7 +30,10 @@ final class ListenerLoops extends MultiThreadIoEventLoopGroup {
 
     /** For a connection that is on one of these loops. */
     LoopQueue queueOf(Channel channel) {
-        return queues.stream().filter(queue -> queue.loop.equals(channel.eventLoop())).findFirst().orElseThrow();
+        return queues.stream()
+                .filter(queue -> queue.loop.equals(channel.eventLoop()))
+                .findFirst()
+                .orElseThrow();
     }
 
     /**

@@ -133,7 +133,8 @@ public final class RpcServer implements AutoCloseable {
                         adjust.accept(channel.config());
                         Services allowed = tls == null ? services : services.behind(tls, channel);
                         channel.pipeline()
-                                .addLast(new ServedConnection(cluster.id(), allowed, channel, capacity, eventLoops, callLoops));
+                                .addLast(new ServedConnection(
+                                        cluster.id(), allowed, channel, capacity, eventLoops, callLoops));
                     }
                 })
                 .bind(listen, port)

@@ -1,6 +1,5 @@
 package dev.tarn.net;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -27,7 +27,8 @@ class ListenerLoopsTest {
             CLUSTER,
             "127.0.0.1",
             0,
-            new RpcServer.Services(call -> new CompletableFuture<>(), (request, exchange) -> answer(exchange), id -> null),
+            new RpcServer.Services(
+                    call -> new CompletableFuture<>(), (request, exchange) -> answer(exchange), id -> null),
             2,
             Capacity.forThisProcess(2));
     private final NettyTransport transport = new NettyTransport(CLUSTER, 1);
@@ -78,9 +79,9 @@ class ListenerLoopsTest {
         long nowNanos = System.nanoTime();
         for (LoopQueue.Part last : List.of(heavy, light)) {
             for (LoopQueue.Part part : List.of(heavy, heavy, light)) {
- queues.get(0).onGet(part, 5_000_000);
- assertThat(queues.get(0).betterFor(part, nowNanos)).isNull();
-}
+                queues.get(0).onGet(part, 5_000_000);
+                assertThat(queues.get(0).betterFor(part, nowNanos)).isNull();
+            }
             nowNanos += 10_000_000;
             assertThat(queues.get(0).betterFor(last, nowNanos)).isEqualTo(last.equals(light) ? queues.get(1) : null);
         }

@@ -1,22 +1,23 @@
 package dev.tarn.server;
 
-import dev.tarn.protocol.get.Shedder;
 import com.google.common.base.Suppliers;
 import dev.tarn.net.Turns;
 import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.get.Shedder;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Keeps the spare threads from starving. They run in the pauses between reads, and an overloaded thread has none. So it
- * rests for a tenth of its time while they have work. Any more would deepen an overload, unless slow code is its cause. So if
- * it lasts, and the compiler is waiting, the thread rests for a third. A thread that is full but keeps up rests later and less, since
- * its rests would be what overloads it. Each network thread has its own instance.
+ * Keeps the spare threads from starving. They run in the pauses between reads, and an overloaded server has none. So its
+ * read threads rest for a tenth of their time while those have work. Any more would deepen an overload, unless slow code is
+ * its cause. So if it lasts, and the compiler is waiting, they rest for a third. A thread that is full but keeps up rests
+ * later and less, since its rests would be what overloads it. Each network thread has its own instance.
  */
 final class Rests {
     private static final long WINDOW_NANOS = 250_000_000;
@@ -33,16 +34,20 @@ final class Rests {
     private static final long BEHIND_NANOS = Shedder.TARGET_NANOS / 2;
 
     private final Supplier<List<KernelThread>> threads;
-    private long windowStartNanos;
+    private final List<Rests> ofAllThreads;
+    private final int cores;
+    private volatile long windowStartNanos;
     private long workedBeforeNanos;
     private int queuedMinusUnqueued;
     private int behindMinusOthers;
-    private int fullWindows;
+    private volatile int fullWindows;
     private int overloadedWindows;
     private long restNanos;
     private long lastRestNanos;
 
-    Rests(Supplier<List<KernelThread>> threads, long nowNanos) {
+    Rests(Supplier<List<KernelThread>> threads, List<Rests> ofAllThreads, int cores, long nowNanos) {
+        this.ofAllThreads = ofAllThreads;
+        this.cores = cores;
         this.threads = threads;
         windowStartNanos = nowNanos;
         lastRestNanos = nowNanos;
@@ -51,18 +56,27 @@ final class Rests {
     static GetService between(GetService reads, BooleanSupplier queueAtDisk) {
         Supplier<List<KernelThread>> threads =
                 Suppliers.memoizeWithExpiration(KernelThread::all, Duration.ofNanos(WINDOW_NANOS / 2));
+        List<Rests> all = new CopyOnWriteArrayList<>();
+        int cores = Runtime.getRuntime().availableProcessors();
         FastThreadLocal<Rests> ofThread = new FastThreadLocal<>() {
             @Override
             protected Rests initialValue() {
-                return new Rests(threads, Turns.ofThisThread().nowNanos());
+                Rests rests =
+                        new Rests(threads, all, cores, Turns.ofThisThread().nowNanos());
+                all.add(rests);
+                return rests;
             }
         };
         return new GetService() {
             @Override
             public void serve(ByteBuf request, Exchange exchange) {
                 Turns turns = Turns.ofThisThread();
-                LockSupport.parkNanos(
-                        ofThread.get().dueNanos(turns.nowNanos(), turns.workedNanos(), turns.waitedNanos(), queueAtDisk.getAsBoolean()));
+                LockSupport.parkNanos(ofThread.get()
+                        .dueNanos(
+                                turns.nowNanos(),
+                                turns.workedNanos(),
+                                turns.waitedNanos(),
+                                queueAtDisk.getAsBoolean()));
                 reads.serve(request, exchange);
             }
 
@@ -96,21 +110,31 @@ final class Rests {
     }
 
     private void endWindow(long nowNanos, long workedNanos) {
-        boolean full =
-                workedNanos - workedBeforeNanos > FULL_SHARE * (nowNanos - windowStartNanos) || queuedMinusUnqueued > 0;
+        boolean diskIsFull = queuedMinusUnqueued > 0;
+        boolean full = diskIsFull || workedNanos - workedBeforeNanos > FULL_SHARE * (nowNanos - windowStartNanos);
         queuedMinusUnqueued = 0;
         fullWindows = full ? Math.min(fullWindows + 1, WINDOWS_BEFORE_SHORT_REST) : 0;
-        overloadedWindows = full && behindMinusOthers > 0 ? Math.min(overloadedWindows + 1, WINDOWS_BEFORE_COMPILER_REST) : 0;
+        overloadedWindows =
+                full && behindMinusOthers > 0 ? Math.min(overloadedWindows + 1, WINDOWS_BEFORE_COMPILER_REST) : 0;
         behindMinusOthers = 0;
         windowStartNanos = nowNanos;
         workedBeforeNanos = workedNanos;
-        restNanos = overloadedWindows < WINDOWS_BEFORE_REST && fullWindows < WINDOWS_BEFORE_SHORT_REST
+        boolean lasted = overloadedWindows >= WINDOWS_BEFORE_REST || fullWindows == WINDOWS_BEFORE_SHORT_REST;
+        restNanos = !lasted || (!diskIsFull && anotherCorePauses())
                 ? 0
                 : threads.get().stream()
                         .filter(KernelThread::isWaitingSpare)
                         .mapToLong(this::restFor)
                         .max()
                         .orElse(0);
+    }
+
+    private boolean anotherCorePauses() {
+        return ofAllThreads.stream()
+                        .filter(other ->
+                                other.fullWindows > 0 && windowStartNanos - other.windowStartNanos < 2 * WINDOW_NANOS)
+                        .count()
+                < cores;
     }
 
     private long restFor(KernelThread waiting) {

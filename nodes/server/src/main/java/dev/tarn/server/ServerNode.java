@@ -86,8 +86,11 @@ public final class ServerNode implements RunningNode {
         }
         GetService gets = wrapping.apply(reads);
         RpcServer listener = RpcServer.start(
-                cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf, lender), (ThreadLoop)
-                        loop);
+                cluster,
+                node.listen(),
+                node.port(),
+                new RpcServer.Services(core, gets, catalog::nameOf, lender),
+                (ThreadLoop) loop);
         parts.register(listener::close);
     }
 

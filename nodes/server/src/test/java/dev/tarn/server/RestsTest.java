@@ -2,6 +2,7 @@ package dev.tarn.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -16,7 +17,13 @@ class RestsTest {
     private long waitedNanos = 10_000_000;
     private long nowNanos;
     private long workedNanos;
-    private final Rests rests = new Rests(() -> threads, 0);
+    private Rests rests = oneOf(1);
+
+    private Rests oneOf(int cores) {
+        List<Rests> all = new ArrayList<>();
+        all.add(new Rests(() -> threads, all, cores, 0));
+        return all.getFirst();
+    }
 
     private double shareRested(int ms, double busy) {
         long restedNanos = 0;
@@ -52,6 +59,13 @@ class RestsTest {
         waitedNanos = 2_000_000;
         assertThat(shareRested(1900, 1)).isZero();
         assertThat(shareRested(5000, 1)).isBetween(0.02, 0.03);
+    }
+
+    @Test
+    void noThreadRestsWhileAnotherCoreHasPauses() {
+        threads = List.of(PUSH, COMPILER);
+        rests = oneOf(2);
+        assertThat(shareRested(5000, 1)).isZero();
     }
 
     @Test

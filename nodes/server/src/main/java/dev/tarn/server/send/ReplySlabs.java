@@ -1,6 +1,5 @@
 package dev.tarn.server.send;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.tarn.net.Lender;
 import dev.tarn.store.io.Libc;
 import dev.tarn.store.io.NativeMemory;
@@ -12,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +69,8 @@ public final class ReplySlabs implements Lender {
 
         /** An abandoned slab gets new pages, and the kernel keeps the old ones for as long as it needs them. */
         void release() {
-            if (holders.decrementAndGet() == 0 && (!abandoned || Libc.advise(memory.address(), SLAB_BYTES, Libc.MADV_DONTNEED))) {
+            if (holders.decrementAndGet() == 0
+                    && (!abandoned || Libc.advise(memory.address(), SLAB_BYTES, Libc.MADV_DONTNEED))) {
                 abandoned = false;
                 usedBytes = 0;
                 free.add(this);
