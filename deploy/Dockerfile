@@ -2,5 +2,7 @@
 FROM eclipse-temurin:25-jre
 COPY tarn LICENSE /opt/tarn/
 COPY lib /opt/tarn/lib
+COPY deploy/archive-classes.sh /opt/tarn/deploy/
+RUN /opt/tarn/deploy/archive-classes.sh
 USER 7400
 ENTRYPOINT ["/opt/tarn/tarn"]

@@ -61,6 +61,7 @@ cp $LAB/tarn-lab-*.jar $LAB/lib/
 for file in "$CLI"/lib/*.jar; do
   rm -f "$LAB/lib/${file##*/}"
 done
+rm -f build/lib/classes.jsa
 install_jars $CLI/lib build/lib
 install_jars $LAB/lib build/lib/lab
 replace tarn build/tarn

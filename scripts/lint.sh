@@ -12,7 +12,7 @@ else
 fi
 
 if command -v shellcheck >/dev/null; then
-  shellcheck tarn .ci/run scripts/*.sh clients/python/check || status=1
+  shellcheck tarn .ci/run scripts/*.sh deploy/*.sh clients/python/check || status=1
 else
   echo "Skipping the check of shell scripts: shellcheck is not installed."
 fi

@@ -31,7 +31,7 @@ if (($# > 0)); then
   maven+=(--projects "$projects" --also-make)
 else
   rm -rf build/tests && mkdir build/tests
-  scripts/archive-classes.sh "$ARCHIVE" >"$ARCHIVE.log" 2>&1 &
+  deploy/archive-classes.sh "$ARCHIVE" >"$ARCHIVE.log" 2>&1 &
   scope=-Dsimulation.schedules=250
   [[ -z ${TARN_LONG_TESTS:-} ]] || scope=-Dtarn.rounds=4
   export TARN_TEST_OPTS="$scope ${TARN_TEST_OPTS:-}"

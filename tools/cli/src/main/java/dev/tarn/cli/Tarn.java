@@ -32,6 +32,7 @@ import dev.tarn.server.Scheduling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -45,8 +46,9 @@ import picocli.CommandLine.ScopeType;
         name = "tarn",
         description = "A serving store for machine-generated data.",
         versionProvider = Tarn.Release.class,
-        synopsisSubcommandLabel = "COMMAND",
-        subcommands = {
+        synopsisSubcommandLabel = "COMMAND")
+public final class Tarn {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             TestCommand.class,
             LocalCommand.class,
@@ -77,9 +79,8 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.Controller.class,
             NodeCommand.Server.class,
             NodeCommand.Gateway.class,
-            HelpCommand.class,
-        })
-public final class Tarn {
+            HelpCommand.class);
+
     @Option(
             names = "--cluster",
             paramLabel = "FILE",
@@ -131,13 +132,21 @@ public final class Tarn {
 
     public static void main(String[] args) {
         Scheduling.rankCompilers();
-        System.exit(commandLine().execute(args));
+        // Reading every command's options takes a tenth of a server's start.
+        boolean server = args.length > 0 && args[0].equals("server");
+        System.exit(commandLine(server ? List.of(NodeCommand.Server.class) : COMMANDS)
+                .execute(args));
     }
 
     public static CommandLine commandLine() {
+        return commandLine(COMMANDS);
+    }
+
+    private static CommandLine commandLine(List<Class<?>> commands) {
         Tarn tarn = new Tarn();
         Failures failures = new Failures(tarn);
         CommandLine commandLine = new CommandLine(tarn);
+        commands.forEach(commandLine::addSubcommand);
         ServiceLoader.load(Lab.class)
                 .findFirst()
                 .orElseGet(MissingLab::new)
