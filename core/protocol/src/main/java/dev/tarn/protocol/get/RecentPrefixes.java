@@ -8,7 +8,7 @@ public final class RecentPrefixes {
     private final long[] latest = new long[KEPT];
     private int next;
 
-    /** @param prefix a hash that is never 0 */
+    /** The prefix is a hash that is never 0. */
     public void note(long prefix) {
         latest[next++ & (KEPT - 1)] = prefix;
     }
