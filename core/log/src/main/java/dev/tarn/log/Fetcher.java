@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.ErrorCode;
@@ -122,8 +123,8 @@ final class Fetcher implements AutoCloseable {
         // free.
         metadata.setConnectionsBusy(!fetchEnded && !running.isEmpty());
         fetchEnded = false;
-        fetchAll(open, wanted);
-        askedForAll = askedFor.keySet().containsAll(open);
+        Set<KafkaCursor> inLine = fetchAll(open, wanted);
+askedForAll = Sets.union(askedFor.keySet(), inLine).containsAll(open);
         long nowMs = Time.SYSTEM.milliseconds();
         client.poll(askedForAll ? untilTimeoutMs(nowMs) : time.toMillis(), nowMs);
         askedForAll = false;
@@ -140,7 +141,8 @@ final class Fetcher implements AutoCloseable {
         }
     }
 
-    private void fetchAll(List<KafkaCursor> open, List<KafkaCursor> wanted) {
+    /** Returns those that can do nothing until a fetch ends. */
+private Set<KafkaCursor> fetchAll(List<KafkaCursor> open, List<KafkaCursor> wanted) {
         Cluster cluster = metadata.fetch();
         long nowNanos = System.nanoTime();
         Map<Node, List<KafkaCursor>> byBroker = new LinkedHashMap<>();
@@ -153,7 +155,12 @@ final class Fetcher implements AutoCloseable {
         }
         // Some of a large topic's cursors are always on their way. They wait their turn, and hurry no others.
         boolean settled = metadata.isLarge() || countSettled(byBroker) >= open.size();
-        byBroker.forEach((broker, cursors) -> fetch(cluster, broker, cursors, settled));
+        Set<KafkaCursor> inLine = new HashSet<>();
+byBroker.forEach((broker, cursors) -> {
+fetch(cluster, broker, cursors, settled);
+if (metadata.isLarge() && running.containsKey(broker.id())) { inLine.addAll(cursors); }
+});
+return inLine;
     }
 
     /** The cursors that are, or are about to be, in a fetch from the broker that served them last. */

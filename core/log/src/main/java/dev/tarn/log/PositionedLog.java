@@ -77,6 +77,9 @@ public final class PositionedLog implements Log {
             }
 
             @Override
+public void keepsUp() { cursor.keepsUp(); }
+
+@Override
             public void close() {
                 cursor.close();
             }

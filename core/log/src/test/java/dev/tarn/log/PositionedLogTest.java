@@ -7,6 +7,9 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Generation;
 import dev.tarn.protocol.control.Generations;
 import java.util.List;
+import java.util.ArrayList;
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.Method;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +39,23 @@ class PositionedLogTest {
 
         assertThat(waiting).isCompletedExceptionally();
         assertThat(read().join()).map(LogRecord::offset).containsExactly(Generations.position(dataset, 0, 2));
+    }
+
+    @Test
+    void everyCallOnACursorReachesTheLog() throws ReflectiveOperationException {
+        List<Method> received = new ArrayList<>();
+        Log.Cursor inner = Reflection.newProxy(Log.Cursor.class, (proxy, method, arguments) -> {
+            received.add(method);
+            return new CompletableFuture<>();
+        });
+        Log beneath = Reflection.newProxy(Log.class, (proxy, method, arguments) -> inner);
+        Log.Cursor cursor = new PositionedLog(beneath, ClusterState::getDefaultInstance).open(Topic.stream(1), 0, 0, LogRecord.NO_EPOCH);
+
+        for (Method method : Log.Cursor.class.getDeclaredMethods()) {
+            method.invoke(cursor);
+        }
+
+        assertThat(received).containsExactlyInAnyOrder(Log.Cursor.class.getDeclaredMethods());
     }
 
     private CompletableFuture<List<LogRecord>> read() {

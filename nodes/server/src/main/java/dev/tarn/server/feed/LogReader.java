@@ -64,7 +64,10 @@ public final class LogReader {
     /** A log node has given an end that this replica had passed before it asked. */
     private boolean logSeemsShort;
 
-    private long heldAtAsk;
+    /** The log is known to reach this far. */
+private long knownEnd;
+
+private long heldAtAsk;
     private long provenMs = Freshness.NEVER;
     private long heardMs;
 
@@ -142,7 +145,9 @@ public final class LogReader {
         if (replica.view().caughtUp()) {
             host.logEnds().stall.note(this, lagMs);
         }
-        if (lagMs <= Timing.STALE_MS && (replica.dataset().getStreamed() || awaitsNoPosition())) {
+        // Where only the proofs are late, another copy would give no more.
+boolean keepsUp = lagMs <= Timing.STALE_MS || (host.logEnds().stall.lasts(host.nowMs()) && replica.position() >= knownEnd);
+if (keepsUp && (replica.dataset().getStreamed() || awaitsNoPosition())) {
             cursor.keepsUp();
         }
         // Only a record expires values.
@@ -211,7 +216,8 @@ public final class LogReader {
                         backlogEnd = offset;
                         backlogSavedByMs = host.nowMs();
                     }
-                    replica.freshOnceAt(offset + 1, sentMs);
+                    knownEnd = Math.max(knownEnd, offset + 1);
+replica.freshOnceAt(offset + 1, sentMs);
                     host.logEnds().heartbeats.saved(sentMs);
                     heartbeatEnded(sentMs);
                 },
@@ -272,7 +278,8 @@ public final class LogReader {
             if (end <= replica.position()) {
                 heardMs = host.nowMs();
             }
-            replica.freshOnceAt(end, asOfMs);
+            knownEnd = end;
+replica.freshOnceAt(end, asOfMs);
         }
     }
 
