@@ -1,5 +1,7 @@
 package dev.tarn.client.control;
 
+import java.util.Map;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.client.Lifetime;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Call;
@@ -46,6 +48,9 @@ public final class ControlView {
 
     private CompletableFuture<?> runningSync = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<ClusterState> nextSync;
+private volatile @Nullable Sources lastSources;
+
+private record Sources(Map<String, Server> servers, List<String> addresses) {}
 
     /** The salt spreads clients over the servers. */
     public ControlView(
@@ -228,6 +233,16 @@ public final class ControlView {
      * costs the same time whatever its size.
      */
     private List<String> sources() {
+Map<String, Server> servers = Servers.of(state());
+Sources last = lastSources;
+if (last == null || !last.servers().equals(servers)) {
+last = new Sources(servers, findSources());
+lastSources = last;
+}
+return last.addresses();
+}
+
+private List<String> findSources() {
         List<String> regions = regionsFromOurs();
         List<List<String>> servers = regions.stream().map(this::servers).toList();
         Set<String> sources = new LinkedHashSet<>();
