@@ -1,7 +1,7 @@
 package dev.tarn.log;
 
-import com.google.common.collect.Sets;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -124,7 +124,7 @@ final class Fetcher implements AutoCloseable {
         metadata.setConnectionsBusy(!fetchEnded && !running.isEmpty());
         fetchEnded = false;
         Set<KafkaCursor> inLine = fetchAll(open, wanted);
-askedForAll = Sets.union(askedFor.keySet(), inLine).containsAll(open);
+        askedForAll = Sets.union(askedFor.keySet(), inLine).containsAll(open);
         long nowMs = Time.SYSTEM.milliseconds();
         client.poll(askedForAll ? untilTimeoutMs(nowMs) : time.toMillis(), nowMs);
         askedForAll = false;
@@ -142,7 +142,7 @@ askedForAll = Sets.union(askedFor.keySet(), inLine).containsAll(open);
     }
 
     /** Returns those that can do nothing until a fetch ends. */
-private Set<KafkaCursor> fetchAll(List<KafkaCursor> open, List<KafkaCursor> wanted) {
+    private Set<KafkaCursor> fetchAll(List<KafkaCursor> open, List<KafkaCursor> wanted) {
         Cluster cluster = metadata.fetch();
         long nowNanos = System.nanoTime();
         Map<Node, List<KafkaCursor>> byBroker = new LinkedHashMap<>();
@@ -156,11 +156,13 @@ private Set<KafkaCursor> fetchAll(List<KafkaCursor> open, List<KafkaCursor> want
         // Some of a large topic's cursors are always on their way. They wait their turn, and hurry no others.
         boolean settled = metadata.isLarge() || countSettled(byBroker) >= open.size();
         Set<KafkaCursor> inLine = new HashSet<>();
-byBroker.forEach((broker, cursors) -> {
-fetch(cluster, broker, cursors, settled);
-if (metadata.isLarge() && running.containsKey(broker.id())) { inLine.addAll(cursors); }
-});
-return inLine;
+        byBroker.forEach((broker, cursors) -> {
+            fetch(cluster, broker, cursors, settled);
+            if (metadata.isLarge() && running.containsKey(broker.id())) {
+                inLine.addAll(cursors);
+            }
+        });
+        return inLine;
     }
 
     /** The cursors that are, or are about to be, in a fetch from the broker that served them last. */

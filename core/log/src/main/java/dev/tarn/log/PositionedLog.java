@@ -77,9 +77,11 @@ public final class PositionedLog implements Log {
             }
 
             @Override
-public void keepsUp() { cursor.keepsUp(); }
+            public void keepsUp() {
+                cursor.keepsUp();
+            }
 
-@Override
+            @Override
             public void close() {
                 cursor.close();
             }

@@ -2,14 +2,14 @@ package dev.tarn.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Generation;
 import dev.tarn.protocol.control.Generations;
-import java.util.List;
-import java.util.ArrayList;
-import com.google.common.reflect.Reflection;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +49,8 @@ class PositionedLogTest {
             return new CompletableFuture<>();
         });
         Log beneath = Reflection.newProxy(Log.class, (proxy, method, arguments) -> inner);
-        Log.Cursor cursor = new PositionedLog(beneath, ClusterState::getDefaultInstance).open(Topic.stream(1), 0, 0, LogRecord.NO_EPOCH);
+        Log.Cursor cursor = new PositionedLog(beneath, ClusterState::getDefaultInstance)
+                .open(Topic.stream(1), 0, 0, LogRecord.NO_EPOCH);
 
         for (Method method : Log.Cursor.class.getDeclaredMethods()) {
             method.invoke(cursor);

@@ -15,8 +15,9 @@ import java.util.Map;
  * @param large whether servers share processes. Such a cluster is lean too, or its compilers would fill the machine
  * @param lean whether the nodes give up peak speed for a quick start and little memory, on any machine
  * @param tied whether the nodes exit when this process does
+ * @param pinning goes before the command
  */
-record Launcher(int processes, boolean large, boolean lean, boolean tied) {
+record Launcher(int processes, boolean large, boolean lean, boolean tied, List<String> pinning) {
     private static final int CROWDED_NODES_PER_CORE = 3;
     /** A server sizes its threads and buffers by the cores that it sees, and hundreds can't each have the whole machine. */
     private static final String SHARED_MACHINE = "-XX:ActiveProcessorCount=1";
@@ -32,6 +33,7 @@ record Launcher(int processes, boolean large, boolean lean, boolean tied) {
     Process launch(List<String> arguments, int nodes, NodeOptions options, Path logFile) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(options.ownSession() ? Installation.detacher() : "nohup");
+        command.addAll(pinning);
         command.addAll(options.wrapper());
         command.add(Installation.launcher().toString());
         command.addAll(arguments);

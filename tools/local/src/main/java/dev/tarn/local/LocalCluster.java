@@ -222,12 +222,17 @@ public final class LocalCluster {
                 wanted.stream().distinct().filter(node -> !node.isUp()).forEach(down::add);
                 down.forEach(node -> checkPorts(node.config()));
                 List<List<LocalNode>> processes = processes();
-                Launcher launcher =
-                        new Launcher(processes.size(), processes.size() < nodes.size(), isForDevelopment(), tied);
+
                 for (List<LocalNode> process : processes) {
                     List<LocalNode> due =
                             process.stream().filter(down::contains).toList();
                     if (!due.isEmpty()) {
+                        Launcher launcher = new Launcher(
+                                processes.size(),
+                                processes.size() < nodes.size(),
+                                isForDevelopment(),
+                                tied,
+                                HomeCores.wrapper(processes, process));
                         due.get(0).launch(launcher, due.subList(1, due.size()));
                     }
                 }

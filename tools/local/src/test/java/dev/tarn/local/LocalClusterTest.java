@@ -54,6 +54,18 @@ class LocalClusterTest {
     }
 
     @Test
+    void theHeaviestProcessesGetACoreEachOnlyWhereTheyFillTheMachine() throws IOException {
+        ClusterFile.write(dir.resolve(LocalCluster.FILE_NAME), new Layout(200, 9000).toConfig(dir));
+        List<List<LocalNode>> processes = LocalCluster.open(dir).processes();
+
+        assertThat(HomeCores.pinned(processes, 32))
+                .hasSize(32)
+                .filteredOn(process -> process.size() > 1)
+                .hasSize(18);
+        assertThat(HomeCores.pinned(processes, 64)).isEmpty();
+    }
+
+    @Test
     void aBusyPortIsNamedAndNothingIsWritten() throws IOException {
         Layout layout = Layout.onFreePorts(1);
         try (ServerSocket taken = new ServerSocket(layout.firstPort() + 5, 1, InetAddress.getLoopbackAddress())) {

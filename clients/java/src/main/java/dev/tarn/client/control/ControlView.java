@@ -1,7 +1,5 @@
 package dev.tarn.client.control;
 
-import java.util.Map;
-import dev.tarn.protocol.control.Servers;
 import dev.tarn.client.Lifetime;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Call;
@@ -15,6 +13,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,9 +48,9 @@ public final class ControlView {
 
     private CompletableFuture<?> runningSync = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<ClusterState> nextSync;
-private volatile @Nullable Sources lastSources;
+    private volatile @Nullable Sources lastSources;
 
-private record Sources(Map<String, Server> servers, List<String> addresses) {}
+    private record Sources(Map<String, Server> servers, List<String> addresses) {}
 
     /** The salt spreads clients over the servers. */
     public ControlView(
@@ -233,16 +233,16 @@ private record Sources(Map<String, Server> servers, List<String> addresses) {}
      * costs the same time whatever its size.
      */
     private List<String> sources() {
-Map<String, Server> servers = Servers.of(state());
-Sources last = lastSources;
-if (last == null || !last.servers().equals(servers)) {
-last = new Sources(servers, findSources());
-lastSources = last;
-}
-return last.addresses();
-}
+        Map<String, Server> servers = Servers.of(state());
+        Sources last = lastSources;
+        if (last == null || !last.servers().equals(servers)) {
+            last = new Sources(servers, findSources());
+            lastSources = last;
+        }
+        return last.addresses();
+    }
 
-private List<String> findSources() {
+    private List<String> findSources() {
         List<String> regions = regionsFromOurs();
         List<List<String>> servers = regions.stream().map(this::servers).toList();
         Set<String> sources = new LinkedHashSet<>();

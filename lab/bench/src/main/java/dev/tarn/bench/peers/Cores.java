@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.tarn.bench.ProcStatus;
+import dev.tarn.local.HomeCores;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +22,7 @@ import java.util.stream.Stream;
  * @param support for Tarn's log, controllers and other regions, and for the store whose turn it isn't
  */
 public record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
-    private static final String ALLOWED = "Cpus_allowed_list:";
+
     private static final int MAX_SUPPORT = 6;
     private static final int BACKGROUND_SHARE = 7;
     /** Of so few CPUs for the load, the readers can spare none. */
@@ -31,15 +30,7 @@ public record Cores(List<Integer> servers, List<Integer> support, List<Integer> 
 
     /** The CPUs that this process may use. */
     public static List<Integer> allowed() {
-        String list = ProcStatus.read("self", ALLOWED);
-        return Splitter.on(',')
-                .trimResults()
-                .splitToStream(list)
-                .map(Splitter.on('-')::splitToList)
-                .flatMapToInt(range ->
-                        IntStream.rangeClosed(Integer.parseInt(range.getFirst()), Integer.parseInt(range.getLast())))
-                .boxed()
-                .toList();
+        return HomeCores.allowed();
     }
 
     static int neededFor(int servers) {

@@ -29,6 +29,9 @@ import java.util.stream.Stream;
 /** A whole drill on this machine: it starts a cluster and the generators, and makes the faults. The folder keeps the logs and records. */
 public final class LocalDrill implements AutoCloseable {
     private static final Duration LEAD = Duration.ofSeconds(2);
+    /** A generator prepares each of its clients once it knows the start. */
+    private static final Duration LEAD_PER_CLIENT = Duration.ofMillis(80);
+
     private static final Duration ECHO_LEAD = Duration.ofSeconds(15);
     private static final Duration READ_BACK = Duration.ofMinutes(5);
 
@@ -71,7 +74,7 @@ public final class LocalDrill implements AutoCloseable {
         try (Conductor conductor = new Conductor(timetable, progress)) {
             conductor.prepare(records);
             List<Process> generators = startGenerators("generator", join);
-            Instant start = tellStart(generators, LEAD);
+            Instant start = tellStart(generators, LEAD.plus(LEAD_PER_CLIENT.multipliedBy(plan.clients())));
             Thread.ofPlatform()
                     .daemon()
                     .name("drill-faults")

@@ -65,9 +65,9 @@ public final class LogReader {
     private boolean logSeemsShort;
 
     /** The log is known to reach this far. */
-private long knownEnd;
+    private long knownEnd;
 
-private long heldAtAsk;
+    private long heldAtAsk;
     private long provenMs = Freshness.NEVER;
     private long heardMs;
 
@@ -146,8 +146,9 @@ private long heldAtAsk;
             host.logEnds().stall.note(this, lagMs);
         }
         // Where only the proofs are late, another copy would give no more.
-boolean keepsUp = lagMs <= Timing.STALE_MS || (host.logEnds().stall.lasts(host.nowMs()) && replica.position() >= knownEnd);
-if (keepsUp && (replica.dataset().getStreamed() || awaitsNoPosition())) {
+        boolean keepsUp = lagMs <= Timing.STALE_MS
+                || (host.logEnds().stall.lasts(host.nowMs()) && replica.position() >= knownEnd);
+        if (keepsUp && (replica.dataset().getStreamed() || awaitsNoPosition())) {
             cursor.keepsUp();
         }
         // Only a record expires values.
@@ -217,7 +218,7 @@ if (keepsUp && (replica.dataset().getStreamed() || awaitsNoPosition())) {
                         backlogSavedByMs = host.nowMs();
                     }
                     knownEnd = Math.max(knownEnd, offset + 1);
-replica.freshOnceAt(offset + 1, sentMs);
+                    replica.freshOnceAt(offset + 1, sentMs);
                     host.logEnds().heartbeats.saved(sentMs);
                     heartbeatEnded(sentMs);
                 },
@@ -279,7 +280,7 @@ replica.freshOnceAt(offset + 1, sentMs);
                 heardMs = host.nowMs();
             }
             knownEnd = end;
-replica.freshOnceAt(end, asOfMs);
+            replica.freshOnceAt(end, asOfMs);
         }
     }
 

@@ -24,10 +24,10 @@ final class Upkeep {
     private static final int IDLE_COMPACTION_ROUNDS = 10;
     private static final long SCRUB_ROUND_MS = 10_000;
 
-/** A round takes a step or more for each store, however small, and so would keep a server with many from ever resting. */
-private static final long SCRUB_REST_MS_PER_REPLICA = 5_000;
+    /** A round takes a step or more for each store, however small, and so would keep a server with many from ever resting. */
+    private static final long SCRUB_REST_MS_PER_REPLICA = 5_000;
 
-private static final long LONGEST_SCRUB_REST_MS = 600_000;
+    private static final long LONGEST_SCRUB_REST_MS = 600_000;
 
     private final Resources resources;
     private final Map<ReplicaId, HostedReplica> replicas;
@@ -162,7 +162,10 @@ private static final long LONGEST_SCRUB_REST_MS = 600_000;
         // On the beat, to share the wake-ups of other work.
         long nextMs = (Math.floorDiv(resources.loop().nowMs(), pace.stepMs()) + 1) * pace.stepMs();
         Scrub store = stores.peekFirst();
-        if (store == null) { activity.after(Math.clamp(replicas.size() * SCRUB_REST_MS_PER_REPLICA, SCRUB_ROUND_MS, LONGEST_SCRUB_REST_MS), this::scrubAll);
+        if (store == null) {
+            activity.after(
+                    Math.clamp(replicas.size() * SCRUB_REST_MS_PER_REPLICA, SCRUB_ROUND_MS, LONGEST_SCRUB_REST_MS),
+                    this::scrubAll);
             return;
         }
         store.replica()
