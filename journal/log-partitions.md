@@ -75,7 +75,7 @@ While a node made 2,000 logs, its proofs of a stream's end grew 4.1 to 6.1 s old
 | All at once on Kafka's metadata thread; three topics | 4.1 to 6.1 s | 6.2 to 8.5 s |
 | In steps of 32 on another thread, each started at once; twelve topics | 0.4 to 1.2 s | 10 to 30 s |
 | Logs made in steps of 32, and then started 512 at a time (`trials/new-copies-in-steps.patch`) | Not run | Not run |
-| A second reader of the metadata for proofs, `LatestMetadata` (chosen). With 600 partitions and syncs of 10 ms, once | 1.4 s, against 6.4 | 10.1 s, against 9.6 |
+| A second reader of the metadata for proofs, `LatestMetadata` (chosen). With 600 partitions and syncs of 10 ms, twice | 1.4 and 1.8 s, against 6.4 and 8.6 | 10.1 and 12.1 s, against 9.6 and 12.1 |
 
 Steps were expected to be free. But Kafka reads its list of all partitions' saved ends at each change, which was a fifth of the thread's time, and the partitions that had started
 took CPU for fetches while the rest were made. Steps would also let a failover pass a creation. A real node makes about 250 logs for a push, so that gains about a second, and rarely.

@@ -18,7 +18,8 @@ records needn't be on disk, since Kafka drops it at a start anyway. `FollowerThr
 
 | The slowest save | Before | After |
 |---|--:|--:|
-| 800 leaders move to one node | A write failed | 1.0 s |
+| About 1,000 leaders move to one node; two runs | Writes failed in both | 1.0 and 0.6 s |
+| That node is then killed; one run | Writes failed | 4.0 s, of which Kafka needs 3 to give it up |
 
 The three changes were not measured apart.
 
