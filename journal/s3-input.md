@@ -38,4 +38,25 @@ The host took some CPU in the first run. **The target is missed at this size.**
 About a second of the gap doesn't grow with the input: a log of class loading showed 2,060 classes of the SDK, mostly loaded before the command even connects, and a push of 100 MB took 1.3 s longer from S3. So a nightly push should come
 closer, which was not measured. Listing while connecting would save about 0.7 s, and was not built.
 
+**Where the time goes.** These runs were on two cores of a busy machine, which the pusher, SeaweedFS and one region shared, with 1.2 GB of Parquet and all files in memory.
+By `perf`, a push from S3 took 7.3 s more CPU than the local one's 16.2. Fetching took 2.7 s, with a flat profile, the compilers 2.3 s more, and the start 0.8 s more. SeaweedFS took another 2.6 s.
+
+The first guess was copying. Each page was copied out of its window, and Hardwood then allocated native memory for a second copy, which only a garbage collection freed. That is mended, but whole pushes
+didn't get faster: 20.2, 21.3 and 21.5 s before, and 21.0, 21.4 and 20.5 s after, in turn with 15.0, 15.1 and 15.3 s from local files. The second guess was the SDK's cost for each request. Columns now share
+a file's read-ahead by their sizes, so an embedding's windows have 12 MiB instead of 4.
+
+The next table has the CPU seconds of reading alone, without a cluster, in three runs of each in turn.
+
+| Input | CPU, s |
+|---|--:|
+| Local files | 7.2, 8.7, 7.2 |
+| S3, before | 14.2, 13.4, 14.4 |
+| With one copy of a page, and 128 kept connections instead of 5 | 14.3, 12.5, 13.3 |
+| With the larger windows too | 13.3, 12.3, 12.1 |
+
+With both changes, whole pushes took 20.2, 16.5 and 18.3 s, in turn with 15.3, 12.2 and 13.6 s from local files. That is 74 to 76% of the local speed, against 71 to 75% before, so **the target is still missed**,
+and no gain in a whole push is shown. Transparent huge pages made both kinds of push slower, in one run of each. The quiet machine was not run again, nor was a larger input, and text is read as before.
+
+The next thing to try is one streaming request for each column chunk, since the SDK's code for a request would then hardly need compiling.
+
 **Not tried:** AWS itself, roles and profiles, and listings of over 1,010 objects.

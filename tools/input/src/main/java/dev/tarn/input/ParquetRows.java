@@ -76,7 +76,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
         return new ColumnRows(new ColumnPages(content, file.getFileSchema().getColumn(column), chunks, lead));
     }
 
-    /** By the column's share of the file, since a request costs the S3 library as much as megabytes do. */
+    /** By the column's share of the file, so that a large column takes few requests. */
     private int windowBytes(List<ColumnChunk> chunks) {
         double share = chunks.stream()
                         .mapToDouble(chunk -> chunk.metaData().totalCompressedSize())
