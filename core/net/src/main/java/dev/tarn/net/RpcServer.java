@@ -73,7 +73,7 @@ public final class RpcServer implements AutoCloseable {
         return start(cluster, listen, port, services, null);
     }
 
-    /** @param answering the loop on which calls are answered */
+    /** For a node that answers calls on that loop. */
     public static RpcServer start(
             ClusterConfig cluster, String listen, int port, Services services, @Nullable ThreadLoop answering) {
         int threads = Runtime.getRuntime().availableProcessors();
