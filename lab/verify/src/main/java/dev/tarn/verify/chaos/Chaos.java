@@ -34,12 +34,12 @@ public final class Chaos implements AutoCloseable {
 
     public Outcome run(Scenario scenario) {
         try {
-            if (bed != null && bed.hasLargeLog() != scenario.largeLog()) {
+            if (bed != null && (bed.hasLargeLog() != scenario.largeLog() || bed.hasServersInMemory() != scenario.serversInMemory())) {
                 close();
             }
             if (bed == null) {
                 Path dir = Files.createTempDirectory(Files.createDirectories(settings.dir()), "cluster");
-                bed = new Testbed(dir, layout, scenario.largeLog());
+                bed = new Testbed(dir, layout, scenario.largeLog(), scenario.serversInMemory());
             }
             Outcome outcome = runOn(bed, scenario);
             if (outcome.status() == Outcome.Status.FAILED) {

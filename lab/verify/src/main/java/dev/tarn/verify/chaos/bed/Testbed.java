@@ -28,6 +28,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -36,21 +37,28 @@ public final class Testbed implements AutoCloseable {
     private static final long DESCRIBE_TIMEOUT_MS = 2_000;
 
     private final Path dir;
+    private final Optional<Path> memoryDir;
     private final LocalCluster cluster;
     private final Network network = new Network();
     private final NettyTransport direct;
     private final ImitatedDisks disks;
 
     public Testbed(Path dir, Layout layout) {
-        this(dir, layout, false);
+        this(dir, layout, false, false);
     }
 
     /** Starts no node yet. A large log has three nodes in each region, which all vote. */
-    public Testbed(Path dir, Layout layout, boolean largeLog) {
+    public Testbed(Path dir, Layout layout, boolean largeLog, boolean serversInMemory) {
         this.dir = dir.toAbsolutePath();
+        memoryDir = Optional.of(Path.of("/dev/shm", "tarn-chaos-" + UUID.randomUUID())).filter(_ -> serversInMemory);
         cluster = LocalCluster.create(
-                dir, layout, config -> Network.place(largeLog ? withLargeLog(config) : withoutGateways(config)));
+                dir, layout, config -> Network.place(placeServers(largeLog ? withLargeLog(config) : withoutGateways(config), memoryDir)));
         cluster.tieToThisProcess();
+        // A run that is interrupted would leave gigabytes in memory.
+        memoryDir.ifPresent(files -> Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            cluster.kill(cluster.nodes());
+            Disks.delete(files);
+        })));
         direct = new NettyTransport(cluster.config(), 1);
         try {
             for (String region : REGIONS) {
@@ -137,6 +145,7 @@ public final class Testbed implements AutoCloseable {
                 direct) {
             cluster.kill(cluster.nodes());
             Disks.delete(dir.resolve("data"));
+            memoryDir.ifPresent(Disks::delete);
         }
     }
 
@@ -194,6 +203,10 @@ public final class Testbed implements AutoCloseable {
         return disks;
     }
 
+    public boolean hasServersInMemory() {
+        return memoryDir.isPresent();
+    }
+
     public boolean hasLargeLog() {
         return nodes(Role.LOG).size() > REGIONS.size();
     }
@@ -227,6 +240,15 @@ public final class Testbed implements AutoCloseable {
 
     private Path hostsFile(String region) {
         return dir.resolve(region + ".hosts");
+    }
+
+    private static ClusterConfig placeServers(ClusterConfig config, Optional<Path> parent) {
+        List<NodeConfig> nodes = config.nodes().stream()
+                .map(node -> parent.filter(_ -> node.role() == Role.SERVER)
+                        .map(files -> new NodeConfig(node.name(), node.role(), node.region(), node.zone(), node.host(), node.listen(), node.port(), files.resolve(node.name()).toString()))
+                        .orElse(node))
+                .toList();
+        return new ClusterConfig(config.id(), nodes).withVotersPerRegion(config.votersPerRegion());
     }
 
     private static ClusterConfig withoutGateways(ClusterConfig config) {

@@ -9,7 +9,7 @@ public final class LoadScenarios {
             new Scenario(
                     "rebuild-storm",
                     "324 replicas and 10 GB are rebuilt under a drain, a stream and pushes",
-                    Rebuilds::storm),
+                    Rebuilds::storm).withServersInMemory(),
             new Scenario(
                     "rebuild-speed",
                     "A server is rebuilt on an idle cluster, beside a plain copy of its files",

@@ -4,6 +4,7 @@ import dev.tarn.bench.Tools;
 import dev.tarn.bench.peers.Cores;
 import dev.tarn.local.LocalNode;
 import dev.tarn.local.NodeOptions;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.verify.chaos.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.util.concurrent.ForkJoinPool;
 /** Gives the measured servers cores of their own, so that they suffer from their own work and from nobody else's. */
 final class Pinning implements AutoCloseable {
     private static final int CORES_PER_SERVER = 2;
+    private static final int CORES_PER_LOG_NODE = 2;
     private static final int FEWEST_CORES = 16;
     private static final int GENERATORS_SHARE = 4;
 
@@ -72,14 +74,32 @@ final class Pinning implements AutoCloseable {
         rest = all.subList(restFrom, all.size());
         for (LocalNode node : run.bed().nodes()) {
             int from = servers.indexOf(node) * coresPerServer;
-            List<Integer> cores = from < 0 ? rest : all.subList(from, from + coresPerServer);
-            String alone = from < 0 ? "TARN_CROWDED=" : "TARN_NODES_HERE=";
-            run.bed().wrap(node, List.of("env", "TARN_CROWDED=", alone, "taskset", "-c", Cores.list(cores)));
-            pin(node, cores);
+            place(node, from < 0 ? rest : all.subList(from, from + coresPerServer));
         }
         run.faults().stop(servers);
         run.recover();
         Cores.pin(ProcessHandle.current(), all.subList(generatorFrom, restFrom));
+    }
+
+    /** After {@link #separateMachines}. Servers that start or copy would otherwise keep the log nodes waiting for a core. */
+    void separateLogNodes() {
+        List<LocalNode> logs = run.bed().nodes(Role.LOG);
+        int logsFrom = rest.size() - logs.size() * CORES_PER_LOG_NODE;
+        if (all.size() < FEWEST_CORES || logsFrom < rest.size() / 2) {
+            run.mark("The log nodes share their cores, since there are too few");
+            return;
+        }
+        List<Integer> ofLogs = rest.subList(logsFrom, rest.size());
+        rest = rest.subList(0, logsFrom);
+        run.bed().nodes().stream()
+                .filter(node -> !servers.contains(node))
+                .forEach(node -> place(node, logs.contains(node) ? ofLogs : rest));
+    }
+
+    private void place(LocalNode node, List<Integer> cores) {
+        String alone = servers.contains(node) ? "TARN_NODES_HERE=" : "TARN_CROWDED=";
+        run.bed().wrap(node, List.of("env", "TARN_CROWDED=", alone, "taskset", "-c", Cores.list(cores)));
+        pin(node, cores);
     }
 
     /** Runs a job, with its parallel streams and the threads that it starts, away from the generator's cores. */

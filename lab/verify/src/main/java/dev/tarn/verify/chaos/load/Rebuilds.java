@@ -56,6 +56,7 @@ final class Rebuilds {
                 Pinning pinning = new Pinning(run)) {
             double bytesPerPush = logBytesOfOnePush(run, pushed);
             pinning.separateMachines();
+            pinning.separateLogNodes();
             CompletableFuture<List<WindowReport>> load = read.startWithProbe(workload);
             run.sleep((WARMUP_SECONDS + DRAIN_SECOND) * 1000L);
             run.mark("Drain " + drained);
