@@ -56,6 +56,8 @@ final class CacheShard {
     private static final double COMING_BAR_STEP = 1.0 / 8;
     /** One put gives up once it has moved so many times its own size. */
     private static final int MOST_MOVED = 8;
+    /** A coming entry is offered only once. */
+    private static final int MOST_MOVED_FOR_COMING = 32;
     /** The sketch is halved after so many reads for each entry. */
     private static final int READS_PER_HALVING = 24;
 
@@ -152,7 +154,7 @@ final class CacheShard {
     private void insert(long keyHash, int file, Place place, MemorySegment source, long position) {
         int hash = (int) keyHash;
         fitBuckets();
-        if (makeRoom(HEADER_BYTES + place.size())) {
+        if (makeRoom(HEADER_BYTES + place.size(), file < 0 ? MOST_MOVED_FOR_COMING : MOST_MOVED)) {
             setLink(gapStart, follow(head(hash)));
             setInt(gapStart + HASH_AT, hash);
             memory.set(JAVA_BYTE, (long) gapStart + HIGH_HASH_AT, (byte) (keyHash >>> Integer.SIZE));
@@ -198,8 +200,8 @@ final class CacheShard {
         }
     }
 
-    private boolean makeRoom(int bytes) {
-        long movable = (long) MOST_MOVED * bytes;
+    private boolean makeRoom(int bytes, int mostMoved) {
+        long movable = (long) mostMoved * bytes;
         while (gapEnd - gapStart < bytes) {
             if (gapEnd == BYTES) {
                 end = gapStart;
