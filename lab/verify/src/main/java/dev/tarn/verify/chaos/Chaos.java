@@ -34,7 +34,9 @@ public final class Chaos implements AutoCloseable {
 
     public Outcome run(Scenario scenario) {
         try {
-            if (bed != null && (bed.hasLargeLog() != scenario.largeLog() || bed.hasServersInMemory() != scenario.serversInMemory())) {
+            if (bed != null
+                    && (bed.hasLargeLog() != scenario.largeLog()
+                            || bed.hasServersInMemory() != scenario.serversInMemory())) {
                 close();
             }
             if (bed == null) {

@@ -9,7 +9,13 @@ import java.util.function.Consumer;
  * @param largeLog whether each region has three log nodes, and not one
  * @param serversInMemory whether the servers keep their files in /dev/shm, which leaves the disk to the log nodes
  */
-public record Scenario(String name, String description, Consumer<Run> script, Duration timeToLive, boolean largeLog, boolean serversInMemory) {
+public record Scenario(
+        String name,
+        String description,
+        Consumer<Run> script,
+        Duration timeToLive,
+        boolean largeLog,
+        boolean serversInMemory) {
     public Scenario(String name, String description, Consumer<Run> script) {
         this(name, description, script, Duration.ZERO);
     }

@@ -50,9 +50,13 @@ public final class Testbed implements AutoCloseable {
     /** Starts no node yet. A large log has three nodes in each region, which all vote. */
     public Testbed(Path dir, Layout layout, boolean largeLog, boolean serversInMemory) {
         this.dir = dir.toAbsolutePath();
-        memoryDir = Optional.of(Path.of("/dev/shm", "tarn-chaos-" + UUID.randomUUID())).filter(_ -> serversInMemory);
+        memoryDir = Optional.of(Path.of("/dev/shm", "tarn-chaos-" + UUID.randomUUID()))
+                .filter(_ -> serversInMemory);
         cluster = LocalCluster.create(
-                dir, layout, config -> Network.place(placeServers(largeLog ? withLargeLog(config) : withoutGateways(config), memoryDir)));
+                dir,
+                layout,
+                config -> Network.place(
+                        placeServers(largeLog ? withLargeLog(config) : withoutGateways(config), memoryDir)));
         cluster.tieToThisProcess();
         // A run that is interrupted would leave gigabytes in memory.
         memoryDir.ifPresent(files -> Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -245,7 +249,15 @@ public final class Testbed implements AutoCloseable {
     private static ClusterConfig placeServers(ClusterConfig config, Optional<Path> parent) {
         List<NodeConfig> nodes = config.nodes().stream()
                 .map(node -> parent.filter(_ -> node.role() == Role.SERVER)
-                        .map(files -> new NodeConfig(node.name(), node.role(), node.region(), node.zone(), node.host(), node.listen(), node.port(), files.resolve(node.name()).toString()))
+                        .map(files -> new NodeConfig(
+                                node.name(),
+                                node.role(),
+                                node.region(),
+                                node.zone(),
+                                node.host(),
+                                node.listen(),
+                                node.port(),
+                                files.resolve(node.name()).toString()))
                         .orElse(node))
                 .toList();
         return new ClusterConfig(config.id(), nodes).withVotersPerRegion(config.votersPerRegion());

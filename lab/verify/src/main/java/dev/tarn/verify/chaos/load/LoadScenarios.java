@@ -7,9 +7,10 @@ import java.util.List;
 public final class LoadScenarios {
     public static final List<Scenario> ALL = List.of(
             new Scenario(
-                    "rebuild-storm",
-                    "324 replicas and 10 GB are rebuilt under a drain, a stream and pushes",
-                    Rebuilds::storm).withServersInMemory(),
+                            "rebuild-storm",
+                            "324 replicas and 10 GB are rebuilt under a drain, a stream and pushes",
+                            Rebuilds::storm)
+                    .withServersInMemory(),
             new Scenario(
                     "rebuild-speed",
                     "A server is rebuilt on an idle cluster, beside a plain copy of its files",
