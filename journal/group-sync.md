@@ -19,7 +19,7 @@ median took 12 to 15 s.
 
 Only the last was built. A record is saved when the high watermark passes it, and with two copies in sync that takes a follower's fetch
 from beyond it. So the fetch is the one moment at which both disks must have it. The same load then had no failure, a median of 0.5 s and
-a p99 of 2.1 s; [the manual](../docs/performance.md#the-log) has the other shapes. That still misses the 1 s aimed for. The
+a p99 of 2.1 s; [the manual](../docs/performance.md) has the other shapes. That still misses the 1 s aimed for. The
 disks wrote four times the data, which suggests that the journal would be the next step.
 
 ## What had to change with it
