@@ -2,17 +2,15 @@ package dev.tarn.local;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
-import dev.tarn.protocol.config.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Gives the heaviest processes of a cluster that fills the machine one core each. Their hundreds of threads each run for a moment, and on
+ * Gives the servers' shared processes in a cluster that fills the machine one core each. Their hundreds of threads each run for a moment, and on
  * any other core would find nothing of their code in its caches. See journal/drill.md.
  */
 public final class HomeCores {
@@ -46,15 +44,10 @@ public final class HomeCores {
                 : List.of(TASKSET.toString(), "-c", cores.get(place).toString());
     }
 
-    /** None unless servers' shared processes take half the cores, since fewer may each need several. */
+    /** The servers' shared ones, if they take half the cores, since fewer may each need several. So does a log node at times. */
     static List<List<LocalNode>> pinned(List<List<LocalNode>> processes, int cores) {
         List<List<LocalNode>> shared =
                 processes.stream().filter(process -> process.size() > 1).toList();
-        return Stream.concat(
-                        shared.stream(),
-                        processes.stream()
-                                .filter(process -> process.get(0).config().role() == Role.LOG))
-                .limit(2 * shared.size() < cores ? 0 : cores)
-                .toList();
+        return 2 * shared.size() < cores || shared.size() > cores ? List.of() : shared;
     }
 }

@@ -58,10 +58,8 @@ class LocalClusterTest {
         ClusterFile.write(dir.resolve(LocalCluster.FILE_NAME), new Layout(200, 9000).toConfig(dir));
         List<List<LocalNode>> processes = LocalCluster.open(dir).processes();
 
-        assertThat(HomeCores.pinned(processes, 32))
-                .hasSize(32)
-                .filteredOn(process -> process.size() > 1)
-                .hasSize(18);
+        assertThat(HomeCores.pinned(processes, 32)).hasSize(18).allMatch(process -> process.size() > 1);
+        assertThat(HomeCores.pinned(processes, 16)).isEmpty();
         assertThat(HomeCores.pinned(processes, 64)).isEmpty();
     }
 
