@@ -1,5 +1,6 @@
 package dev.tarn.simulation;
 
+import dev.tarn.log.Topic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -87,6 +88,23 @@ class AcceptedLossTest {
             quiet.push(AsOf.NOW, 1_000);
             quiet.lose(quiet.stream(), kept);
             assertThat(quiet.tryPut(1, 11, null).outcome()).isEqualTo(WriteResult.Outcome.UNKNOWN);
+        });
+    }
+
+    @Test
+    void erasuresAndPushesGoOnAfterALossThatTookTheWholeLedger() {
+        Quiet.play(quiet -> {
+            long kept = writeWhatWillBeLost(quiet);
+            var erasures = quiet.admin().erasures(Rows.DATASET);
+            quiet.await(erasures.erase(List.of(1L), new Session()));
+            quiet.push(AsOf.NOW, 1_000);
+            quiet.await(quiet.world.log.memory().delete(Topic.ledger(quiet.dataset().getId())));
+            loseAndAccept(quiet, kept);
+
+            quiet.await(erasures.erase(List.of(1L), new Session()));
+            quiet.push(AsOf.NOW, 2_000);
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
+            assertThat(quiet.read(2, ReadOptions.DEFAULT)).isEqualTo(2_000);
         });
     }
 

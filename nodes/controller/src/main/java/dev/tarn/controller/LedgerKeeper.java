@@ -1,5 +1,7 @@
 package dev.tarn.controller;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.log.Ledger;
@@ -32,6 +34,7 @@ import java.util.function.ToLongFunction;
  */
 final class LedgerKeeper {
 
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerKeeper.class);
     private static final long REVIEW_MS = 5_000;
     private static final long LONGEST_RETRY_MS = Duration.ofMinutes(10).toMillis();
 
@@ -75,7 +78,7 @@ final class LedgerKeeper {
         Topic topic = Topic.ledger(dataset.getId());
         if (ErasureRules.awaitsMending(dataset)
                 || dataset.getPushesList().stream().anyMatch(push -> ErasureRules.awaitsErasures(dataset, push))) {
-            term.once(new Job("carry", topic), () -> carry(dataset));
+            term.once(new Job("carry", topic), () -> ErasureRules.awaitsMending(dataset) ? mend(dataset) : carry(dataset));
         }
         if (world.loop().nowMs() >= progress.nextReviewMs) {
             progress.nextReviewMs = world.loop().nowMs() + REVIEW_MS;
@@ -85,6 +88,17 @@ final class LedgerKeeper {
                             .endOffsets(topic, 1)
                             .thenCompose(ends -> review(dataset, progress, ends.getFirst())));
         }
+    }
+
+    /** An accepted loss may have taken the whole ledger. Then an empty one replaces it, and the next tick goes on. */
+    private CompletableFuture<Long> mend(Dataset dataset) {
+        return world.admin().create(Topic.ledger(dataset.getId()), 1).thenComposeAsync(topicId -> {
+            if (topicId == dataset.getLedger().getTopicId()) {
+                return carry(dataset);
+            }
+            LOG.error("Dataset {} has lost its whole ledger. Repeat all of its erasures", dataset.getSpec().getName());
+            return erasures.advance(dataset, LedgerState.newBuilder().setTopicId(topicId));
+        }, world.loop());
     }
 
     private CompletableFuture<Long> carry(Dataset dataset) {

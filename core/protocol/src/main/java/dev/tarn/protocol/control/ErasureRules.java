@@ -49,6 +49,8 @@ public final class ErasureRules {
         States.requireFormat(state, 4, "An erasure");
         if (!dataset.hasLedger()) {
             dataset.getLedgerBuilder().setTopicId(given.getTopicId()).setLossesMended(dataset.getLossesAccepted());
+        } else if (given.getTopicId() != 0 && awaitsMending(dataset)) {
+            dataset.getLedgerBuilder().setTopicId(given.getTopicId());
         }
         LedgerState.Builder ledger = dataset.getLedgerBuilder();
         ledger.setTrimmedThrough(Math.max(ledger.getTrimmedThrough(), given.getTrimmedThrough()))
