@@ -55,3 +55,64 @@ With ten servers to a machine, and a region and a zone lost, this plan comes to 
 
 The change in 9185c271 has not been shown to help. The one run after it, with shortened phases and 60 writes a second, was overloaded before its rollout, and 1,714 reads failed.
 That commit may be the cause, so it should first be compared with 6de9b7bb on a quiet machine.
+
+## The pilot: 3 × 30 servers on 34 machines
+
+It ran commit `45e3b38b`, with one log node a region, and **failed**. It taught four things.
+
+- **The floor was wrong, in Tarn's favour.** The echo spread a read of one prefix over all slices, where the client sends one message. That was found by reading the code as the first floor began, and fixed before any figure was taken.
+- **A floor that is measured beforehand says little.** It was 9.4 ms. Two minutes later a host began to take 30% of one generator's time, and p99 went from 10 ms to 30 for the rest of the run. So the large run has a second floor, beside the drill
+  (`tarn bench join --echo`). That one shares the machines with Tarn, so it may be too high, and both are reported.
+- **Each region tried other settings for servers that share a machine.** Two processors with G1 paused for 0.3 to 1.8 s a machine in all, and the launcher's settings for one core for 0.3 to 0.6 s. A large young heap paused only twice, but for about 55 ms each time.
+  The large run pins each server to a core, which gives the second. The machines were 11 to 27% busy.
+- **A limping log node broke Fresh (H490).** East's only log node had 40 to 50% of its time stolen. When it got its leaders back, saves stalled for 8 s. After west died they took 10 s to resume, and when leaders moved again, 1,098 writes failed and four reads lacked a write up to 17 s old. No read failed.
+
+## 3 × 300 servers on 199 machines
+
+[The manual](../docs/performance.md#on-many-machines) has the set-up. This is commit `c3d15cd6`, and times are in ms. No read or write failed.
+
+| From second | Phase | p50 | p99 | The floor beside it: p50 | p99 | The floor before it | Save p99 |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| 0 | steady | 4.58 | 25.86 | 4.51 | 25.22 | 16.90 | 475 |
+| 10 | steady | 4.08 | 20.10 | 3.98 | 20.86 | 16.90 | 457 |
+| 20 | steady | 3.87 | 19.97 | 3.79 | 20.48 | 16.90 | 438 |
+| 30 | rollout | 3.95 | 17.54 | 3.94 | 17.41 | 16.90 | 831 |
+| 40 | rollout | 3.90 | 21.12 | 3.92 | 24.83 | 16.90 | 477 |
+| 50 | rollout | 3.84 | 20.48 | 3.70 | 21.50 | 16.90 | 408 |
+| 60 | rollout | 3.87 | 100.35 | 3.74 | 104.96 | 16.90 | 428 |
+| 70 | rollout | 3.84 | 24.96 | 3.74 | 25.34 | 16.90 | 444 |
+| 80 | rollout | 3.81 | 28.67 | 3.78 | 30.72 | 16.90 | 457 |
+| 90 | rollout | 3.71 | 25.73 | 3.66 | 26.50 | 16.90 | 510 |
+| 100 | rollout | 3.76 | 23.30 | 3.73 | 22.91 | 16.90 | 494 |
+| 110 | rollout | 3.90 | 19.20 | 3.84 | 17.92 | 16.90 | 487 |
+| 120 | pause | 4.13 | 30.46 | 4.00 | 28.67 | 16.90 | 481 |
+| 130 | pause | 3.87 | 20.74 | 3.79 | 21.76 | 16.90 | 389 |
+| 140 | pause | 3.90 | 20.35 | 3.76 | 20.22 | 16.90 | 391 |
+| 150 | pause | 3.90 | 24.32 | 3.84 | 24.32 | 16.90 | 395 |
+| 160 | drain | 4.35 | 41.73 | 4.13 | 36.61 | 17.66 | 403 |
+| 170 | drain | 4.22 | 28.03 | 4.05 | 25.47 | 17.66 | 416 |
+| 180 | drain | 4.29 | 22.53 | 4.05 | 19.07 | 17.66 | 412 |
+| 190 | drain | 4.51 | 23.81 | 4.38 | 20.99 | 17.66 | 438 |
+| 200 | drain | 4.35 | 29.18 | 4.16 | 26.11 | 17.66 | 451 |
+| 210 | drain | 4.26 | 30.59 | 4.08 | 29.95 | 17.66 | 496 |
+| 220 | drain | 3.89 | 22.40 | 3.79 | 20.22 | 17.66 | 473 |
+| 230 | drain | 3.92 | 18.56 | 3.84 | 16.06 | 17.66 | 492 |
+| 240 | drain | 4.13 | 20.35 | 4.16 | 17.02 | 17.66 | 475 |
+| 250 | drain | 3.94 | 21.38 | 3.94 | 23.94 | 17.66 | 471 |
+| 260 | restored | 3.89 | 52.74 | 3.78 | 30.72 | 16.90 | 473 |
+| 270 | restored | 3.78 | 24.70 | 3.65 | 25.60 | 16.90 | 461 |
+| 280 | loss | 4.38 | 69.12 | 4.16 | 29.18 | 17.66 | 3801 |
+| 290 | loss | 3.95 | 18.30 | 3.87 | 17.02 | 17.66 | 281 |
+| 300 | loss | 3.97 | 23.17 | 3.89 | 20.74 | 17.66 | 258 |
+| 310 | loss | 4.00 | 28.80 | 3.94 | 26.24 | 17.66 | 266 |
+| 320 | loss | 4.22 | 27.78 | 4.19 | 29.44 | 17.66 | 270 |
+| 330 | loss | 4.42 | 35.84 | 4.32 | 33.54 | 17.66 | 418 |
+
+The median machine with ten servers was 23% busy, and a log node 35%. The compiler was the servers' busiest thread. Hosts stole 4% of the median machine's time, and 25 to 48% of the worst.
+
+At second 260 the drill moves the readers back in the same instant as it sends the command that restores their region. Their first reads probably still went abroad, since only west's generators were slow.
+At second 280 whole generators stalled for 100 to 250 ms.
+
+## Power loss
+
+[The manual](../docs/performance.md#power-loss) has the run. Of 4.6 million writes, 4,008,190 were saved and 153,275 refused. Of the 438,535 with an unknown outcome, 11,951 were there, in all regions alike.

@@ -367,7 +367,7 @@ After everything went down during a burst that overloaded one partition, that pa
 other replicas then copy under their [budgets](../docs/internals/servers.md#budgets), and took up to 93 s to be ready.
 
 Measured for release 0.1.0 and not since, that worst case stalled writes for 4.4 to 6.6 s in 30 rounds of `RegionLossIT`, 5.4 s at the median, and none failed. It has
-three log nodes a region on loopback, and about 500 writes a second. [`tarn chaos region-loss`](../docs/performance.md#under-faults)
+three log nodes a region on loopback, and about 500 writes a second. [`tarn chaos region-loss`](figures-0.2.0.md#under-faults)
 measures the stall with delay between regions.
 
 ## Peak reads
@@ -402,7 +402,7 @@ traffic passes through tunnels that use their own cores. **The tunnels dominate 
 round trip takes 1 to 3 ms, and at 3 × 200 a server that was 40% busy spent 9% in Tarn. Each figure is from one run.
 
 Except at 3 × 12, the histories and the power loss below ran with three replicas, on builds without slices. The power loss
-also predates the log disks' inventory, which has [a run of its own](../docs/performance.md#power-loss).
+also predates the log disks' inventory, which has [a run of its own](figures-0.2.0.md#power-loss).
 
 | A region had | 3 × 10 | 3 × 40 | 3 × 200 |
 |---|---|---|---|

@@ -131,7 +131,7 @@ for about 20 s, and a fifth of the run's writes were not confirmed; no read fail
 
 ## The history at 3 × 300
 
-[The manual](../docs/performance.md#large-clusters) has the set-up and the verdicts. These are the p99 of all 128 generators' reads
+[The manual](figures-0.2.0.md#on-many-machines) has the set-up and the verdicts. These are the p99 of all 128 generators' reads
 together, in ms; "Failed" means that over 1% did. The last column is for the slowest region, west included while it was slow.
 
 | From second | | One prefix | 1–20 × 15 KB | From anywhere | Failed reads | Save | Save-to-readable |

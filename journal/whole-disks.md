@@ -88,7 +88,7 @@ in a copy's files found a wrong epoch at the end of a segment being taken for th
 
 ## Under power loss
 
-[The manual](../docs/performance.md#power-loss) has the run on separate machines.
+[The manual](figures-0.2.0.md#power-loss) has the run on separate machines.
 
 An earlier run, on one machine with ext4 loop devices that were shut down unflushed, lost none of 17.1 million acknowledged writes in 200
 losses. But its saves once stalled for five minutes, at a load average of 250. The nodes' logs are gone, and the list of faults suggests that

@@ -1,6 +1,5 @@
 package dev.tarn.simulation;
 
-import dev.tarn.log.Topic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
+import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.SetSettings;
@@ -98,7 +98,8 @@ class AcceptedLossTest {
             var erasures = quiet.admin().erasures(Rows.DATASET);
             quiet.await(erasures.erase(List.of(1L), new Session()));
             quiet.push(AsOf.NOW, 1_000);
-            quiet.await(quiet.world.log.memory().delete(Topic.ledger(quiet.dataset().getId())));
+            quiet.await(
+                    quiet.world.log.memory().delete(Topic.ledger(quiet.dataset().getId())));
             loseAndAccept(quiet, kept);
 
             quiet.await(erasures.erase(List.of(1L), new Session()));

@@ -1,7 +1,5 @@
 package dev.tarn.controller;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.log.Ledger;
@@ -26,6 +24,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sees each dataset's erasures through. It copies new ones into the stream, and all of them for each push that must
@@ -78,7 +78,9 @@ final class LedgerKeeper {
         Topic topic = Topic.ledger(dataset.getId());
         if (ErasureRules.awaitsMending(dataset)
                 || dataset.getPushesList().stream().anyMatch(push -> ErasureRules.awaitsErasures(dataset, push))) {
-            term.once(new Job("carry", topic), () -> ErasureRules.awaitsMending(dataset) ? mend(dataset) : carry(dataset));
+            term.once(
+                    new Job("carry", topic),
+                    () -> ErasureRules.awaitsMending(dataset) ? mend(dataset) : carry(dataset));
         }
         if (world.loop().nowMs() >= progress.nextReviewMs) {
             progress.nextReviewMs = world.loop().nowMs() + REVIEW_MS;
@@ -92,13 +94,20 @@ final class LedgerKeeper {
 
     /** An accepted loss may have taken the whole ledger. Then an empty one replaces it, and the next tick goes on. */
     private CompletableFuture<Long> mend(Dataset dataset) {
-        return world.admin().create(Topic.ledger(dataset.getId()), 1).thenComposeAsync(topicId -> {
-            if (topicId == dataset.getLedger().getTopicId()) {
-                return carry(dataset);
-            }
-            LOG.error("Dataset {} has lost its whole ledger. Repeat all of its erasures", dataset.getSpec().getName());
-            return erasures.advance(dataset, LedgerState.newBuilder().setTopicId(topicId));
-        }, world.loop());
+        return world.admin()
+                .create(Topic.ledger(dataset.getId()), 1)
+                .thenComposeAsync(
+                        topicId -> {
+                            if (topicId == dataset.getLedger().getTopicId()) {
+                                return carry(dataset);
+                            }
+                            LOG.error(
+                                    "Dataset {} has lost its whole ledger. Repeat all of its erasures",
+                                    dataset.getSpec().getName());
+                            return erasures.advance(
+                                    dataset, LedgerState.newBuilder().setTopicId(topicId));
+                        },
+                        world.loop());
     }
 
     private CompletableFuture<Long> carry(Dataset dataset) {
