@@ -3,6 +3,7 @@ package dev.tarn.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.proto.Exported;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 /** An export is pushed back over a later push. Then comes an event that it lacks, and that the later push had. */
@@ -94,6 +96,34 @@ class ExportedEventsTest {
             assertThat(quiet.read(KEY, ReadOptions.DEFAULT))
                     .as("the sum after the late event")
                     .isEqualTo(6);
+        });
+    }
+
+    /** W523. */
+    @Test
+    void aBackupWithoutPositionsKeepsTheIdsFromBeforeItsTime() {
+        Quiet.play(quiet -> {
+            LongConsumer put = key -> quiet.await(quiet.client
+                            .tarn()
+                            .records(Rows.DATASET)
+                            .writeAsync(
+                                    List.of(RecordWrite.put(key, Rows.fields(9)).withId("once"))))
+                    .requireSaved();
+            put.accept(1);
+            quiet.runFor(2_000);
+            long timeMs = quiet.await(Cut.logTime(quiet.client.tarn(), quiet.dataset()))
+                    .toEpochMilli();
+            Exported.Builder backup = Exported.newBuilder().setAsOfMs(timeMs);
+            backup.getWritesBuilder().setDatasetId(quiet.dataset().getId()).setBeforeMs(timeMs);
+            quiet.runFor(2_000);
+            put.accept(2);
+            quiet.push(AsOf.restoring(backup.build()), 5);
+            put.accept(1);
+            put.accept(2);
+            quiet.runFor(2_000);
+
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(5);
+            assertThat(quiet.read(2, ReadOptions.DEFAULT)).isEqualTo(9);
         });
     }
 }

@@ -11,6 +11,7 @@ import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClockError;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -127,6 +128,7 @@ final class Cuts {
                                                 + ClockReading.median(survey.clocks())
                                                         .offsetMs())
                                 .thenCompose(resolved -> withIdWindow(survey.dataset, resolved))
+                                .thenCompose(resolved -> withDiscardsByTime(survey.dataset, resolved))
                                 .thenApply(resolved -> resolved.toBuilder()
                                         .setCheckedVersion(States.newestVersion(survey.dataset)
                                                 .getNumber())
@@ -171,6 +173,26 @@ final class Cuts {
                         fromMs -> world.admin().offsetsAt(Topic.stream(dataset.getId()), begin.getCutList(), fromMs))
                 .exceptionally(_ -> dataset.getTrimList())
                 .thenApply(offsets -> resolved.addAllKeepFrom(offsets).build());
+    }
+
+    /** A backup of release 0.3.0 names no positions, but a time before which it has every write. */
+    private CompletableFuture<BeginPush> withDiscardsByTime(Dataset dataset, BeginPush begin) {
+        SavedWrites kept = begin.getExported().getWrites();
+        if (!dataset.getTakesIds()
+                || kept.getDatasetId() != dataset.getId()
+                || kept.getBeforeMs() <= 0
+                || !begin.getDiscardsFromList().equals(List.of(0L))) {
+            return CompletableFuture.completedFuture(begin);
+        }
+        return world.admin()
+                .offsetsAt(Topic.stream(dataset.getId()), begin.getCutList(), kept.getBeforeMs())
+                .thenApply(from -> begin.toBuilder()
+                        .clearDiscardsFrom()
+                        .addAllDiscardsFrom(from)
+                        .build())
+                .exceptionallyCompose(failure -> TarnException.from(failure).code() == ErrorCode.CONFLICT
+                        ? CompletableFuture.completedFuture(begin)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private static BeginPush with(BeginPush begin, List<Long> cut, long asOfMs) {

@@ -14,12 +14,15 @@ import dev.tarn.cli.gateway.GatewayFixture;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
+import dev.tarn.input.InputFiles;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Definitions;
+import dev.tarn.proto.KeptMarks;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
+import dev.tarn.push.feed.FeedRewind;
 import dev.tarn.records.Json;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
@@ -30,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -232,6 +236,35 @@ class BackupIT {
         backUpAndRestore("mingled");
 
         assertThat(Maps.transformValues(rows("mingled"), JsonNode::hashCode)).isEqualTo(before);
+    }
+
+    /** W524. */
+    @Test
+    void feedsThatAFailedRestoreSetBackCountNothingTwice() throws IOException {
+        create("halfway", schema(ID, A));
+        cluster.tarn("write", "halfway", file("first.jsonl", "{'id':'k','a':1}"), "--feed=f");
+        cluster.tarn("export", "halfway", path("first.backup"));
+        // This is the first step of a restore.
+        try (InputFiles files = InputFiles.find(List.of(dir.resolve("first.backup")))) {
+            Dataset dataset = TarnClient.await(client.admin().describe("halfway"));
+            List<KeptMarks> marks = new ArrayList<>();
+            files.backup().orElseThrow().readWhile(key -> !key.hasMarks() || marks.add(key.getMarks()));
+            FeedRewind.of(dataset.getSpec(), marks).orElseThrow().pause(client, dataset);
+        }
+        cluster.tarn("export", "halfway", path("second.backup"));
+
+        assertThat(List.of(
+                        cluster.run("write", "halfway", file("next.jsonl", "{'id':'k','a':2}"), "--feed=f")
+                                .stderr(),
+                        cluster.run("restore", "halfway", path("second.backup"), "--confirm", "--leave-feeds")
+                                .stderr(),
+                        cluster.run("restore", "halfway", path("second.backup"), "--confirm")
+                                .stderr()))
+                .zipSatisfy(
+                        List.of("waits for a restore", "unfinished restore", "after a failed one"),
+                        (said, cause) -> assertThat(said).contains(cause));
+        cluster.tarn("feeds", "halfway", "--forget=f");
+        cluster.tarn("restore", "halfway", path("second.backup"), "--confirm", "--leave-feeds");
     }
 
     @Test

@@ -28,7 +28,7 @@ public record FeedEpoch(int index, Feed feed, long generation) {
                     ? Feed.newBuilder().setName(name).setEpoch(before.getEpoch() + 1)
                     : before.toBuilder();
             change.accept(after);
-            if (after.getPaused() && after.getEpoch() == before.getEpoch()) {
+            if (after.getPaused() && (after.getEpoch() == before.getEpoch() || !after.getRestored())) {
                 throw new TarnException(
                         ErrorCode.UNAVAILABLE,
                         "The feed waits for a restore of " + dataset.getSpec().getName()
@@ -61,8 +61,7 @@ public record FeedEpoch(int index, Feed feed, long generation) {
         return feed.setEpoch(feed.getEpoch() + 1)
                 .clearRounds()
                 .clearReplayFrom()
-                .clearRestored()
-                .clearPaused();
+                .clearRestored();
     }
 
     /** By the controllers' word. Blocks. */

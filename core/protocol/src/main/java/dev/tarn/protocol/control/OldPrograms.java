@@ -5,6 +5,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.LogPosition;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
@@ -91,9 +92,18 @@ public final class OldPrograms {
             // Exports still need what the push says about its rows.
             States.push(dataset, version.getPushId())
                     .filter(unused -> States.push(dataset, twin).isEmpty())
-                    .ifPresent(push -> dataset.addPushes(0, push.toBuilder().setId(twin)));
+                    .ifPresent(push -> dataset.addPushes(0, neverWhole(push).setId(twin)));
             version.setPushId(twin);
         }
+    }
+
+    /** A reader would take an empty partition for loaded without asking any server. */
+    private static Push.Builder neverWhole(Push push) {
+        Push.Builder changed = push.toBuilder();
+        changed.getManifestBuilder()
+                .getPartitionsBuilderList()
+                .forEach(partition -> partition.setEndOffset(Math.max(1, partition.getEndOffset())));
+        return changed;
     }
 
     private static boolean isRestored(DatasetOrBuilder dataset, VersionOrBuilder version) {

@@ -3,6 +3,8 @@ package dev.tarn.server.scan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.LaterRecord;
@@ -217,12 +219,16 @@ public final class RowScans {
         }
 
         private KeptKey marksBelow(long position, ScanRows call) {
-            KeptMarks.Builder kept = KeptMarks.newBuilder()
-                    .setPartition(id.partition())
-                    .addAllFeeds(replica.dataset().getFeedsList());
+            Dataset dataset = replica.dataset();
+            KeptMarks.Builder kept =
+                    KeptMarks.newBuilder().setPartition(id.partition()).addAllFeeds(dataset.getFeedsList());
+            // A restore sets the marks back first, and wakes the feeds only once the versions that they don't fit are
+            // retired.
+            boolean fit = dataset.getFeedsList().stream().noneMatch(Feed::getPaused)
+                    && call.getVersion() >= dataset.getVersions(0).getNumber();
             if (kept.getFeedsCount() == 0) {
                 kept.setMarks(Marks.getDefaultInstance());
-            } else if (call.getLaterCount() == 0) {
+            } else if (fit && call.getLaterCount() == 0) {
                 LiveSteps.call(() -> replica.writer().marksBelow(position, replica.streamPartition()))
                         .ifPresent(kept::setMarks);
             }

@@ -10,6 +10,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -51,6 +52,13 @@ final class DatasetRestore {
                     "A restore replaces all rows and streamed writes of " + name + ". To go ahead, add --confirm");
         }
         feeds = leaveFeeds ? Optional.empty() : rewind(backup, dataset);
+        if (feeds.isEmpty() && dataset.getFeedsList().stream().anyMatch(Feed::getPaused)) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "An unfinished restore has set the feeds of " + name
+                            + " back, so they can't go on where they were. Run that restore again, or first give them up with `tarn feeds "
+                            + name + " --forget FEED`");
+        }
         if (dataset.hasCanary()) {
             throw new TarnException(
                     ErrorCode.CONFLICT, "A canary of " + name + " is running. Activate or abort it first");
@@ -116,7 +124,7 @@ final class DatasetRestore {
                 && (dataset.getFeedsCount() > 0 || marks.stream().anyMatch(kept -> kept.getFeedsCount() > 0))) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    "The backup doesn't say exactly which of the feeds' messages it has. That is so for one of release 0.3.0 or with other partitions, and for one that was made while a feed was replayed, or wrote to a dataset that has grown. Add --leave-feeds, and then replay the feeds yourself");
+                    "The backup doesn't say exactly which of the feeds' messages it has. That is so for one of release 0.3.0 or with other partitions, and for one that was made during a restore or after a failed one, or while a feed was replayed, or wrote to a dataset that has grown. Add --leave-feeds, and then replay the feeds yourself");
         }
         return rewind;
     }

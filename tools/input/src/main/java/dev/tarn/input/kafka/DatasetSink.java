@@ -186,7 +186,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         }
         epoch = changeFeed(feed -> {
             if (!feed.getReplayFromList().equals(offsets)) {
-                FeedEpoch.nextEpoch(feed).addAllReplayFrom(offsets);
+                FeedEpoch.nextEpoch(feed).clearPaused().addAllReplayFrom(offsets);
             }
         });
     }
