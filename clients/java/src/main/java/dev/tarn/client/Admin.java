@@ -3,7 +3,7 @@ package dev.tarn.client;
 import dev.tarn.client.admin.Definitions;
 import dev.tarn.client.admin.Growing;
 import dev.tarn.client.admin.Verifier;
-import dev.tarn.client.control.Commands;
+import dev.tarn.client.control.CommandSender;
 import dev.tarn.client.control.ControlView;
 import dev.tarn.client.control.Placements;
 import dev.tarn.client.route.VersionChoice;
@@ -60,11 +60,11 @@ public final class Admin {
     private final Loop loop;
     private final Lifetime lifetime;
     private final ControlView control;
-    private final Commands commands;
+    private final CommandSender commands;
     private final Transport transport;
     private final Definitions definitions;
 
-    Admin(Loop loop, ControlView control, Commands commands, Transport transport, Lifetime lifetime) {
+    Admin(Loop loop, ControlView control, CommandSender commands, Transport transport, Lifetime lifetime) {
         this.loop = loop;
         this.lifetime = lifetime;
         this.control = control;
@@ -120,7 +120,7 @@ public final class Admin {
     /** Sends any command, and completes with a state that includes it. */
     public CompletableFuture<ClusterState> submit(Command command) {
         return control.sync(TarnClient.CONNECT_TIMEOUT_MS)
-                .thenCompose(seen -> commands.submit(command, Commands.TIMEOUT_MS));
+                .thenCompose(seen -> commands.submit(command, CommandSender.TIMEOUT_MS));
     }
 
     /** A random id that is never 0, for a dataset, a push or an attempt. */
@@ -266,8 +266,8 @@ public final class Admin {
     }
 
     /** Asks the servers, and leaves out those that don't answer. */
-    public CompletableFuture<StreamedKeys> streamedKeys(Collection<Dataset> datasets) {
-        return StreamedKeys.ask(transport, state(), datasets);
+    public CompletableFuture<StreamedKeyCounts> streamedKeys(Collection<Dataset> datasets) {
+        return StreamedKeyCounts.ask(transport, state(), datasets);
     }
 
     /** Completes once all healthy regions serve the version or a later one, and their clients read it. */
@@ -412,6 +412,6 @@ public final class Admin {
     }
 
     CompletableFuture<Dataset> change(Dataset dataset, Command.Builder action) {
-        return commands.submit(dataset, action, Commands.TIMEOUT_MS);
+        return commands.submit(dataset, action, CommandSender.TIMEOUT_MS);
     }
 }

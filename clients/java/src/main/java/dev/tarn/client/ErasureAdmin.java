@@ -1,7 +1,7 @@
 package dev.tarn.client;
 
 import com.google.common.collect.Lists;
-import dev.tarn.client.control.Commands;
+import dev.tarn.client.control.CommandSender;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DescribeErasure;
@@ -25,7 +25,7 @@ import java.util.function.Function;
  */
 public final class ErasureAdmin {
     private final Admin admin;
-    private final Commands commands;
+    private final CommandSender commands;
     private final String name;
 
     /** Names what may still hold an erasure's bytes. */
@@ -35,7 +35,7 @@ public final class ErasureAdmin {
         }
     }
 
-    ErasureAdmin(Admin admin, Commands commands, String name) {
+    ErasureAdmin(Admin admin, CommandSender commands, String name) {
         this.admin = admin;
         this.commands = commands;
         this.name = name;
@@ -99,6 +99,6 @@ public final class ErasureAdmin {
     }
 
     private CompletableFuture<ErasureReport> call(Call.Builder call) {
-        return commands.call(call.build(), Commands.TIMEOUT_MS).thenApply(Reply::getErasureReport);
+        return commands.call(call.build(), CommandSender.TIMEOUT_MS).thenApply(Reply::getErasureReport);
     }
 }

@@ -1,6 +1,6 @@
 package dev.tarn.client;
 
-import dev.tarn.client.read.ReadMeters;
+import dev.tarn.client.read.ReadCounters;
 import dev.tarn.protocol.ErrorCode;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +69,7 @@ public record ReadMetrics(
                 confirmedKeys - earlier.confirmedKeys,
                 cachedKeys - earlier.cachedKeys,
                 staleReads - earlier.staleReads,
-                ReadMeters.byCode(code -> failures.getOrDefault(code, 0L) - earlier.failures.getOrDefault(code, 0L)),
+                ReadCounters.byCode(code -> failures.getOrDefault(code, 0L) - earlier.failures.getOrDefault(code, 0L)),
                 calls - earlier.calls,
                 repeatedCalls - earlier.repeatedCalls,
                 remoteCalls - earlier.remoteCalls,

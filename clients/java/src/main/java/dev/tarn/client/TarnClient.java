@@ -1,10 +1,10 @@
 package dev.tarn.client;
 
-import dev.tarn.client.control.Commands;
+import dev.tarn.client.control.CommandSender;
 import dev.tarn.client.control.ControlView;
 import dev.tarn.client.read.Codings;
+import dev.tarn.client.read.PracticeReads;
 import dev.tarn.client.read.Reader;
-import dev.tarn.client.read.Rehearsal;
 import dev.tarn.client.route.Peers;
 import dev.tarn.client.route.Router;
 import dev.tarn.client.write.Handover;
@@ -77,7 +77,7 @@ public final class TarnClient implements AutoCloseable {
         long seed = random.nextLong();
         peers = new Peers(region, loop, lanes, control::state, lifetime, (int) seed);
         router = new Router(region, loop, peers, control, seed);
-        Commands commands = new Commands(control, loop, transport, lifetime, random);
+        CommandSender commands = new CommandSender(control, loop, transport, lifetime, random);
         reader = new Reader(loop, lanes, control, router, new Codings(loop, transport), lifetime, random.nextInt());
         writer = new Writer(
                 loop, this.log, control, commands, new Handover(loop, transport, this.log, router, lifetime), lifetime);
@@ -125,7 +125,7 @@ public final class TarnClient implements AutoCloseable {
                 return new RawDataset(name, new Reader(loop, lanes, control, standIns, codings, lifetime, 0), writer);
             };
             // A real read would connect to the servers of a dataset that may never be used.
-            Rehearsal.run(peers.isRegionSmall() ? raw(name) : null, over, Duration.ofMillis(WARM_UP_MS));
+            PracticeReads.run(peers.isRegionSmall() ? raw(name) : null, over, Duration.ofMillis(WARM_UP_MS));
             rehearsal.close();
         });
     }

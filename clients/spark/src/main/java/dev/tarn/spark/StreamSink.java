@@ -168,7 +168,7 @@ final class StreamSink implements Sink {
 
     /** Waits while the cluster is away, as nothing can be written then. */
     private static <T> T patiently(Target target, Function<TarnClient, T> call) {
-        return Resender.patiently(() -> Connection.use(target, connection -> call.apply(connection.client())));
+        return Resender.patiently(() -> PooledClient.use(target, connection -> call.apply(connection.client())));
     }
 
     @Override

@@ -35,7 +35,7 @@ record StreamTask(
             return;
         }
         Marker marker = new Marker(rows.dataset().getSpec(), round.feed(), round.epoch(), round.source());
-        Connection.use(target, connection -> {
+        PooledClient.use(target, connection -> {
             connection
                     .resender()
                     .save(

@@ -53,7 +53,7 @@ final class Appender implements AutoCloseable {
     /** Records that come faster than this are taken together, since waking the thread for each costs more than sending it. */
     private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final Lane lane;
+    private final TrafficClass lane;
     private final Function<TopicIdentities, Producer<byte[], byte[]>> producers;
     private final TopicIdentities identities = new TopicIdentities();
     private final BlockingQueue<Append> arrivals = new LinkedBlockingQueue<>();
@@ -83,12 +83,12 @@ final class Appender implements AutoCloseable {
 
     private boolean busy;
 
-    Appender(Lane lane, Function<TopicIdentities, Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
+    Appender(TrafficClass lane, Function<TopicIdentities, Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
         this(lane, producers, pacer, null, false);
     }
 
     Appender(
-            Lane lane,
+            TrafficClass lane,
             Function<TopicIdentities, Producer<byte[], byte[]>> producers,
             @Nullable Pacer pacer,
             @Nullable WriterClock clock,
@@ -100,7 +100,7 @@ final class Appender implements AutoCloseable {
         stalls = new StallWatch();
         deadlines = new Deadlines(lane);
         this.pacer = pacer;
-        thread = Threads.daemon("tarn-log-append", lane, this::run);
+        thread = LogThreads.daemon("tarn-log-append", lane, this::run);
         thread.start();
     }
 
@@ -114,7 +114,7 @@ final class Appender implements AutoCloseable {
 
     private Append add(Append append) {
         // A push has a window of its own, and a refusal would fail its task.
-        if (waitingBytes.addAndGet(append.bytes()) > MAX_WAITING_BYTES && lane != Lane.BULK) {
+        if (waitingBytes.addAndGet(append.bytes()) > MAX_WAITING_BYTES && lane != TrafficClass.BULK) {
             refuse(append, new TarnException(ErrorCode.OVERLOADED, "Too many writes are waiting for the log"));
             return append;
         }
@@ -306,7 +306,7 @@ final class Appender implements AutoCloseable {
     public void close() {
         closed = true;
         arrivals.add(wakeUp);
-        Threads.awaitEnd(thread);
+        LogThreads.awaitEnd(thread);
     }
 
     /** It is its own result, since the collector copies every object that lives until a save. */

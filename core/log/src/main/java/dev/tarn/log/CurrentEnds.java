@@ -28,7 +28,8 @@ record CurrentEnds(KafkaClients clients, String topic, String newerTopic) {
     CompletableFuture<List<Long>> find(List<Integer> partitions) {
         List<TopicPartition> asked = Lists.transform(partitions, partition -> new TopicPartition(topic, partition));
         return CompletableFuture.supplyAsync(
-                () -> ask(asked), task -> Threads.daemon("tarn-log-ends", task).start());
+                () -> ask(asked),
+                task -> LogThreads.daemon("tarn-log-ends", task).start());
     }
 
     private List<Long> ask(List<TopicPartition> partitions) {

@@ -26,7 +26,7 @@ final class Deadlines {
     private long checkedNanos = System.nanoTime();
     private boolean cancelled;
 
-    Deadlines(Lane lane) {
+    Deadlines(TrafficClass lane) {
         limitMs = lane.deliveryTimeoutMs + GRACE_MS;
     }
 

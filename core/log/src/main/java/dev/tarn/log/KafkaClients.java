@@ -48,14 +48,14 @@ public final class KafkaClients {
     }
 
     public Admin admin() {
-        Map<String, Object> settings = common(Lane.LIVE);
+        Map<String, Object> settings = common(TrafficClass.LIVE);
         settings.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, ADMIN_TIMEOUT_MS / 3);
         settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, ADMIN_TIMEOUT_MS);
         // Its greeting alone has no such limit, so it would wait for a paused broker for five minutes.
         settings.put(AdminClientConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG, ADMIN_TIMEOUT_MS / 3 + 500);
         // It is idle between pushes, and would otherwise spend its first request on a broker that has long been gone.
         settings.put(AdminClientConfig.METADATA_MAX_AGE_CONFIG, 2_000);
-        return Threads.withOwnClassLoader(() -> Admin.create(settings));
+        return LogThreads.withOwnClassLoader(() -> Admin.create(settings));
     }
 
     /** For one that is kept, before each use. */
@@ -64,16 +64,16 @@ public final class KafkaClients {
         return admin;
     }
 
-    Producer<byte[], byte[]> producer(Lane lane, TopicIdentities identities) {
+    Producer<byte[], byte[]> producer(TrafficClass lane, TopicIdentities identities) {
         Map<String, Object> settings = producerSettings(lane);
         settings.put(ProducerConfig.PARTITIONER_CLASS_CONFIG, TopicIdentities.Peek.class);
         KafkaProducer<byte[], byte[]> producer =
-                Threads.withOwnClassLoader(() -> SteadyProducers.create(settings, identities));
+                LogThreads.withOwnClassLoader(() -> SteadyProducers.create(settings, identities));
         bootstraps.ifPresent(current -> current.guide(producer));
         return producer;
     }
 
-    private Map<String, Object> producerSettings(Lane lane) {
+    private Map<String, Object> producerSettings(TrafficClass lane) {
         Map<String, Object> settings = common(lane);
         settings.put(ProducerConfig.ACKS_CONFIG, "all");
         settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
@@ -96,15 +96,15 @@ public final class KafkaClients {
     }
 
     Producer<byte[], byte[]> bareProducer() {
-        Map<String, Object> settings = producerSettings(Lane.BULK);
+        Map<String, Object> settings = producerSettings(TrafficClass.BULK);
         settings.remove(ProducerConfig.MAX_BLOCK_MS_CONFIG);
         settings.remove(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION);
         settings.remove(ProducerConfig.BUFFER_MEMORY_ALLOCATION_STRATEGY_CONFIG);
-        return Threads.withOwnClassLoader(
+        return LogThreads.withOwnClassLoader(
                 () -> new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
     }
 
-    Fetcher fetcher(Lane lane, String region) {
+    Fetcher fetcher(TrafficClass lane, String region) {
         Map<String, Object> settings = common(lane);
         settings.put(
                 ConsumerConfig.CLIENT_RACK_CONFIG,
@@ -114,8 +114,9 @@ public final class KafkaClients {
         int cores = Runtime.getRuntime().availableProcessors();
         // The stream's records gather for this long, so a process with cores to spare fetches them more often.
         // See journal/cheap-feed.md.
-        int waitMs =
-                lane == Lane.LIVE ? Math.max(250 / cores, 25) : lane == Lane.BULK ? Math.max(400 / cores, 100) : 100;
+        int waitMs = lane == TrafficClass.LIVE
+                ? Math.max(250 / cores, 25)
+                : lane == TrafficClass.BULK ? Math.max(400 / cores, 100) : 100;
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, waitMs);
         settings.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, lane.minFetchBytes);
         // With few cores, reads would wait behind a large fetch. One partition alone must be able to reach the minimum.
@@ -125,22 +126,22 @@ public final class KafkaClients {
                 Math.min(4L * burstBytes, shareOfHeap(64, 2 << 20, 16 << 20)));
         // Also how long a consumer stays with a copy that has stopped following its leader.
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);
-        Fetcher fetcher =
-                Threads.withOwnClassLoader(() -> new Fetcher(new ConsumerConfig(settings), lane == Lane.BULK));
+        Fetcher fetcher = LogThreads.withOwnClassLoader(
+                () -> new Fetcher(new ConsumerConfig(settings), lane == TrafficClass.BULK));
         bootstraps.ifPresent(fetcher::startFrom);
         return fetcher;
     }
 
     /** For reading single records of many partitions, from their leaders. */
     Consumer<byte[], byte[]> sampler() {
-        Map<String, Object> settings = common(Lane.LIVE);
+        Map<String, Object> settings = common(TrafficClass.LIVE);
         settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Integer.MAX_VALUE);
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 0);
         settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 64 << 10);
         settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 1 << 20);
-        return Threads.withOwnClassLoader(
+        return LogThreads.withOwnClassLoader(
                 () -> new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
     }
 
@@ -148,10 +149,10 @@ public final class KafkaClients {
         return Longs.constrainToRange(Runtime.getRuntime().maxMemory() / divisor, min, max);
     }
 
-    private Map<String, Object> common(Lane lane) {
+    private Map<String, Object> common(TrafficClass lane) {
         Map<String, Object> settings = new HashMap<>();
         settings.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, lane.requestTimeoutMs);
-        if (lane == Lane.BULK) {
+        if (lane == TrafficClass.BULK) {
             // Its requests may take long, but only while bytes move. So a silent broker is given up sooner.
             settings.put(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG, BULK_SILENCE_MS);
         }

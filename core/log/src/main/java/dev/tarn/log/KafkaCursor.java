@@ -7,17 +7,17 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Hands records from a {@link Reader}'s thread to the caller's. */
+/** Hands records from a {@link SharedFetcher}'s thread to the caller's. */
 final class KafkaCursor implements Log.Cursor {
     private static final long READ_AHEAD_BYTES = 1 << 20;
     private static final int RECORD_OVERHEAD_BYTES = 64;
 
     final TopicPartition partition;
-    private final Reader reader;
+    private final SharedFetcher reader;
 
     // Only the reader's thread touches these.
     final ReadPosition position;
-    final Route route = new Route();
+    final CopyChoice route = new CopyChoice();
 
     /** The broker that last answered for it without sending it elsewhere. */
     int servedBy = -1;
@@ -29,7 +29,7 @@ final class KafkaCursor implements Log.Cursor {
     private @Nullable CompletableFuture<List<LogRecord>> waiting;
     private @Nullable TarnException failure;
 
-    KafkaCursor(Reader reader, TopicPartition partition, long position, int lastEpoch) {
+    KafkaCursor(SharedFetcher reader, TopicPartition partition, long position, int lastEpoch) {
         this.reader = reader;
         this.partition = partition;
         this.position = new ReadPosition(position, lastEpoch, reader.recycles);

@@ -41,10 +41,10 @@ public final class KafkaLog implements Log {
     private final int bulkProducers;
     private final Pacer pacer;
     private final Map<Producing, Appender> appenders = new HashMap<>();
-    private final Map<Lane, List<Reader>> readers = new EnumMap<>(Lane.class);
+    private final Map<TrafficClass, List<SharedFetcher>> readers = new EnumMap<>(TrafficClass.class);
     private boolean closed;
 
-    private record Producing(Lane lane, int number) {}
+    private record Producing(TrafficClass lane, int number) {}
 
     public KafkaLog(ClusterConfig cluster, String region) {
         this(
@@ -101,11 +101,11 @@ public final class KafkaLog implements Log {
             Topic topic, int partition, byte[] value, Function<RecordMetadata, T> outcome) {
         try {
             check(partition, value);
-            Lane lane = Lane.of(topic);
+            TrafficClass lane = TrafficClass.of(topic);
             CompletableFuture<RecordMetadata> appended =
                     appender(lane, partition).append(names.getUnchecked(topic), topic.identity(), partition, value);
             CompletableFuture<T> result = appended.thenApply(outcome);
-            if (lane == Lane.BULK) {
+            if (lane == TrafficClass.BULK) {
                 // Unless the caller has cancelled the result, the append has ended already.
                 result.whenComplete((saved, failure) -> appended.cancel(false));
             }
@@ -123,7 +123,7 @@ public final class KafkaLog implements Log {
             Appender appender;
             try {
                 check(partitions[i], value);
-                appender = appender(Lane.of(topic), partitions[i]);
+                appender = appender(TrafficClass.of(topic), partitions[i]);
             } catch (TarnException refused) {
                 ends.ended(i, -1, refused);
                 continue;
@@ -139,9 +139,9 @@ public final class KafkaLog implements Log {
         }
     }
 
-    private synchronized Appender appender(Lane lane, int partition) {
+    private synchronized Appender appender(TrafficClass lane, int partition) {
         checkOpen();
-        boolean bulk = lane == Lane.BULK;
+        boolean bulk = lane == TrafficClass.BULK;
         boolean paced = bulk && !UNLIMITED;
         return appenders.computeIfAbsent(
                 new Producing(lane, bulk ? partition % bulkProducers : 0),
@@ -149,7 +149,7 @@ public final class KafkaLog implements Log {
                         lane,
                         identities -> clients.producer(lane, identities),
                         paced ? pacer : null,
-                        lane == Lane.LIVE ? clock : null,
+                        lane == TrafficClass.LIVE ? clock : null,
                         halts));
     }
 
@@ -159,16 +159,16 @@ public final class KafkaLog implements Log {
         if (partition < 0 || from < 0) {
             throw new TarnException(ErrorCode.INVALID, "There is no offset " + from + " in partition " + partition);
         }
-        Lane lane = Lane.of(topic);
+        TrafficClass lane = TrafficClass.of(topic);
         TopicPartition target = new TopicPartition(names.getUnchecked(topic), partition);
-        List<Reader> candidates = readers.computeIfAbsent(lane, unused -> new ArrayList<>());
-        for (Reader reader : candidates) {
+        List<SharedFetcher> candidates = readers.computeIfAbsent(lane, unused -> new ArrayList<>());
+        for (SharedFetcher reader : candidates) {
             Optional<Cursor> cursor = reader.open(target, from, lastEpoch);
             if (cursor.isPresent()) {
                 return cursor.get();
             }
         }
-        Reader reader = new Reader(lane, () -> clients.fetcher(lane, region));
+        SharedFetcher reader = new SharedFetcher(lane, () -> clients.fetcher(lane, region));
         candidates.add(reader);
         return reader.open(target, from, lastEpoch).orElseThrow();
     }
@@ -190,11 +190,11 @@ public final class KafkaLog implements Log {
             closed = true;
         }
         appenders.values().forEach(Appender::close);
-        readers.values().forEach(lane -> lane.forEach(Reader::close));
+        readers.values().forEach(lane -> lane.forEach(SharedFetcher::close));
     }
 
     @Override
     public void closeSoon() {
-        Threads.daemon("tarn-log-close", this::close).start();
+        LogThreads.daemon("tarn-log-close", this::close).start();
     }
 }

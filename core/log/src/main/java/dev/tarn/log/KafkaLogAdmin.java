@@ -46,7 +46,7 @@ public final class KafkaLogAdmin implements LogAdmin {
     private final KafkaLayout layout;
     private final KafkaClients clients;
     private final ExecutorService thread =
-            Executors.newSingleThreadExecutor(task -> Threads.daemon("tarn-log-admin", task));
+            Executors.newSingleThreadExecutor(task -> LogThreads.daemon("tarn-log-admin", task));
     private volatile @Nullable Admin admin;
     private volatile boolean settingsChecked;
     private volatile Members members;

@@ -16,7 +16,7 @@ final class KafkaProperties {
 
     /** A secret that a provider supplies may name a class too. */
     static Map<String, Object> resolve(Map<String, String> given) {
-        return renamed(Threads.withOwnClassLoader(() -> new AbstractConfig(new ConfigDef(), renamed(given), false))
+        return renamed(LogThreads.withOwnClassLoader(() -> new AbstractConfig(new ConfigDef(), renamed(given), false))
                 .originals());
     }
 

@@ -31,7 +31,7 @@ record KafkaTimeSearch(KafkaClients clients, String topic, long timeMs) {
                 .toList();
         return CompletableFuture.supplyAsync(
                         () -> search(searches),
-                        task -> Threads.daemon("tarn-log-search", task).start())
+                        task -> LogThreads.daemon("tarn-log-search", task).start())
                 .thenApply(found -> IntStream.range(0, ends.size())
                         .mapToObj(i -> found.get(i) < limits.get(i) ? found.get(i) : ends.get(i))
                         .toList());

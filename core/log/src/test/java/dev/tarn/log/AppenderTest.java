@@ -35,7 +35,7 @@ class AppenderTest {
     @Test
     void aDeniedRetryMayFollowAnAttemptThatWasSaved() throws InterruptedException {
         try (Metrics metrics = new Metrics();
-                Appender appender = new Appender(Lane.LIVE, unused -> producer, null)) {
+                Appender appender = new Appender(TrafficClass.LIVE, unused -> producer, null)) {
             Sensor retries = metrics.sensor("retries");
             retries.add(metrics.metricName("record-retry-total", "producer-metrics"), new CumulativeSum());
             metrics.metrics().forEach(producer::setMockMetrics);
@@ -63,7 +63,7 @@ class AppenderTest {
                         return new CompletableFuture<>();
                     }
                 };
-        try (Appender appender = new Appender(Lane.LIVE, unused -> recovering, null)) {
+        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> recovering, null)) {
             assertThat(appender.append("topic", 0, 0, new byte[1]).join().offset())
                     .isEqualTo(7);
         }
@@ -75,7 +75,7 @@ class AppenderTest {
         WriterClock clock = new WriterClock(() -> 0);
         clock.told(500_000, 0);
         CompletableFuture<RecordMetadata> aborted;
-        try (Appender appender = new Appender(Lane.LIVE, unused -> producer, null, clock, true)) {
+        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> producer, null, clock, true)) {
             aborted = appender.append("topic", 0, 0, new byte[1]);
             while (!producer.errorNext(new KafkaException("Producer is closed forcefully."))) {
                 Thread.onSpinWait();
@@ -91,7 +91,7 @@ class AppenderTest {
     @Test
     void whatEndsItsThreadIsToldToEveryWriter() {
         try (Appender appender = new Appender(
-                Lane.LIVE,
+                TrafficClass.LIVE,
                 unused -> {
                     throw new NoClassDefFoundError("ProducerConfig");
                 },
@@ -107,7 +107,7 @@ class AppenderTest {
 
     @Test
     void anAppendEndsThoughTheProducerNeverAnswers() {
-        try (Appender appender = new Appender(Lane.LIVE, unused -> producer, null)) {
+        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> producer, null)) {
             assertThat(appender.append("topic", 0, 0, new byte[1])
                             .handle((saved, failure) ->
                                     TarnException.from(failure).code())
@@ -118,7 +118,7 @@ class AppenderTest {
 
     @Test
     void oneThatHaltsAbortsItsProducerAtTheFirstFailureAndSendsNoMore() throws InterruptedException {
-        try (Appender appender = new Appender(Lane.LIVE, unused -> producer, null, null, true)) {
+        try (Appender appender = new Appender(TrafficClass.LIVE, unused -> producer, null, null, true)) {
             assertThat(denied(appender, () -> {})).isNotNull();
             assertThat(producer.closed()).isTrue();
             assertThat(appender.append("topic", 0, 0, new byte[1])
@@ -134,8 +134,8 @@ class AppenderTest {
     void cancelledAppendsLeaveThePacerTheLineAndTheProducer() {
         MockProducer<byte[], byte[]> next =
                 new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
-        try (Appender appender =
-                new Appender(Lane.BULK, unused -> producer.closed() ? next : producer, new Pacer(Pacer.OWN_LOG))) {
+        try (Appender appender = new Appender(
+                TrafficClass.BULK, unused -> producer.closed() ? next : producer, new Pacer(Pacer.OWN_LOG))) {
             CompletableFuture<?> fillsTheWindow = appender.append("deleted", 0, 0, new byte[16 << 20]);
             CompletableFuture<?> waits = appender.append("deleted", 0, 0, new byte[1]);
             await().atMost(PATIENCE).until(() -> !producer.history().isEmpty());
@@ -154,7 +154,7 @@ class AppenderTest {
     @Test
     void aPushsWholeWindowMayWaitForThePacer() {
         byte[] block = new byte[1 << 20];
-        try (Appender appender = new Appender(Lane.BULK, unused -> producer, new Pacer(Pacer.OWN_LOG))) {
+        try (Appender appender = new Appender(TrafficClass.BULK, unused -> producer, new Pacer(Pacer.OWN_LOG))) {
             for (int i = 0; i < 256; i++) {
                 assertThat(appender.append("push", 0, 0, block)).isNotDone();
             }

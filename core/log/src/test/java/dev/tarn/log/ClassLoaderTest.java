@@ -19,9 +19,9 @@ class ClassLoaderTest {
         ClassLoader own = caller.getContextClassLoader();
         caller.setContextClassLoader(ClassLoader.getPlatformClassLoader());
         try {
-            assertThat(Threads.daemon("test", () -> {}).getContextClassLoader())
-                    .isEqualTo(Threads.class.getClassLoader());
-            clients.producer(Lane.LIVE, new TopicIdentities()).close(Duration.ZERO);
+            assertThat(LogThreads.daemon("test", () -> {}).getContextClassLoader())
+                    .isEqualTo(LogThreads.class.getClassLoader());
+            clients.producer(TrafficClass.LIVE, new TopicIdentities()).close(Duration.ZERO);
             clients.admin().close(Duration.ZERO);
             clients.sampler().close();
             assertThat(caller.getContextClassLoader()).isEqualTo(ClassLoader.getPlatformClassLoader());

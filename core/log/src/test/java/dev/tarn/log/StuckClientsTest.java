@@ -68,7 +68,7 @@ class StuckClientsTest {
     @Test
     void aWriteThatExpiredInItsOnlyAttemptSpoilsNoLaterOne() throws Exception {
         try (MockBrokers brokers = new MockBrokers();
-                Appender appender = new Appender(Lane.LIVE, unused -> brokers.producerWithOneAttempt(), null)) {
+                Appender appender = new Appender(TrafficClass.LIVE, unused -> brokers.producerWithOneAttempt(), null)) {
             appender.append(TOPIC, 0, 0, new byte[1]).join();
             brokers.cutOff = true;
             appender.append(TOPIC, 0, 0, new byte[1]);

@@ -53,7 +53,7 @@ public final class Schemas {
             Suppliers.memoize(() -> usableIds().findFirst().orElse(0));
     private final Supplier<Integer> firstAliasedId = Suppliers.memoize(this::findFirstAliased);
     private final PerSchema<Map<String, String>> firstNames;
-    private final PerSchema<Lineage> lineages;
+    private final PerSchema<TypeCounterparts> lineages;
     private final PerSchema<PerSchema<RecordResolution>> resolutions;
     private final Memo<Schema, OptionalInt> matches = Memo.byIdentity(this::match);
 
@@ -70,7 +70,7 @@ public final class Schemas {
                 new PerSchema<>(texts.size(), id -> KeyHash.of(texts.get(id - 1).getBytes(UTF_8)));
         faults = new String[texts.size()];
         firstNames = new PerSchema<>(texts.size(), id -> new ConcurrentHashMap<>());
-        lineages = new PerSchema<>(texts.size(), id -> new Lineage(this, id));
+        lineages = new PerSchema<>(texts.size(), id -> new TypeCounterparts(this, id));
         resolutions = new PerSchema<>(
                 texts.size(),
                 reader -> new PerSchema<>(texts.size(), writer -> Resolution.ofRecords(value(writer), value(reader))));

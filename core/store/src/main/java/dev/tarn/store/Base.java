@@ -103,11 +103,11 @@ public final class Base implements AutoCloseable {
 
     private static Base openFiles(Path directory) {
         ResumePoints points = new ResumePoints(directory.resolve(RESUME_POINTS));
-        if (Disk.openDirectory(directory).contains(directory.resolve(INDEX))) {
+        if (StoreFiles.openDirectory(directory).contains(directory.resolve(INDEX))) {
             SealedBase sealed = SealedBase.open(directory.resolve(BLOCKS), directory.resolve(INDEX), Mapping.newId());
             return new Base(directory, sealed.blocks(), sealed, points);
         }
-        Disk.delete(directory.resolve(INDEX_DRAFT));
+        StoreFiles.delete(directory.resolve(INDEX_DRAFT));
         return new Base(directory, points.resume(directory.resolve(BLOCKS)), null, points);
     }
 
@@ -177,7 +177,7 @@ public final class Base implements AutoCloseable {
         long size = blocks.size();
         // An append that is under way may still be undone.
         long written = Math.min(size, blocks.appender().written());
-        namingDamage(() -> Disk.sync(blocks.path()));
+        namingDamage(() -> StoreFiles.sync(blocks.path()));
         syncedBytes = size;
         namingDamage(() -> savePoints(written));
     }
@@ -257,12 +257,12 @@ public final class Base implements AutoCloseable {
                     keys,
                     BlockTotals.of(expected),
                     draft);
-            Disk.sync(blocks.path());
+            StoreFiles.sync(blocks.path());
             points.delete();
             keys.delete();
-            Disk.publish(draft, directory.resolve(INDEX));
+            StoreFiles.publish(draft, directory.resolve(INDEX));
         } finally {
-            Disk.delete(draft);
+            StoreFiles.delete(draft);
         }
         blocks.appender().finish();
 
@@ -279,7 +279,7 @@ public final class Base implements AutoCloseable {
 
     /** Makes a closed base an unfinished one again, which keeps its blocks and can take more. */
     public static void unseal(Path directory) {
-        Disk.delete(directory.resolve(INDEX));
+        StoreFiles.delete(directory.resolve(INDEX));
     }
 
     public Path directory() {
@@ -328,7 +328,7 @@ public final class Base implements AutoCloseable {
         useMappings(() -> {
             for (long slot = first; slot < end; slot++) {
                 if (!slots.intact(slot)) {
-                    throw Failures.damaged(directory.resolve(INDEX));
+                    throw StoreErrors.damaged(directory.resolve(INDEX));
                 }
             }
         });
@@ -389,8 +389,8 @@ public final class Base implements AutoCloseable {
     public void delete() {
         close();
         // Without its index, what a crash leaves behind is merely an unfinished base.
-        Disk.delete(directory.resolve(INDEX));
-        Disk.delete(directory);
+        StoreFiles.delete(directory.resolve(INDEX));
+        StoreFiles.delete(directory);
     }
 
     /** For a sealed base. The first call reads the whole index. */
@@ -428,16 +428,16 @@ public final class Base implements AutoCloseable {
 
     private void useMappings(Runnable action) {
         SealedBase base = requireSealed();
-        if (Disk.size(blocks.path()) + Disk.size(directory.resolve(INDEX))
+        if (StoreFiles.size(blocks.path()) + StoreFiles.size(directory.resolve(INDEX))
                 < blocks.size() + base.index().memory().byteSize()) {
             checkOpen();
-            throw new DamagedBaseException(directory, Failures.damaged(directory));
+            throw new DamagedBaseException(directory, StoreErrors.damaged(directory));
         }
         try {
             namingDamage(action);
         } catch (IllegalStateException _) {
             Arenas.clearInterrupt();
-            throw Failures.closed(directory);
+            throw StoreErrors.closed(directory);
         }
     }
 
@@ -459,7 +459,7 @@ public final class Base implements AutoCloseable {
 
     private void checkOpen() {
         if (closed) {
-            throw Failures.closed(directory);
+            throw StoreErrors.closed(directory);
         }
     }
 

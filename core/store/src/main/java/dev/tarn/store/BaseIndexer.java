@@ -68,7 +68,7 @@ final class BaseIndexer {
             new BaseIndexer(file.path(), expected, table).fill(blocks, known);
             if (inMemory) {
                 for (long at = 0; at < bytes; at += SLICE_BYTES) {
-                    Disk.write(
+                    StoreFiles.write(
                             index,
                             table.asSlice(at, Math.min(SLICE_BYTES, bytes - at)).asByteBuffer(),
                             start + at);
@@ -77,7 +77,7 @@ final class BaseIndexer {
                 table.force();
             }
         } catch (IOException e) {
-            throw Failures.io("write", indexPath, e);
+            throw StoreErrors.io("write", indexPath, e);
         } finally {
             TABLES.giveBack(inMemory ? bytes : 0);
         }
@@ -87,7 +87,7 @@ final class BaseIndexer {
     private static MemorySegment mapZeros(FileChannel index, long start, long bytes, Arena arena) throws IOException {
         ByteBuffer zeros = ByteBuffer.allocate(SLICE_BYTES);
         for (long at = 0; at < bytes; at += SLICE_BYTES) {
-            Disk.write(index, zeros.clear().limit((int) Math.min(SLICE_BYTES, bytes - at)), start + at);
+            StoreFiles.write(index, zeros.clear().limit((int) Math.min(SLICE_BYTES, bytes - at)), start + at);
         }
         return index.map(FileChannel.MapMode.READ_WRITE, start, bytes, arena);
     }
@@ -167,7 +167,7 @@ final class BaseIndexer {
             file.readFully(key);
             return key;
         } catch (IOException e) {
-            throw Failures.io("read", blocksPath, e);
+            throw StoreErrors.io("read", blocksPath, e);
         }
     }
 }

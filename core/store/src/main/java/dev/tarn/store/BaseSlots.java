@@ -71,7 +71,7 @@ final class BaseSlots {
 
     /** Of a slot that {@link #find} has returned, and on the same terms. */
     long foundPlace(long slot) {
-        return Pins.MEMORY.get(WORD, address(slot));
+        return MemoryPins.MEMORY.get(WORD, address(slot));
     }
 
     long place(long slot) {
@@ -80,12 +80,12 @@ final class BaseSlots {
 
     /**
      * The first slot from {@code start} on that may hold the key, else NONE or DAMAGED. It reads by bare address, so the
-     * caller either owns the memory, or has seen it open under its {@linkplain Pins pin}.
+     * caller either owns the memory, or has seen it open under its {@linkplain MemoryPins pin}.
      */
     long find(long hash, long start) {
         for (long slot = start; ; slot = next(slot)) {
             long place = foundPlace(slot);
-            long guard = Pins.MEMORY.get(WORD, address(slot) + Long.BYTES);
+            long guard = MemoryPins.MEMORY.get(WORD, address(slot) + Long.BYTES);
             if (guard != guard(slot, place, guard)) {
                 return DAMAGED;
             }

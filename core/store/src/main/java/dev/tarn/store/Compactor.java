@@ -94,12 +94,12 @@ final class Compactor {
             sync(table.segments().stream()
                     .filter(segment -> !run.contains(segment))
                     .toList());
-            Disk.sync(draft.path());
+            StoreFiles.sync(draft.path());
             draft.appender().finish();
-            Disk.rename(draft.path(), target);
+            StoreFiles.rename(draft.path(), target);
         } catch (RuntimeException e) {
-            Disk.delete(draft.path());
-            Disk.delete(target);
+            StoreFiles.delete(draft.path());
+            StoreFiles.delete(target);
             throw e;
         }
         install(run, draft.movedTo(target), summary, merger.hints());
@@ -111,13 +111,13 @@ final class Compactor {
         for (Segment segment : segments) {
             long size = segment.file.size();
             if (size > segment.syncedBytes) {
-                Disk.sync(segment.file.path());
+                StoreFiles.sync(segment.file.path());
                 newFiles |= segment.syncedBytes == 0;
                 segment.syncedBytes = size;
             }
         }
         if (newFiles) {
-            Disk.sync(files.directory());
+            StoreFiles.sync(files.directory());
         }
     }
 
@@ -146,7 +146,7 @@ final class Compactor {
             merged.forEachHint(table.hasher, hints -> table.runLocked(() -> table.relocate(hints, merged)));
         } catch (TarnException e) {
             // Some keys now point to a segment that the table doesn't list.
-            throw Failures.corrupt("A merged segment can't be read back: " + e.getMessage());
+            throw StoreErrors.corrupt("A merged segment can't be read back: " + e.getMessage());
         }
     }
 

@@ -39,14 +39,14 @@ public final class EntryCopier {
         if (sizes.length < end) {
             sizes = new int[batch.count()];
         }
-        int pin = Pins.pin();
+        int pin = MemoryPins.pin();
         try {
             int copied = 0;
             for (int key = first; key < end; key++) {
                 Probe probe = batch.probe(key);
                 int size = probe.atEntry() && isPlain(probe, mark) ? probe.size : 0;
                 if (size > 0) {
-                    MemorySegment.copy(Pins.MEMORY, probe.address(), target, copied, size);
+                    MemorySegment.copy(MemoryPins.MEMORY, probe.address(), target, copied, size);
                 }
                 sizes[key] = size;
                 copied += size;
@@ -58,7 +58,7 @@ public final class EntryCopier {
             Arrays.fill(sizes, first, end, 0);
             return 0;
         } finally {
-            Pins.unpin(pin);
+            MemoryPins.unpin(pin);
         }
     }
 
@@ -80,15 +80,16 @@ public final class EntryCopier {
             return false;
         }
         return valueStart >= probe.size
-                || (Byte.toUnsignedInt(Pins.MEMORY.get(JAVA_BYTE, entry + valueStart)) != mark
+                || (Byte.toUnsignedInt(MemoryPins.MEMORY.get(JAVA_BYTE, entry + valueStart)) != mark
                         && !isCheckpointDelta(probe, valueStart));
     }
 
     private static boolean isPut(Probe probe, long entry) {
-        long statedSize =
-                (long) probe.headerBytes + probe.keyLength + Pins.MEMORY.get(INT, entry + EntryLayout.VALUE_LENGTH);
-        return Pins.MEMORY.get(JAVA_BYTE, entry + EntryLayout.KIND_AT) == EntryLayout.PUT
-                && Pins.MEMORY.get(LONG, entry + EntryLayout.OFFSET_AT) >= probe.cut()
+        long statedSize = (long) probe.headerBytes
+                + probe.keyLength
+                + MemoryPins.MEMORY.get(INT, entry + EntryLayout.VALUE_LENGTH);
+        return MemoryPins.MEMORY.get(JAVA_BYTE, entry + EntryLayout.KIND_AT) == EntryLayout.PUT
+                && MemoryPins.MEMORY.get(LONG, entry + EntryLayout.OFFSET_AT) >= probe.cut()
                 && statedSize == probe.size;
     }
 
@@ -98,7 +99,7 @@ public final class EntryCopier {
             return false;
         }
         int length = Math.min(Long.BYTES, probe.size - valueStart);
-        MemorySegment.copy(Pins.MEMORY, JAVA_BYTE, probe.address() + valueStart, firstBytes, 0, length);
+        MemorySegment.copy(MemoryPins.MEMORY, JAVA_BYTE, probe.address() + valueStart, firstBytes, 0, length);
         return checkpoint.isMarked(firstBytes, 0, length);
     }
 }

@@ -48,7 +48,7 @@ public final class ErasureSieve {
     }
 
     public void run() {
-        int pin = Pins.pin();
+        int pin = MemoryPins.pin();
         try {
             prefetcher.begin(screens);
             for (int i = 0; i < screens; i++) {
@@ -62,7 +62,7 @@ public final class ErasureSieve {
             // An index has grown or was closed. The exact search tells which.
             Arrays.fill(passed, true);
         } finally {
-            Pins.unpin(pin);
+            MemoryPins.unpin(pin);
             for (int i = 0; i < screens; i++) {
                 tables[keys[i]] = null;
             }

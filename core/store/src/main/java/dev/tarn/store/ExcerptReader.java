@@ -64,7 +64,7 @@ public final class ExcerptReader {
                 remembered[2 * key] = 0;
             }
         }
-        int pin = Pins.pin();
+        int pin = MemoryPins.pin();
         try {
             prefetcher.begin(0);
             for (int key = 0; key < Math.min(keys, LookupBatch.TOUCH_KEYS); key++) {
@@ -75,7 +75,7 @@ public final class ExcerptReader {
         } catch (IllegalStateException | InternalError _) {
             // A file was closed or cut short. The key that is affected fails again when it is read.
         } finally {
-            Pins.unpin(pin);
+            MemoryPins.unpin(pin);
         }
     }
 

@@ -209,7 +209,7 @@ public final class FeedChunk {
 
     private static void check(boolean holds, String otherwise) {
         if (!holds) {
-            throw Failures.corrupt("A feed chunk " + otherwise);
+            throw StoreErrors.corrupt("A feed chunk " + otherwise);
         }
     }
 }

@@ -182,13 +182,13 @@ final class FileAppender {
     private void write(FileChannel channel, ByteBuffer bytes) throws IOException {
         cachedFrom = Math.min(cachedFrom, written & -PIECE_BYTES);
         if (!isDirect()) {
-            written = Disk.write(channel, bytes, written);
+            written = StoreFiles.write(channel, bytes, written);
             return;
         }
         // One write may fill one large page, which the kernel would send whole.
         while (bytes.hasRemaining()) {
             int length = (int) Math.min(bytes.remaining(), PIECE_BYTES - written % PIECE_BYTES);
-            written = Disk.write(channel, bytes.slice(bytes.position(), length), written);
+            written = StoreFiles.write(channel, bytes.slice(bytes.position(), length), written);
             bytes.position(bytes.position() + length);
             writeBehind(false);
         }
@@ -199,7 +199,7 @@ final class FileAppender {
         try (FileChannel channel =
                 written == 0 ? FileChannel.open(path, WRITE, CREATE) : FileChannel.open(path, WRITE)) {
             if (channel.size() < written) {
-                throw Failures.damaged(path);
+                throw StoreErrors.damaged(path);
             }
             try {
                 change.make(channel);
@@ -208,7 +208,7 @@ final class FileAppender {
                 throw e;
             }
         } catch (IOException e) {
-            throw Failures.io("write", path, e);
+            throw StoreErrors.io("write", path, e);
         }
     }
 

@@ -46,7 +46,7 @@ final class FrameFile {
 
     /** The same, but it also cuts off all from the first frame that is not wanted. */
     void recover(Predicate<Frame> wanted, ObjLongConsumer<Frame> visitor) {
-        long found = Disk.size(path);
+        long found = StoreFiles.size(path);
         if (found == 0) {
             return;
         }
@@ -67,7 +67,7 @@ final class FrameFile {
             try (FileChannel channel = FileChannel.open(path, WRITE)) {
                 channel.truncate(size).force(true);
             } catch (IOException e) {
-                throw Failures.io("truncate", path, e);
+                throw StoreErrors.io("truncate", path, e);
             }
         }
     }

@@ -79,7 +79,7 @@ final class FrameReader implements AutoCloseable {
     }
 
     private static TarnException failure(Path path, IOException cause) {
-        return Files.exists(path) ? Failures.io("read", path, cause) : Failures.corrupt(path + " is missing");
+        return Files.exists(path) ? StoreErrors.io("read", path, cause) : StoreErrors.corrupt(path + " is missing");
     }
 
     FrameReader withRecycledArrays() {
@@ -99,7 +99,7 @@ final class FrameReader implements AutoCloseable {
     Frame next() {
         Frame frame = nextIfIntact();
         if (frame == null) {
-            throw Failures.damaged(path);
+            throw StoreErrors.damaged(path);
         }
         return frame;
     }
@@ -146,7 +146,7 @@ final class FrameReader implements AutoCloseable {
         try {
             in.close();
         } catch (IOException e) {
-            throw Failures.io("close", path, e);
+            throw StoreErrors.io("close", path, e);
         }
     }
 }

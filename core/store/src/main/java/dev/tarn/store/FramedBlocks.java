@@ -22,7 +22,7 @@ final class FramedBlocks {
         long next = from;
         for (OffsetBlock block : feed.getBlocksList()) {
             if (block.getOffset() < next || block.getOffset() >= feed.getTo()) {
-                throw Failures.corrupt("The block at offset " + block.getOffset() + " is out of order");
+                throw StoreErrors.corrupt("The block at offset " + block.getOffset() + " is out of order");
             }
             add(ArrayRange.of(block.getBlock()), next, block.getOffset() + 1);
             next = block.getOffset() + 1;

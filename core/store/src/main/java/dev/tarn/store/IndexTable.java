@@ -120,14 +120,14 @@ final class IndexTable implements AutoCloseable {
                 + memory.get(JAVA_BYTE, slots + GROUP * SLOT_BYTES - 1);
     }
 
-    /** Where a search for the hash starts. This and the other methods with addresses need a {@linkplain Pins pin}. */
+    /** Where a search for the hash starts. This and the other methods with addresses need a {@linkplain MemoryPins pin}. */
     long tagsAddress(long hash) {
-        return Pins.requireOpen(address) + (long) home(hash) * GROUP;
+        return MemoryPins.requireOpen(address) + (long) home(hash) * GROUP;
     }
 
     /** Of the first slot that may hold the key, from the tags alone, or 0. */
     long candidateAddress(long hash, int check) {
-        long start = Pins.requireOpen(address);
+        long start = MemoryPins.requireOpen(address);
         long wanted = tag(check) * ONES;
         for (int group = home(hash); ; group = next(group)) {
             long tags = wordAt(start + (long) group * GROUP);
@@ -141,7 +141,7 @@ final class IndexTable implements AutoCloseable {
 
     /** Of the key's slot, or 0. */
     long findAddress(long hash, int check) {
-        long start = Pins.requireOpen(address);
+        long start = MemoryPins.requireOpen(address);
         int slot = find(hash, check);
         return slot == NONE ? 0 : start + slotPosition(slot);
     }
@@ -172,7 +172,7 @@ final class IndexTable implements AutoCloseable {
     }
 
     private static long wordAt(long address) {
-        long word = Pins.MEMORY.get(JAVA_LONG_UNALIGNED, address);
+        long word = MemoryPins.MEMORY.get(JAVA_LONG_UNALIGNED, address);
         VarHandle.acquireFence();
         return word;
     }
@@ -263,7 +263,7 @@ final class IndexTable implements AutoCloseable {
     public void close() {
         address = 0;
         try {
-            Pins.awaitReaders();
+            MemoryPins.awaitReaders();
         } finally {
             // The collector frees a small table.
             Reference.reachabilityFence(memory);

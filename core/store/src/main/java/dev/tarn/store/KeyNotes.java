@@ -30,7 +30,7 @@ final class KeyNotes {
     KeyNotes(Path path, long size) {
         this.path = path;
         written = size;
-        if (Disk.size(path) > size) {
+        if (StoreFiles.size(path) > size) {
             SpareBase.cut(path, size);
         }
     }
@@ -61,7 +61,7 @@ final class KeyNotes {
 
     void flush() {
         try (FileChannel file = FileChannel.open(path, WRITE, CREATE)) {
-            Disk.write(file, ByteBuffer.wrap(waiting.toByteArray()), written);
+            StoreFiles.write(file, ByteBuffer.wrap(waiting.toByteArray()), written);
         } catch (IOException _) {
             // The seal will read these blocks instead.
         }
@@ -75,7 +75,7 @@ final class KeyNotes {
      * @return the offset from which on there are no notes
      */
     long forEach(CountedBlocks blocks, Consumer<BlockKeys> action) {
-        long next = Disk.size(path) == 0 ? 0 : forEach(new FrameReader(path, 0, written), 0, blocks, action);
+        long next = StoreFiles.size(path) == 0 ? 0 : forEach(new FrameReader(path, 0, written), 0, blocks, action);
         return forEach(FrameReader.of(path, waiting.toByteArray()), next, blocks, action);
     }
 
@@ -94,7 +94,7 @@ final class KeyNotes {
     }
 
     void delete() {
-        Disk.delete(path);
+        StoreFiles.delete(path);
         waiting = new ByteArrayOutputStream(0);
         written = 0;
     }

@@ -66,33 +66,33 @@ public final class Lookup {
 
     /** The key's last put, delete or delta, if that is at or above the cut. */
     public @Nullable StreamEntry last(StreamStore store, byte[] key, long cut) {
-        read(key, new Source(store, null, cut));
+        read(key, new LookupSource(store, null, cut));
         return batch.streamOffset() < 0 ? null : batch.entry(0);
     }
 
     public @Nullable StreamEntry part(StreamStore deltas, byte[] key, int number) {
-        read(key, new Source(deltas, null, null, null, 0, OptionalLong.of(number)));
+        read(key, new LookupSource(deltas, null, null, null, 0, OptionalLong.of(number)));
         return batch.streamOffset() < 0 ? null : batch.entry(0);
     }
 
     /** As the base stores it. The stream is that of the base's replica. */
     public byte @Nullable [] inBase(StreamStore stream, Base base, byte[] key) {
-        return read(key, new Source(stream, base, NO_STREAM)) == Result.FOUND ? batch.value() : null;
+        return read(key, new LookupSource(stream, base, NO_STREAM)) == Result.FOUND ? batch.value() : null;
     }
 
     /** From the base's index alone, and so wrong for about one absent key in a billion. */
     public boolean seemsInBase(StreamStore stream, Base base, byte[] key) {
-        locate(key, new Source(stream, base, NO_STREAM));
+        locate(key, new LookupSource(stream, base, NO_STREAM));
         return batch.probe(0).atEntry() || checked(batch.read(0)) != Result.ABSENT;
     }
 
-    private void locate(byte[] key, Source source) {
+    private void locate(byte[] key, LookupSource source) {
         batch.clear();
         batch.add(key, 0, key.length, KeyHash.of(key), source);
         batch.locate();
     }
 
-    private Result read(byte[] key, Source source) {
+    private Result read(byte[] key, LookupSource source) {
         locate(key, source);
         ColdEntry cold = coldPages == ColdPagePolicy.MAP ? null : ColdEntry.of(batch.probe(0));
         return checked(cold == null ? batch.read(0) : read(cold));

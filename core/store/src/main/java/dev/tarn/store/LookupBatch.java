@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link #clear}, {@link #add} each key, {@link #run}, then {@link #read} each. Every stage is a tight loop over all
  * keys, so that their cache misses overlap. A stream position that was seen before {@code run} holds for the answers.
  *
- * <p>For keys whose source {@linkplain Source#isCold is cold}, have a {@link ColdBatch} fetch the entries once they are
+ * <p>For keys whose source {@linkplain LookupSource#isCold is cold}, have a {@link ColdBatch} fetch the entries once they are
  * {@linkplain #locate located}.
  */
 public final class LookupBatch {
@@ -73,7 +73,7 @@ public final class LookupBatch {
      * @param hash its {@code KeyHash}
      * @return its number in the batch
      */
-    public int add(byte[] keyBytes, int start, int length, long hash, Source source) {
+    public int add(byte[] keyBytes, int start, int length, long hash, LookupSource source) {
         if (count == probes.length) {
             grow();
         }
@@ -84,7 +84,7 @@ public final class LookupBatch {
     /** The same, for a key that has a source to itself. */
     public int add(
             byte[] keyBytes, int start, int length, long hash, StreamStore stream, @Nullable Base base, long cut) {
-        return add(keyBytes, start, length, hash, new Source(stream, base, cut));
+        return add(keyBytes, start, length, hash, new LookupSource(stream, base, cut));
     }
 
     /**
@@ -119,7 +119,7 @@ public final class LookupBatch {
 
     /** Finds where each key's entry lies, from the indexes alone. */
     public void locate() {
-        int pin = Pins.pin();
+        int pin = MemoryPins.pin();
         try {
             fetchTags();
             sortByTags();
@@ -135,7 +135,7 @@ public final class LookupBatch {
                 start(probes[i]);
             }
         } finally {
-            Pins.unpin(pin);
+            MemoryPins.unpin(pin);
         }
     }
 
@@ -188,7 +188,7 @@ public final class LookupBatch {
      * Loading more lines costs more than it saves the copy. Waits for the disk if an entry is cold.
      */
     public void touch() {
-        int pin = Pins.pin();
+        int pin = MemoryPins.pin();
         try {
             int keys = Math.min(count, TOUCH_KEYS);
             prefetcher.begin(2 * keys);
@@ -200,7 +200,7 @@ public final class LookupBatch {
         } catch (IllegalStateException | InternalError _) {
             // A file was closed or cut short. The key that is affected fails again when it is read.
         } finally {
-            Pins.unpin(pin);
+            MemoryPins.unpin(pin);
         }
     }
 
@@ -341,12 +341,12 @@ public final class LookupBatch {
     }
 
     private static void walk(Probe probe, Consumer<Probe> step) {
-        int pin = Pins.pin();
+        int pin = MemoryPins.pin();
         try {
             step.accept(probe);
             Mapping.raisePendingFault();
         } finally {
-            Pins.unpin(pin);
+            MemoryPins.unpin(pin);
         }
     }
 

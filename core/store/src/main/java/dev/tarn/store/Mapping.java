@@ -80,7 +80,7 @@ final class Mapping implements AutoCloseable {
             // The JDK extends the file to the mapping's size.
             channel.truncate(size);
         } catch (IOException e) {
-            throw Failures.io("map", path, e);
+            throw StoreErrors.io("map", path, e);
         }
         advise(0, capacity, Libc.MADV_RANDOM);
     }
@@ -104,9 +104,9 @@ final class Mapping implements AutoCloseable {
         return memory;
     }
 
-    /** For a thread that holds a {@linkplain Pins pin}, and that keeps within the mapping by itself. */
+    /** For a thread that holds a {@linkplain MemoryPins pin}, and that keeps within the mapping by itself. */
     long address() {
-        return Pins.requireOpen(address);
+        return MemoryPins.requireOpen(address);
     }
 
     void copy(long position, byte[] target, int start, int length) {
@@ -175,7 +175,7 @@ final class Mapping implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         address = 0;
-        Pins.awaitReaders();
+        MemoryPins.awaitReaders();
         backing().direct().close();
         backing().recent().close();
         backing().arena().close();

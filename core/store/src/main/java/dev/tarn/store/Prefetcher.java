@@ -8,7 +8,7 @@ import java.util.Arrays;
  * Pulls memory into the processor's cache. Java has no prefetch instruction, so it loads a byte from each cache line. How
  * many of those misses overlap depends on how few instructions lie between them, so the addresses are listed first.
  *
- * <p>One per thread, which holds a {@linkplain Pins pin} from when it learns the addresses until it has loaded them.
+ * <p>One per thread, which holds a {@linkplain MemoryPins pin} from when it learns the addresses until it has loaded them.
  */
 final class Prefetcher {
     private static final int LINE_BYTES = 64;
@@ -53,7 +53,7 @@ final class Prefetcher {
         long[] listed = addresses;
         int loaded = 0;
         for (int i = 0, end = count; i < end; i++) {
-            loaded += Pins.MEMORY.get(JAVA_BYTE, listed[i]);
+            loaded += MemoryPins.MEMORY.get(JAVA_BYTE, listed[i]);
         }
         sum = loaded;
     }

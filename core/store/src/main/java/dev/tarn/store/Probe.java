@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One key's walk through the indexes: those of the deltas and the stream, then the checkpoint's, then the pushed base's.
- * It stops at each entry that may be the key's. Its thread holds a {@linkplain Pins pin} during each step.
+ * It stops at each entry that may be the key's. Its thread holds a {@linkplain MemoryPins pin} during each step.
  */
 final class Probe {
     enum Stop {
@@ -36,7 +36,7 @@ final class Probe {
 
     private byte @Nullable [] keyBytes;
     private long hash;
-    private @Nullable Source source;
+    private @Nullable LookupSource source;
     private @Nullable Mapping mapping;
     private long indexHash;
     private long shownBelow;
@@ -51,7 +51,7 @@ final class Probe {
     private long copiedFileId;
     private long copiedPosition;
 
-    void set(byte[] keyBytes, int keyStart, int keyLength, long hash, Source source) {
+    void set(byte[] keyBytes, int keyStart, int keyLength, long hash, LookupSource source) {
         this.keyBytes = keyBytes;
         this.keyStart = keyStart;
         this.keyLength = keyLength;
@@ -114,7 +114,7 @@ final class Probe {
 
     /** The first step of a walk. It lists the key's tags in the stream's index. */
     void listTags(Prefetcher prefetcher) {
-        Source from = source();
+        LookupSource from = source();
         indexHash = from.indexHash(keyBytes(), keyStart, keyLength);
         prefetcher.add(from.index.tableOf(indexHash).tagsAddress(indexHash));
     }
@@ -132,7 +132,7 @@ final class Probe {
 
     /** The second step, under the same pin as the rest. Returns 1 if the stream or the deltas may have the key, else 0. */
     int checkTags() {
-        Source from = source();
+        LookupSource from = source();
         slot = from.index.tableOf(indexHash).candidateAddress(indexHash, (int) hash);
         return from.plain ? Long.signum(slot) : 1;
     }
@@ -231,7 +231,7 @@ final class Probe {
         size = 0;
     }
 
-    private Source source() {
+    private LookupSource source() {
         return Objects.requireNonNull(source);
     }
 

@@ -50,7 +50,7 @@ final class ResumePoints {
     }
 
     private boolean lastFits(Path blocks) {
-        long size = Disk.size(blocks);
+        long size = StoreFiles.size(blocks);
         if (size <= last.position()) {
             return false;
         }
@@ -93,7 +93,7 @@ final class ResumePoints {
     }
 
     void delete() {
-        Disk.delete(file.path());
+        StoreFiles.delete(file.path());
         file = new FrameFile(file.path(), 0);
         unsaved.clear();
         last = Point.START;

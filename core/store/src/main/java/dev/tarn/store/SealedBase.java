@@ -35,14 +35,14 @@ record SealedBase(
         header.putInt(counted.attempts().size());
         counted.attempts().forEach(header::putLong);
         blocks.directory().encode(header);
-        Disk.write(
+        StoreFiles.write(
                 index, ByteBuffer.wrap(Frame.stamp(frame, size, 0, blocks.to()).bytes()), 0);
         return slotsStart(size);
     }
 
     /** Reads only the index's header: slots and entries are checked as they are used. */
     static SealedBase open(Path blocksPath, Path indexPath, long dataId) {
-        long indexBytes = Disk.size(indexPath);
+        long indexBytes = StoreFiles.size(indexPath);
         Frame frame;
         try (FrameReader reader = new FrameReader(indexPath, 0, indexBytes)) {
             frame = reader.next();
@@ -57,10 +57,10 @@ record SealedBase(
         }
         long slotsStart = slotsStart(frame.size());
         if (indexBytes != slotsStart + slotBytes) {
-            throw Failures.damaged(indexPath);
+            throw StoreErrors.damaged(indexPath);
         }
-        if (Disk.size(blocksPath) < dataBytes) {
-            throw Failures.damaged(blocksPath);
+        if (StoreFiles.size(blocksPath) < dataBytes) {
+            throw StoreErrors.damaged(blocksPath);
         }
         FrameFile blocks = new FrameFile(blocksPath, FrameDirectory.decode(header), dataBytes, frame.to());
         Mapping data = new Mapping(blocks, dataBytes, dataId);
@@ -69,7 +69,7 @@ record SealedBase(
         return new SealedBase(blocks, endOffset, ATTEMPTS.intern(attempts.build()), data, index, slots);
     }
 
-    /** For a thread that holds a {@linkplain Pins pin}. Throws IllegalStateException once the base is closed. */
+    /** For a thread that holds a {@linkplain MemoryPins pin}. Throws IllegalStateException once the base is closed. */
     BaseSlots openSlots() {
         long _ = index.address();
         return slots;

@@ -141,8 +141,8 @@ final class Segment {
     }
 
     void deleteFiles() {
-        Disk.delete(SegmentHints.path(file.path()));
-        Disk.delete(file.path());
+        StoreFiles.delete(SegmentHints.path(file.path()));
+        StoreFiles.delete(file.path());
     }
 
     /** What a segment's file name says. Of two files that start at the same offset, the higher serial counts. */

@@ -33,7 +33,7 @@ public final class SegmentChain implements AutoCloseable {
     /** Drops the draft of a replacement that a crash has left. */
     public SegmentChain(Path directory) {
         this.directory = directory;
-        Disk.delete(draft());
+        StoreFiles.delete(draft());
     }
 
     /** Whether its first segment is intact, and in that format. */
@@ -42,7 +42,7 @@ public final class SegmentChain implements AutoCloseable {
         if (first == null) {
             return false;
         }
-        try (FrameReader reader = new FrameReader(first, 0, Disk.size(first))) {
+        try (FrameReader reader = new FrameReader(first, 0, StoreFiles.size(first))) {
             Frame frame = reader.nextIfIntact();
             return frame != null && frame.format() == format;
         }
@@ -50,9 +50,9 @@ public final class SegmentChain implements AutoCloseable {
 
     /** Visits all entries that are intact, and returns the state after them. */
     public StreamState read(Visitor visitor) {
-        Disk.openDirectory(directory).stream()
+        StoreFiles.openDirectory(directory).stream()
                 .filter(SegmentChain::isFromEarlierTry)
-                .forEach(Disk::delete);
+                .forEach(StoreFiles::delete);
         Map<Long, Path> chain = files();
         for (Path file = chain.remove(0L); file != null; file = chain.remove(end.position())) {
             long bytes = read(file, segments.size(), visitor);
@@ -72,7 +72,7 @@ public final class SegmentChain implements AutoCloseable {
             read(segments.get(segment), segment, visitor);
         }
         if (end.position() != position) {
-            throw Failures.damaged(directory);
+            throw StoreErrors.damaged(directory);
         }
     }
 
@@ -92,14 +92,14 @@ public final class SegmentChain implements AutoCloseable {
         byte[] entry = new byte[place.size()];
         mappings.get(place.segment()).copy(place.position(), entry, 0, entry.length);
         if (StreamLayout.ENTRY.verifiedSize(entry, 0) != entry.length) {
-            throw Failures.damaged(directory);
+            throw StoreErrors.damaged(directory);
         }
         return entry;
     }
 
     /** Leaves an empty store. */
     public void discard() {
-        Disk.delete(files().getOrDefault(0L, draft()));
+        StoreFiles.delete(files().getOrDefault(0L, draft()));
     }
 
     /** Saves an empty file of that name beside the segments. */
@@ -108,9 +108,9 @@ public final class SegmentChain implements AutoCloseable {
         try {
             Files.write(note, new byte[0]);
         } catch (IOException e) {
-            throw Failures.io("write", note, e);
+            throw StoreErrors.io("write", note, e);
         }
-        Disk.sync(directory);
+        StoreFiles.sync(directory);
     }
 
     /** Puts in its place what {@code fill} applies to an empty store. */
@@ -119,20 +119,20 @@ public final class SegmentChain implements AutoCloseable {
             fill.accept(store);
             store.sync();
         }
-        for (Path file : Disk.openDirectory(draft()).reversed()) {
+        for (Path file : StoreFiles.openDirectory(draft()).reversed()) {
             Segment.Name name = Segment.Name.of(file);
-            Disk.publish(file, new Segment.Name(name.from(), FIRST_NEW_SERIAL + name.serial()).in(directory));
+            StoreFiles.publish(file, new Segment.Name(name.from(), FIRST_NEW_SERIAL + name.serial()).in(directory));
         }
     }
 
     @Override
     public void close() {
         mappings.forEach(Mapping::close);
-        Disk.delete(draft());
+        StoreFiles.delete(draft());
     }
 
     private Map<Long, Path> files() {
-        return StreamFiles.newestByFrom(Disk.openDirectory(directory));
+        return StreamFiles.newestByFrom(StoreFiles.openDirectory(directory));
     }
 
     private static boolean isFromEarlierTry(Path file) {

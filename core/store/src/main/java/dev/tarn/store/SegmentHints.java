@@ -30,7 +30,7 @@ record SegmentHints(Path path, long seed, int keys, long size, Segment.Summary s
 
     static void write(Segment segment, IndexHasher hasher, int keys) {
         Path path = path(segment.file.path());
-        Disk.delete(path);
+        StoreFiles.delete(path);
         FrameFile file = new FrameFile(path, 0);
         try {
             append(file, head(segment, hasher.seed, keys));
@@ -38,7 +38,7 @@ record SegmentHints(Path path, long seed, int keys, long size, Segment.Summary s
                     hasher, hints -> append(file, payload(hints.remaining()).put(hints)));
             append(file, payload(0));
         } catch (TarnException e) {
-            Disk.delete(path);
+            StoreFiles.delete(path);
             throw e;
         }
         segment.hintBytes = file.size();
@@ -61,14 +61,14 @@ record SegmentHints(Path path, long seed, int keys, long size, Segment.Summary s
     /** Reads the first frame. Null unless that is sound, and fits the segment's size. */
     static @Nullable SegmentHints open(Path segment) {
         Path path = path(segment);
-        long bytes = Disk.size(path);
+        long bytes = StoreFiles.size(path);
         if (bytes == 0) {
             return null;
         }
         try (FrameReader reader = new FrameReader(path, 0, bytes)) {
             Frame frame = reader.nextIfIntact();
             SegmentHints hints = frame == null ? null : parse(path, payload(frame));
-            return hints != null && hints.size == Disk.size(segment) ? hints : null;
+            return hints != null && hints.size == StoreFiles.size(segment) ? hints : null;
         }
     }
 
@@ -87,7 +87,7 @@ record SegmentHints(Path path, long seed, int keys, long size, Segment.Summary s
 
     /** False, with some of the entries indexed, if the file is damaged. */
     boolean load(Segment segment, StreamTable table) {
-        segment.hintBytes = Disk.size(path);
+        segment.hintBytes = StoreFiles.size(path);
         try (FrameReader reader = new FrameReader(path, 0, segment.hintBytes)) {
             reader.next();
             for (ByteBuffer hints = payload(reader.next()); hints.hasRemaining(); hints = payload(reader.next())) {

@@ -37,14 +37,14 @@ public record SpareBase(Path directory) {
         try (FileChannel channel = FileChannel.open(file, WRITE)) {
             long end = Math.min(channel.size(), from + STEP_BYTES);
             for (long at = from; at < end; ) {
-                at = Disk.write(channel, ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), end - at)), at);
+                at = StoreFiles.write(channel, ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), end - at)), at);
             }
             if (end > from) {
                 channel.force(false);
             }
             return end < channel.size();
         } catch (IOException e) {
-            throw Failures.io("wipe", file, e);
+            throw StoreErrors.io("wipe", file, e);
         }
     }
 
@@ -55,7 +55,7 @@ public record SpareBase(Path directory) {
         } catch (NoSuchFileException _) {
             // The base gets a new file.
         } catch (IOException e) {
-            throw Failures.io("reuse", directory, e);
+            throw StoreErrors.io("reuse", directory, e);
         }
     }
 
@@ -64,7 +64,7 @@ public record SpareBase(Path directory) {
         try (FileChannel channel = FileChannel.open(file, WRITE)) {
             channel.truncate(size);
         } catch (IOException e) {
-            throw Failures.io("truncate", file, e);
+            throw StoreErrors.io("truncate", file, e);
         }
     }
 }

@@ -148,7 +148,7 @@ public final class StoredWrites {
         try {
             return parser.parseFrom(in);
         } catch (IOException e) {
-            throw Failures.corrupt("A stream entry is malformed: " + e.getMessage());
+            throw StoreErrors.corrupt("A stream entry is malformed: " + e.getMessage());
         }
     }
 }

@@ -79,7 +79,7 @@ final class StreamFiles {
 
         Recovery(long limit) {
             this.limit = limit;
-            List<Path> files = Disk.openDirectory(directory);
+            List<Path> files = StoreFiles.openDirectory(directory);
             chain = newestByFrom(files);
             SegmentHints newest = null;
             for (Path file : files) {
@@ -109,7 +109,7 @@ final class StreamFiles {
                     if (saved == null) {
                         scan(file);
                     } else if (!load(file, saved)) {
-                        Disk.delete(saved.path());
+                        StoreFiles.delete(saved.path());
                         return Optional.empty();
                     }
                 }
@@ -172,13 +172,13 @@ final class StreamFiles {
         }
 
         private void discardUnused() {
-            Disk.delete(draft());
+            StoreFiles.delete(draft());
             if (chain.keySet().stream().anyMatch(from -> from > state.position())) {
                 LOG.warn("{} has a gap at offset {}; all after it will be fetched again", directory, state.position());
             }
             if (!unused.isEmpty()) {
-                unused.forEach(Disk::delete);
-                Disk.sync(directory);
+                unused.forEach(StoreFiles::delete);
+                StoreFiles.sync(directory);
             }
         }
     }

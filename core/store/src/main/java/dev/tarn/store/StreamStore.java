@@ -353,7 +353,7 @@ public final class StreamStore implements AutoCloseable {
     /** Closes the store and removes its directory. */
     public void delete() {
         close();
-        Disk.delete(files.directory());
+        StoreFiles.delete(files.directory());
     }
 
     StreamTable table() {
@@ -430,7 +430,7 @@ public final class StreamStore implements AutoCloseable {
 
     private void checkOpen() {
         if (isClosed()) {
-            throw Failures.closed(files.directory());
+            throw StoreErrors.closed(files.directory());
         }
     }
 

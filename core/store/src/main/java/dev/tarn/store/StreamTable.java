@@ -111,7 +111,7 @@ final class StreamTable {
             KeyIndex.Slot slot = view().get(hash, check);
             return slot == null ? -1 : slot.offset();
         } catch (IllegalStateException _) {
-            throw Failures.unavailable("A stream store is closed");
+            throw StoreErrors.unavailable("A stream store is closed");
         }
     }
 

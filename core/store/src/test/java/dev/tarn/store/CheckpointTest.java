@@ -25,7 +25,7 @@ class CheckpointTest {
                 StreamStore stream = StreamStore.open(dir.resolve("stream"), 4096)) {
             Fixtures.append(rows, block);
             rows.seal(Fixtures.manifest(1, block), 0);
-            Source source = new Source(stream, null, new Checkpoint(rows, MARK), null, 0);
+            LookupSource source = new LookupSource(stream, null, new Checkpoint(rows, MARK), null, 0);
             LookupBatch batch = new LookupBatch();
             for (byte[] key : List.of(key(0), partKey)) {
                 batch.add(key, 0, key.length, KeyHash.of(key), source);

@@ -62,7 +62,7 @@ class ColdBatchTest {
     @Test
     void eachEntryIsReadFromTheDiskOnceAndThenFromTheCache() {
         cache.resize(64 << 20);
-        assertThat(new Source(stream, base, 0).isCold()).isTrue();
+        assertThat(new LookupSource(stream, base, 0).isCold()).isTrue();
         assertThat(read(KEYS + 5)).isEqualTo(baseAnswers(KEYS, KEYS + 5));
         assertThat(diskReads).isEqualTo(KEYS);
         applyPut(stream, 3, "streamed");
@@ -107,11 +107,11 @@ class ColdBatchTest {
         for (Residence files : List.of(stream.residence(), base.dataResidence())) {
             files.awaitLoading(cache);
             while (!files.load(1_000)) {
-                assertThat(new Source(stream, base, 0).isCold()).isTrue();
+                assertThat(new LookupSource(stream, base, 0).isCold()).isTrue();
             }
             assertThat(files.seemsLoaded()).isTrue();
         }
-        assertThat(new Source(stream, base, 0).isCold()).isFalse();
+        assertThat(new LookupSource(stream, base, 0).isCold()).isFalse();
         assertThat(read(KEYS)).isEqualTo(baseAnswers(KEYS, KEYS));
         assertThat(diskReads).isZero();
     }

@@ -38,7 +38,7 @@ class DamageTest {
     void aFlippedByteInABaseIsNeverAWrongAnswer() throws IOException {
         StreamStore stream = StreamStore.open(dir.resolve("stream"), 4096);
         sealedBase(dir.resolve("base"), KEYS).close();
-        for (Path file : Disk.openDirectory(dir.resolve("base"))) {
+        for (Path file : StoreFiles.openDirectory(dir.resolve("base"))) {
             int unnoticed = 0;
             for (long at = 0; at < Files.size(file); at++) {
                 flip(file, at);
@@ -59,7 +59,7 @@ class DamageTest {
     @Test
     void aTruncatedBaseDoesNotOpen() throws IOException {
         sealedBase(dir, KEYS).close();
-        for (Path file : Disk.openDirectory(dir)) {
+        for (Path file : StoreFiles.openDirectory(dir)) {
             byte[] whole = Files.readAllBytes(file);
             for (int size = 0; size < whole.length; size++) {
                 truncate(file, size);
@@ -82,7 +82,8 @@ class DamageTest {
                 }
                 truncate(
                         victim.equals("segment")
-                                ? Disk.openDirectory(home.resolve("stream")).getFirst()
+                                ? StoreFiles.openDirectory(home.resolve("stream"))
+                                        .getFirst()
                                 : home.resolve("base").resolve(victim),
                         5000);
                 List<String> answers = read(stream, base, 0, keys);
@@ -99,7 +100,7 @@ class DamageTest {
     @Test
     void aFlippedByteInAnOpenStreamStoreIsNeverAWrongAnswer() throws IOException {
         try (StreamStore stream = filledStream()) {
-            for (Path file : Disk.openDirectory(dir)) {
+            for (Path file : StoreFiles.openDirectory(dir)) {
                 for (long at = 0; at < Files.size(file); at++) {
                     flip(file, at);
                     assertRightOrCorrupt(read(stream, null, 0, ASKED), baseAnswers(KEYS, ASKED));
@@ -115,7 +116,7 @@ class DamageTest {
         Random random = new Random(4);
         for (int round = 0; round < 100; round++) {
             filledStream().close();
-            List<Path> files = Disk.openDirectory(dir);
+            List<Path> files = StoreFiles.openDirectory(dir);
             Path file = files.get(random.nextInt(files.size()));
             flip(file, random.nextLong(Files.size(file)));
             try (StreamStore stream = StreamStore.open(dir, 400)) {

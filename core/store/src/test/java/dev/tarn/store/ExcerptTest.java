@@ -73,7 +73,7 @@ class ExcerptTest {
     @Test
     void damageIsEitherOutsideTheExcerptOrNoticed() throws IOException {
         read(1, 0);
-        Path segment = Disk.openDirectory(dir).getFirst();
+        Path segment = StoreFiles.openDirectory(dir).getFirst();
         int noticed = 0;
         for (long at = 0; at < Files.size(segment); at++) {
             flip(segment, at);

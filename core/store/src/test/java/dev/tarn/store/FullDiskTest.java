@@ -55,8 +55,8 @@ class FullDiskTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void aFailedSyncIsDamageButAFileThatCantBeOpenedIsNot() {
-        assertFails(ErrorCode.CORRUPT, () -> Disk.sync(Path.of("/dev/null")));
-        assertFails(ErrorCode.UNAVAILABLE, () -> Disk.sync(dir.resolve("missing")));
+        assertFails(ErrorCode.CORRUPT, () -> StoreFiles.sync(Path.of("/dev/null")));
+        assertFails(ErrorCode.UNAVAILABLE, () -> StoreFiles.sync(dir.resolve("missing")));
     }
 
     private static void failWhileGathering(Path file) {

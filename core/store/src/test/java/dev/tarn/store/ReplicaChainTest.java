@@ -122,7 +122,7 @@ class ReplicaChainTest {
     /** The merged file is there, but any of those that it replaces may be too, and a half-written draft. */
     private void crashWhileCompacting(int replica) throws IOException {
         Map<Path, byte[]> before = new HashMap<>();
-        List<Path> files = Disk.openDirectory(directory(replica));
+        List<Path> files = StoreFiles.openDirectory(directory(replica));
         for (Path file : files) {
             before.put(file, Files.readAllBytes(file));
         }
@@ -141,7 +141,7 @@ class ReplicaChainTest {
 
     private void loseUnsyncedWrites(int replica) throws IOException {
         stores[replica].close();
-        List<Path> files = Disk.openDirectory(directory(replica));
+        List<Path> files = StoreFiles.openDirectory(directory(replica));
         if (!files.isEmpty()) {
             Path file = files.get(files.size() - 1 - random.nextInt(Math.min(3, files.size())));
             truncate(file, random.nextLong(Files.size(file)));

@@ -70,7 +70,7 @@ class StreamBoundsTest {
             applyPut(store, 2, "later");
             assertThat(read(store, null, 1, 3)).containsExactly(Fixtures.ABSENT, "kept", "later");
         }
-        for (Path file : Disk.openDirectory(dir)) {
+        for (Path file : StoreFiles.openDirectory(dir)) {
             assertThat(Files.readString(file, ISO_8859_1)).doesNotContain("secret");
         }
     }
@@ -252,11 +252,13 @@ class StreamBoundsTest {
     }
 
     private long bytesOnDisk() {
-        return Disk.openDirectory(dir).stream().mapToLong(Disk::size).sum();
+        return StoreFiles.openDirectory(dir).stream()
+                .mapToLong(StoreFiles::size)
+                .sum();
     }
 
     private List<Path> files(String suffix) {
-        return Disk.openDirectory(dir).stream()
+        return StoreFiles.openDirectory(dir).stream()
                 .filter(file -> file.toString().endsWith(suffix))
                 .toList();
     }

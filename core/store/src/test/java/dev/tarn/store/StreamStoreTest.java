@@ -97,7 +97,9 @@ class StreamStoreTest {
                 compactFully(store);
             }
             assertThat(store.compactedBytes()).isPositive().isLessThan(written * 3);
-            assertThat(Disk.openDirectory(dir).stream().mapToLong(Disk::size).sum())
+            assertThat(StoreFiles.openDirectory(dir).stream()
+                            .mapToLong(StoreFiles::size)
+                            .sum())
                     .isEqualTo(store.diskBytes());
 
             store.trim(60_000);
@@ -118,7 +120,7 @@ class StreamStoreTest {
                 compactFully(store);
             }
             assertThat(store.diskBytes()).isLessThan(3 * 4096);
-            assertThat(Disk.openDirectory(dir)).hasSizeLessThan(4);
+            assertThat(StoreFiles.openDirectory(dir)).hasSizeLessThan(4);
             assertThat(read(store, null, 0, 1)).containsExactly("kept");
         }
     }
@@ -141,7 +143,7 @@ class StreamStoreTest {
         try (StreamStore store = StreamStore.open(dir, 4096)) {
             applyPut(store, 0, "value");
         }
-        Path file = Disk.openDirectory(dir).getFirst();
+        Path file = StoreFiles.openDirectory(dir).getFirst();
         byte[] bytes = Files.readAllBytes(file);
         bytes[4]++;
         Crc.stamp(bytes, 0, Frame.HEADER_BYTES);

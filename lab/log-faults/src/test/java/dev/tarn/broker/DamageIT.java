@@ -9,7 +9,7 @@ import com.google.common.primitives.Bytes;
 import dev.tarn.broker.copy.BatchReader;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
@@ -156,7 +156,8 @@ class DamageIT {
     @Test
     void anErrorAsKafkaOpensAVotersMetadataEndsTheNodeAndDropsNothing() throws Exception {
         cluster.kill(0);
-        List<Segment> segments = Segment.list(cluster.files(0).metadata().dir());
+        List<KafkaSegment> segments =
+                KafkaSegment.list(cluster.files(0).metadata().dir());
         byte[] saved = Files.readAllBytes(metadataLog(0));
         Path obstacle;
         try (BatchReader reader = segments.getLast().read().skipRest()) {
@@ -176,7 +177,7 @@ class DamageIT {
     }
 
     private static Path metadataLog(int node) throws IOException {
-        return Segment.list(cluster.files(node).metadata().dir()).getLast().file();
+        return KafkaSegment.list(cluster.files(node).metadata().dir()).getLast().file();
     }
 
     /** West is down, so Kafka counts on both other copies, and would elect either. */

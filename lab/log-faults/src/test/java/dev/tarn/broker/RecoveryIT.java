@@ -3,7 +3,7 @@ package dev.tarn.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -80,11 +80,11 @@ class RecoveryIT extends ThreeNodes {
             Path dir = cluster.files(node).metadata().dir();
             LogCluster.eventually(
                     "it has a snapshot",
-                    () -> Segment.list(dir, ".checkpoint").getLast().base() > 0);
+                    () -> KafkaSegment.list(dir, ".checkpoint").getLast().base() > 0);
         }
         cluster.kill(0, 1, 2);
         Sample.flip(
-                Segment.list(cluster.files(2).metadata().dir(), ".checkpoint")
+                KafkaSegment.list(cluster.files(2).metadata().dir(), ".checkpoint")
                         .getLast()
                         .file(),
                 1000,

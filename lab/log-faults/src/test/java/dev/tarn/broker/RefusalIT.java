@@ -4,7 +4,7 @@ import static dev.tarn.broker.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.broker.copy.Inventory;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.kafka.GuardedBroker;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +63,7 @@ class RefusalIT {
             assertThat(sample.bytes(4)).isEqualTo(sample.bytes(3));
             assertThat(sample.bytes(5)).isEqualTo(saved);
             try (Stream<Path> kept = Files.list(cluster.dir(4).resolve("kept"))) {
-                assertThat(Segment.list(kept.findFirst().orElseThrow())
+                assertThat(KafkaSegment.list(kept.findFirst().orElseThrow())
                                 .getLast()
                                 .file())
                         .hasBinaryContent(lost);

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableMap;
 import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.Inventory;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.KafkaLog;
@@ -94,7 +94,7 @@ final class Sample {
     /** All of a copy's segments, end to end. */
     byte[] bytes(int node) throws IOException {
         ByteArrayOutputStream all = new ByteArrayOutputStream();
-        for (Segment segment : copy(node).segments()) {
+        for (KafkaSegment segment : copy(node).segments()) {
             Files.copy(segment.file(), all);
         }
         return all.toByteArray();

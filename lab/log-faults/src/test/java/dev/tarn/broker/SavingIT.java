@@ -9,7 +9,7 @@ import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.tarn.broker.copy.BatchReader;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.KafkaLog;
@@ -312,7 +312,7 @@ class SavingIT {
         for (Sample sample : List.of(inside, atTheEnd)) {
             append(sample);
             cluster.awaitInSync(sample.topic, 3);
-            Segment last = sample.copy(3).segments().getLast();
+            KafkaSegment last = sample.copy(3).segments().getLast();
             try (BatchReader reader = last.read().skipRest()) {
                 assertThat(reader.nextOffset()).isGreaterThan(Sample.RECORDS + 10);
             }
@@ -397,8 +397,9 @@ class SavingIT {
     @Test
     void aRunningNodeMendsItsMetadata() throws Exception {
         int leader = cluster.quorumLeader();
-        Path file =
-                Segment.list(cluster.files(leader).metadata().dir()).getFirst().file();
+        Path file = KafkaSegment.list(cluster.files(leader).metadata().dir())
+                .getFirst()
+                .file();
         eventually("it has records", () -> Files.size(file) > 2000);
         byte[] sound = Arrays.copyOf(Files.readAllBytes(file), 2000);
         Sample.flip(file, 1500, 0);

@@ -83,7 +83,7 @@ public final class BrokerNode implements RunningNode {
     private final NettyTransport toServers;
 
     private final Roster roster;
-    private final Peers peers;
+    private final GuardCalls peers;
     private final Votes votes;
     private final StandIn standIn;
     private final Ticker ticker;
@@ -91,7 +91,7 @@ public final class BrokerNode implements RunningNode {
     private final Supervisor supervisor;
     private final Thread starter;
     private final NodeParts parts;
-    private final Health health;
+    private final NodeTroubles health;
     private final Trims trims;
     private final EndProofs proofs;
     private final KnownWitnesses servers;
@@ -125,14 +125,14 @@ public final class BrokerNode implements RunningNode {
         if (cluster.security() != null) {
             LogAuthorizer.install(new LogRights(Keyring.of(cluster.security()), layout, state));
         }
-        peers = new Peers(roster, node, transport);
+        peers = new GuardCalls(roster, node, transport);
         votes = new Votes(
                 peers,
                 () -> kafka().filter(running -> running.leadsEpoch().isPresent())
                         .flatMap(EmbeddedKafka::quorum));
         proofs = new EndProofs(layout);
         supervisor = new Supervisor(roster::lineup, node, transport, this::kafka);
-        health = new Health(node.name());
+        health = new NodeTroubles(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
         servers = new KnownWitnesses(cluster, state, toServers);
         AcceptedLosses acceptedLosses = new AcceptedLosses(layout, disk);
@@ -147,7 +147,8 @@ public final class BrokerNode implements RunningNode {
                 peers,
                 health,
                 new Syncer(syncs),
-                new Room(space, () -> kafka().flatMap(EmbeddedKafka::logs).orElse(List.of())),
+                new DiskReserve(
+                        space, () -> kafka().flatMap(EmbeddedKafka::logs).orElse(List.of())),
                 new WriteRates(layout, state, transport.loop()::nowMs, metrics),
                 new Notes(disk, health, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 new Confirmations(disk),
@@ -221,7 +222,7 @@ public final class BrokerNode implements RunningNode {
         Gauge.builder("tarn.log.copies.damaged", broker.health::damagedCount)
                 .description("This node's copies of partitions that are damaged, and not yet repaired")
                 .register(metrics);
-        FunctionCounter.builder("tarn.log.repairs", broker.health, Health::repairs)
+        FunctionCounter.builder("tarn.log.repairs", broker.health, NodeTroubles::repairs)
                 .description("Damaged copies that this node has repaired")
                 .register(metrics);
         Gauge.builder("tarn.log.copies.refusing", () -> broker.refusals().size())

@@ -6,7 +6,7 @@ import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.Inspector;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.copy.Tail;
 import dev.tarn.proto.CopyPart;
 import dev.tarn.proto.DiskPhase;
@@ -74,7 +74,7 @@ final class Copies {
                 && !(log.topicId().equals(Optional.of(whole.topicId()))
                         && log.logStartOffset() <= whole.start()
                         && log.logEndOffset() >= whole.end()
-                        && Segment.areAllOpen(log))) {
+                        && KafkaSegment.areAllOpen(log))) {
             throw notOpened(Set.of(log.topicPartition()));
         }
     }

@@ -8,7 +8,7 @@ import com.google.common.hash.Hashing;
 import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.kafka.BrokerSettings;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.DiskStampOrBuilder;
@@ -178,7 +178,7 @@ public final class KafkaFiles {
         Map<TopicPartition, Held> held = new HashMap<>();
         for (var saved : checkpoint(SAVED_ENDS_FILE).read().entrySet()) {
             CopyFolder copy = copy(saved.getKey());
-            List<Segment> segments = copy.segments();
+            List<KafkaSegment> segments = copy.segments();
             long start = segments.isEmpty() ? 0 : segments.getFirst().base();
             if (KafkaLayout.isGuarded(copy.partition()) && saved.getValue() > start) {
                 held.put(copy.partition(), new Held(copy.topicId().orElse(Uuid.ZERO_UUID), start, saved.getValue()));

@@ -148,7 +148,7 @@ final class KafkaRunner implements AutoCloseable {
             Optional<BrokerMetadata> present = kafka.leadsEpoch().isPresent()
                     ? kafka.describe(
                             KafkaLayout.brokerId(node.self()),
-                            Peers.question(stamp).build())
+                            GuardCalls.question(stamp).build())
                     : node.peers().askVoters(stamp).values().stream()
                             .filter(report -> report.hasLeadsEpoch() && report.hasMetadata())
                             .map(DiskReport::getMetadata)

@@ -1,7 +1,7 @@
 package dev.tarn.broker;
 
 import dev.tarn.broker.copy.BatchReader;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.kafka.KafkaQuorum;
 import dev.tarn.proto.VoterList;
 import java.io.IOException;
@@ -33,19 +33,20 @@ record MetadataFiles(Path dir) {
     /** Whether its snapshots and its log can be read, and reach that offset. */
     boolean holds(long end) throws IOException {
         long reached = 0;
-        for (Segment snapshot : Segment.list(dir, SNAPSHOT_SUFFIX)) {
-            try (BatchReader reader = new Segment(snapshot.file(), 0).read().skipRest()) {
+        for (KafkaSegment snapshot : KafkaSegment.list(dir, SNAPSHOT_SUFFIX)) {
+            try (BatchReader reader =
+                    new KafkaSegment(snapshot.file(), 0).read().skipRest()) {
                 if (!reader.atEnd()) {
                     return false;
                 }
             }
             reached = snapshot.base();
         }
-        List<Segment> segments = Segment.list(dir);
+        List<KafkaSegment> segments = KafkaSegment.list(dir);
         long next = segments.isEmpty()
                 ? reached
                 : Math.min(reached, segments.getFirst().base());
-        for (Segment segment : segments) {
+        for (KafkaSegment segment : segments) {
             if (segment.base() != next) {
                 return false;
             }
@@ -59,16 +60,17 @@ record MetadataFiles(Path dir) {
     /** The last list of voters that can be read, or an empty one. */
     VoterList voters() throws IOException {
         VoterList last = VoterList.getDefaultInstance();
-        for (Segment snapshot : Segment.list(dir, SNAPSHOT_SUFFIX)) {
-            last = voters(new Segment(snapshot.file(), 0), _ -> snapshot.base() - 1, last);
+        for (KafkaSegment snapshot : KafkaSegment.list(dir, SNAPSHOT_SUFFIX)) {
+            last = voters(new KafkaSegment(snapshot.file(), 0), _ -> snapshot.base() - 1, last);
         }
-        for (Segment segment : Segment.list(dir)) {
+        for (KafkaSegment segment : KafkaSegment.list(dir)) {
             last = voters(segment, Record::offset, last);
         }
         return last;
     }
 
-    private static VoterList voters(Segment file, ToLongFunction<Record> offset, VoterList before) throws IOException {
+    private static VoterList voters(KafkaSegment file, ToLongFunction<Record> offset, VoterList before)
+            throws IOException {
         VoterList last = before;
         try (BatchReader reader = file.read()) {
             for (RecordBatch batch = reader.next(); batch != null; batch = reader.next()) {

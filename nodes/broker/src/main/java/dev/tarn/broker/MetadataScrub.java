@@ -2,7 +2,7 @@ package dev.tarn.broker;
 
 import dev.tarn.broker.copy.BatchReader;
 import dev.tarn.broker.copy.Damage;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.kafka.EmbeddedKafka;
 import dev.tarn.proto.CopyPart;
 import dev.tarn.protocol.config.NodeConfig;
@@ -52,7 +52,7 @@ record MetadataScrub(NodeParts node, EmbeddedKafka kafka, IntConsumer pace) {
     /** Committed records are the same on every node, byte for byte. */
     private Optional<String> mendSegments() throws IOException, InterruptedException {
         long committed = node.disk().stamp().getMetadataEnd();
-        List<Segment> segments = Segment.list(dir());
+        List<KafkaSegment> segments = KafkaSegment.list(dir());
         for (int i = 0; i < segments.size(); i++) {
             long end = Math.min(
                     committed, i + 1 < segments.size() ? segments.get(i + 1).base() : committed);
@@ -88,8 +88,8 @@ record MetadataScrub(NodeParts node, EmbeddedKafka kafka, IntConsumer pace) {
 
     /** Each node makes its own, so no other has the bytes. */
     private Optional<String> checkSnapshots() throws IOException {
-        for (Segment snapshot : Segment.list(dir(), MetadataFiles.SNAPSHOT_SUFFIX)) {
-            try (BatchReader reader = read(new Segment(snapshot.file(), 0))) {
+        for (KafkaSegment snapshot : KafkaSegment.list(dir(), MetadataFiles.SNAPSHOT_SUFFIX)) {
+            try (BatchReader reader = read(new KafkaSegment(snapshot.file(), 0))) {
                 if (!reader.atEnd()) {
                     return Optional.of(
                             "a restart must replace " + snapshot.file().getFileName());
@@ -99,7 +99,7 @@ record MetadataScrub(NodeParts node, EmbeddedKafka kafka, IntConsumer pace) {
         return Optional.empty();
     }
 
-    private BatchReader read(Segment segment) throws IOException {
+    private BatchReader read(KafkaSegment segment) throws IOException {
         BatchReader reader = segment.read();
         try {
             for (RecordBatch batch = reader.next(); batch != null; batch = reader.next()) {

@@ -44,7 +44,7 @@ final class Notes implements AutoCloseable {
     private record Noted(MetadataImage image, LogNote note) {}
 
     private final Disk disk;
-    private final Health health;
+    private final NodeTroubles health;
     private final KnownWitnesses witnesses;
     private final Supplier<Optional<Placement>> placement;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
@@ -57,7 +57,7 @@ final class Notes implements AutoCloseable {
     private volatile boolean waived;
 
     /** @param placement by metadata that is committed and on this disk */
-    Notes(Disk disk, Health health, KnownWitnesses witnesses, Supplier<Optional<Placement>> placement) {
+    Notes(Disk disk, NodeTroubles health, KnownWitnesses witnesses, Supplier<Optional<Placement>> placement) {
         this.disk = disk;
         this.health = health;
         this.witnesses = witnesses;

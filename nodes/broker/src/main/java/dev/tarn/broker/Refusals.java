@@ -1,7 +1,7 @@
 package dev.tarn.broker;
 
 import dev.tarn.broker.copy.Inventory.Held;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.kafka.BrokerRules;
 import dev.tarn.broker.kafka.EmbeddedKafka;
 import dev.tarn.broker.kafka.NoteWaiter;
@@ -129,10 +129,10 @@ final class Refusals implements BrokerRules {
 
     @Override
     public Optional<String> takeRoom(TopicPartition partition, int bytes, boolean leading) {
-        Room.Use use = partition.topic().equals(controlTopic)
-                ? Room.Use.CONTROL
-                : leading ? Room.Use.LEADING : Room.Use.FOLLOWING;
-        if (use != Room.Use.CONTROL && !node.room().takeSegment(() -> kafka.wouldRoll(partition, bytes))) {
+        DiskReserve.Use use = partition.topic().equals(controlTopic)
+                ? DiskReserve.Use.CONTROL
+                : leading ? DiskReserve.Use.LEADING : DiskReserve.Use.FOLLOWING;
+        if (use != DiskReserve.Use.CONTROL && !node.room().takeSegment(() -> kafka.wouldRoll(partition, bytes))) {
             return Optional.of(
                     node.self().name()
                             + " takes no writes, since it can keep no more files open. Raise its `ulimit -n` and vm.max_map_count");
@@ -183,7 +183,7 @@ final class Refusals implements BrokerRules {
                     .copyToKept(
                             partition.toString(),
                             node.files().copy(partition).segmentsFrom(offset).stream()
-                                    .map(Segment::file)
+                                    .map(KafkaSegment::file)
                                     .toList());
             long end = kafka.truncateAnyway(partition, offset);
             node.disk()

@@ -5,7 +5,7 @@ import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.CopyWriter;
 import dev.tarn.broker.copy.Damage;
 import dev.tarn.broker.copy.Inventory.Held;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.copy.Tail;
 import dev.tarn.broker.kafka.Placement;
 import dev.tarn.broker.kafka.Placement.Copy;
@@ -210,7 +210,7 @@ final class Repairs {
         node.dir()
                 .copyToKept(
                         partition.toString(),
-                        folder.segments().stream().map(Segment::file).toList());
+                        folder.segments().stream().map(KafkaSegment::file).toList());
         if (node.disk().inventory().get(partition).isEmpty() && !(condition instanceof Condition.Behind)) {
             setAside(partition);
         } else {

@@ -4,7 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tarn.broker.copy.Damage;
 import dev.tarn.broker.copy.Inventory.Held;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.copy.SegmentScrub;
 import dev.tarn.broker.copy.TrimEraser;
 import dev.tarn.broker.kafka.DiskScale;
@@ -190,7 +190,7 @@ final class Scrubber implements AutoCloseable {
         held.forEach((partition, range) -> {
             try {
                 if (range.start() > erasedTo.getOrDefault(partition, 0L)) {
-                    for (Segment first : node.files().copy(partition).segmentsFrom(range.start()).stream()
+                    for (KafkaSegment first : node.files().copy(partition).segmentsFrom(range.start()).stream()
                             .limit(1)
                             .toList()) {
                         TrimEraser.erase(first, range.start(), erasePace);

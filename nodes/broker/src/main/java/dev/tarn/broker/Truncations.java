@@ -1,7 +1,7 @@
 package dev.tarn.broker;
 
-import dev.tarn.broker.copy.Cut;
 import dev.tarn.broker.copy.Damage;
+import dev.tarn.broker.copy.SegmentTruncation;
 import dev.tarn.broker.kafka.EmbeddedKafka;
 import dev.tarn.broker.kafka.Placement;
 import java.io.IOException;
@@ -51,7 +51,7 @@ record Truncations(NodeParts node, EmbeddedKafka kafka) {
         long savedEnd = node.disk().inventory().savedEnd(log);
         Optional<Damage> unpatched = Optional.empty();
         while (true) {
-            Optional<Damage> found = Cut.prepare(segment, log.logStartOffset(), offset);
+            Optional<Damage> found = SegmentTruncation.prepare(segment, log.logStartOffset(), offset);
             // The scrubber may be at work in the same place, so only what is seen twice counts.
             if (found.isEmpty() || found.equals(unpatched)) {
                 return found;

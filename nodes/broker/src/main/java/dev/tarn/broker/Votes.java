@@ -37,14 +37,14 @@ final class Votes implements AutoCloseable {
     private record Rest(int failures, long untilNanos) {}
 
     private final Roster roster;
-    private final Peers peers;
+    private final GuardCalls peers;
     private final Supplier<Optional<KafkaQuorum>> led;
     private final Map<Integer, Rest> resting = new HashMap<>();
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-votes").daemon().factory());
 
     /** @param led the quorum, while this node leads it */
-    Votes(Peers peers, Supplier<Optional<KafkaQuorum>> led) {
+    Votes(GuardCalls peers, Supplier<Optional<KafkaQuorum>> led) {
         this.peers = peers;
         this.led = led;
         roster = peers.roster();

@@ -132,7 +132,7 @@ class GuardTest {
         Disk disk = Disk.open(cluster.id(), self, files);
         AcceptedLosses losses = new AcceptedLosses(layout, disk);
         Roster roster = new Roster(cluster, self, Optional::empty);
-        Health health = new Health(self.name(), pastTheGracePeriod());
+        NodeTroubles health = new NodeTroubles(self.name(), pastTheGracePeriod());
         Transport peers = Reflection.newProxy(
                 Transport.class,
                 (_, _, args) -> byAddress.containsKey(args[0].toString())
@@ -153,10 +153,10 @@ class GuardTest {
                 new NodeDir(Path.of(self.dir())),
                 files,
                 new Copies(disk, files, Optional::empty),
-                new Peers(roster, self, peers),
+                new GuardCalls(roster, self, peers),
                 health,
                 new Syncer(Runnable::run),
-                new Room(files.dir().toFile(), List::of),
+                new DiskReserve(files.dir().toFile(), List::of),
                 new WriteRates(layout, ClusterState::getDefaultInstance, () -> 0, new SimpleMeterRegistry()),
                 new Notes(
                         disk,

@@ -49,7 +49,7 @@ class KnownWitnessesTest implements NoteWaiter, Transport {
     private final Set<String> down = ConcurrentHashMap.newKeySet();
     private final Map<String, LogNote> kept = new ConcurrentHashMap<>();
     private final CompletableFuture<Void> saved = new CompletableFuture<>();
-    private final Health health = new Health("log0");
+    private final NodeTroubles health = new NodeTroubles("log0");
     private ClusterState ofServers = state(0);
     private ClusterConfig cluster;
     private Notes notes;

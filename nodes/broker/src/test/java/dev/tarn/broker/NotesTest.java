@@ -36,7 +36,7 @@ class NotesTest implements NoteWaiter, Transport {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final Set<String> down = ConcurrentHashMap.newKeySet();
-    private final Health health = new Health("log0");
+    private final NodeTroubles health = new NodeTroubles("log0");
     private final CompletableFuture<Void> saved = new CompletableFuture<>();
     private Notes notes;
 

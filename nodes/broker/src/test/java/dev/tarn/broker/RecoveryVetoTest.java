@@ -13,7 +13,7 @@ import dev.tarn.broker.copy.Condition;
 import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.Inspector;
 import dev.tarn.broker.copy.Inventory.Held;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.kafka.RecoveryVeto;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
@@ -177,7 +177,7 @@ class RecoveryVetoTest {
 
     @Test
     void theSegmentThatKafkaBeginsWhenItSeesNoneHidesNoRecords() throws IOException {
-        Files.createFile(Segment.in(copy.dir(), 4).file());
+        Files.createFile(KafkaSegment.in(copy.dir(), 4).file());
 
         assertThat(Inspector.inspect(copy, Optional.of(new Held(ID, 4, END))))
                 .isEqualTo(new Condition.Whole(ID, 4, END));

@@ -52,7 +52,7 @@ final class Cuts {
      * @param dataset as of a moment after the push asked
      * @param controlClock that of the control log's broker
      */
-    private record Survey(Dataset dataset, StreamEnds ends, ClockReading controlClock) {
+    private record Survey(Dataset dataset, PushCutEnds ends, ClockReading controlClock) {
         List<ClockReading> clocks() {
             return Stream.concat(Stream.of(controlClock), ends.clocks().stream())
                     .toList();
@@ -213,7 +213,7 @@ final class Cuts {
 
     private CompletableFuture<Survey> survey(Dataset known, List<Long> reported, ClockReading clock) {
         Dataset dataset = States.requireDataset(control.state(), known.getSpec().getName(), known.getId());
-        Survey survey = new Survey(dataset, new StreamEnds(world, dataset, reported), clock);
+        Survey survey = new Survey(dataset, new PushCutEnds(world, dataset, reported), clock);
         return dataset.getStreamed()
                 ? survey.ends.mark().thenApply(_ -> survey)
                 : CompletableFuture.completedFuture(survey);

@@ -1,6 +1,6 @@
 package dev.tarn.controller;
 
-import dev.tarn.controller.plan.Host;
+import dev.tarn.controller.plan.PlannedServer;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Server;
@@ -55,7 +55,7 @@ final class Membership {
         long strainedMs = Freshness.NEVER;
         String namesake = "";
         long namesakeMs = Freshness.NEVER;
-        Host.Status status = Host.Status.UP;
+        PlannedServer.Status status = PlannedServer.Status.UP;
         long drainedSinceMs = Freshness.NEVER;
         /** Drained for longer than a restart takes, so that its replicas should move. */
         boolean leaving;
@@ -89,7 +89,7 @@ final class Membership {
 
     private static Member unheard(Server server) {
         Member member = new Member();
-        member.status = server.getUp() ? Host.Status.UP : Host.Status.DOWN;
+        member.status = server.getUp() ? PlannedServer.Status.UP : PlannedServer.Status.DOWN;
         return member;
     }
 
@@ -98,7 +98,7 @@ final class Membership {
         Server server = report.getServer();
         Member member = members.get(server.getName());
         if (member == null
-                || member.status != Host.Status.UP
+                || member.status != PlannedServer.Status.UP
                 || nowMs - (member.report == null ? watchingSinceMs : member.heardMs) > NAME_HELD_MS) {
             return;
         }
@@ -124,13 +124,13 @@ final class Membership {
         String name = report.getServer().getName();
         Member member = members.computeIfAbsent(name, _ -> new Member());
         ServerReport last = member.report;
-        boolean changed = last == null || member.status != Host.Status.UP || !sameFacts(last, report);
+        boolean changed = last == null || member.status != PlannedServer.Status.UP || !sameFacts(last, report);
         if (last == null || last.getProcessId() != report.getProcessId()) {
             member.namesakeMs = Freshness.NEVER;
         }
         member.report = report;
         member.heardMs = nowMs;
-        member.status = Host.Status.UP;
+        member.status = PlannedServer.Status.UP;
         if (report.getStrained()) {
             member.strainedMs = nowMs;
         }
@@ -179,9 +179,10 @@ final class Membership {
             }
             changed |= judgeDrain(member, nowMs);
             long silentMs = silentMs(member, nowMs);
-            if (silentMs > DOWN_AFTER_MS || member.status != Host.Status.UP) {
-                Host.Status status =
-                        silentMs > GONE_AFTER_MS && nowMs > patientUntilMs ? Host.Status.GONE : Host.Status.DOWN;
+            if (silentMs > DOWN_AFTER_MS || member.status != PlannedServer.Status.UP) {
+                PlannedServer.Status status = silentMs > GONE_AFTER_MS && nowMs > patientUntilMs
+                        ? PlannedServer.Status.GONE
+                        : PlannedServer.Status.DOWN;
                 changed |= status != member.status;
                 member.status = status;
             }
@@ -204,7 +205,7 @@ final class Membership {
     /** Whether each server has either been heard, or been found down. Until then nothing is decided. */
     boolean complete() {
         return members.values().stream()
-                .allMatch(member -> member.status != Host.Status.UP || member.heardMs >= watchingSinceMs);
+                .allMatch(member -> member.status != PlannedServer.Status.UP || member.heardMs >= watchingSinceMs);
     }
 
     boolean knows(String server) {
@@ -213,7 +214,7 @@ final class Membership {
 
     boolean up(String server) {
         Member member = members.get(server);
-        return member != null && member.status == Host.Status.UP;
+        return member != null && member.status == PlannedServer.Status.UP;
     }
 
     boolean down(String server) {
@@ -223,8 +224,8 @@ final class Membership {
     /** Whether a server will be found down before its next report is due, unless it sends one. */
     boolean anyNearlyDown(long nowMs) {
         return members.values().stream()
-                .anyMatch(member ->
-                        member.status == Host.Status.UP && silentMs(member, nowMs) > DOWN_AFTER_MS - States.REPORT_MS);
+                .anyMatch(member -> member.status == PlannedServer.Status.UP
+                        && silentMs(member, nowMs) > DOWN_AFTER_MS - States.REPORT_MS);
     }
 
     private long silentMs(Member member, long nowMs) {
@@ -232,7 +233,7 @@ final class Membership {
     }
 
     boolean allUp() {
-        return count(Host.Status.UP) == members.size();
+        return count(PlannedServer.Status.UP) == members.size();
     }
 
     boolean strained(String server) {
@@ -240,7 +241,7 @@ final class Membership {
         return member != null && member.strainedMs != Freshness.NEVER;
     }
 
-    long count(Host.Status status) {
+    long count(PlannedServer.Status status) {
         return members.values().stream()
                 .filter(member -> member.status == status)
                 .count();
@@ -257,7 +258,7 @@ final class Membership {
 
     /** @param holders the servers that have replicas; one that has been replaced is missed no more */
     Outage outage(Set<String> holders) {
-        long up = count(Host.Status.UP);
+        long up = count(PlannedServer.Status.UP);
         long down = holders.stream().filter(this::down).count();
         if (up == 0 || (down > 1 && down >= up)) {
             return Outage.MAJORITY;
@@ -265,13 +266,13 @@ final class Membership {
         return down > 1 && down >= MASS_OUTAGE * (up + down) ? Outage.MASS : Outage.SMALL;
     }
 
-    List<Host> hosts() {
+    List<PlannedServer> hosts() {
         return members.values().stream()
                 .map(member -> {
                     Server server = describe(member);
                     boolean drained = server.getDrained() && (member.leaving || member.places.isEmpty());
                     String machine = server.getAddress().replaceFirst(":\\d+$", "");
-                    return new Host(server.getName(), machine, server.getZone(), member.status, drained);
+                    return new PlannedServer(server.getName(), machine, server.getZone(), member.status, drained);
                 })
                 .toList();
     }
@@ -289,7 +290,7 @@ final class Membership {
         return (member.report == null ? recorded : member.report.getServer())
                 .toBuilder()
                         .setRegion(region)
-                        .setUp(member.status == Host.Status.UP)
+                        .setUp(member.status == PlannedServer.Status.UP)
                         .setDrained(recorded.getDrained())
                         .build();
     }
@@ -297,7 +298,7 @@ final class Membership {
     /** The latest report of each server that is up. */
     Stream<ServerReport> reports() {
         return members.values().stream()
-                .filter(member -> member.status == Host.Status.UP)
+                .filter(member -> member.status == PlannedServer.Status.UP)
                 .flatMap(member -> Stream.ofNullable(member.report));
     }
 

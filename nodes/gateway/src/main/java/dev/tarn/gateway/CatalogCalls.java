@@ -39,10 +39,10 @@ import org.jspecify.annotations.Nullable;
  * @param ifMatch the request's header of that name
  */
 record CatalogCalls(
-        Catalog catalog,
+        Management catalog,
         Datasets datasets,
         Caller caller,
-        Peer peer,
+        CallerSocket peer,
         @Nullable String ifMatch) {
     /** Avro allows comments in a schema. */
     private static final ObjectMapper SCHEMAS = new ObjectMapper().enable(JsonParser.Feature.ALLOW_COMMENTS);

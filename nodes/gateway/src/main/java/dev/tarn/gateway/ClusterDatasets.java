@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The datasets of a real cluster. */
 record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletions deletions)
-        implements Datasets, Catalog {
+        implements Datasets, Management {
     private static final Duration CATCH_UP = Duration.ofSeconds(10);
 
     ClusterDatasets(TarnClient client) {
@@ -55,7 +55,7 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletion
 
     @Override
     public CompletableFuture<Void> write(
-            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, Peer peer) {
+            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer) {
         return client.raw(dataset)
                 .writeAsync(current -> writes.apply(DatasetCodec.of(current)), session, peer::refusalIfGone)
                 .thenAccept(WriteResult::requireSaved);

@@ -25,7 +25,7 @@ interface Datasets {
      * once the peer has gone.
      */
     CompletableFuture<Void> write(
-            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, Peer peer);
+            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer);
 
     /** See {@link dev.tarn.client.StreamEnds#reach}. */
     CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session);

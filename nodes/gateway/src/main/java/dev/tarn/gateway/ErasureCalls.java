@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The HTTP calls that erase keys, and tell whether their bytes are gone. */
-record ErasureCalls(Catalog catalog, Caller caller) {
+record ErasureCalls(Management catalog, Caller caller) {
     CompletableFuture<Json.Content> erase(String dataset, JsonNode json) {
         caller.require(Right.ADMIN, dataset);
         JsonObject body = new JsonObject(json, "keys", "prefixes", "session");

@@ -31,7 +31,7 @@ public final class GatewayNode implements RunningNode {
         servers = new ServerWatch(transport.loop(), transport, client.admin()::state);
         servers.start();
         listeners = new Listeners(
-                lanes.shareThreads(), datasets, Peer::new, GatewayLimits.DEFAULT, Tls.of(cluster), metrics);
+                lanes.shareThreads(), datasets, CallerSocket::new, GatewayLimits.DEFAULT, Tls.of(cluster), metrics);
     }
 
     public static GatewayNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The HTTP calls on a group. Each names the version that its caller saw, so that a request which was held up undoes nothing newer. */
-record GroupCalls(Catalog catalog, Caller caller) {
+record GroupCalls(Management catalog, Caller caller) {
     private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(1);
 
     CompletableFuture<Json.Content> activate(String group, JsonNode json) {

@@ -69,7 +69,7 @@ record HttpCalls(Datasets datasets) {
         return new ScoreCall(datasets, dataset, keys, view, topK, fields(body), quotesLongs(body), options(body)).run();
     }
 
-    CompletableFuture<Json.Content> write(String dataset, JsonNode json, Peer peer) {
+    CompletableFuture<Json.Content> write(String dataset, JsonNode json, CallerSocket peer) {
         JsonObject body = new JsonObject(json, "writes", "session");
         List<JsonNode> writes = body.array("writes");
         int count = writes.size();

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP/1.1. Pipelined requests are carried out one after another. */
-final class HttpConnection extends Connection<HttpConnection.Request> {
+final class HttpConnection extends CallerConnection<HttpConnection.Request> {
     /** Without a body, it stands for a client that waits for leave to send one. */
     record Request(HttpRequest head, byte @Nullable [] body) {}
 
@@ -34,10 +34,10 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
 
     HttpConnection(
             SocketChannel channel,
-            Peer peer,
-            Resources resources,
+            CallerSocket peer,
+            GatewayResources resources,
             Datasets datasets,
-            Catalog catalog,
+            Management catalog,
             BrowserGuard guard) {
         super(channel, resources);
         router = new HttpRouter(channel, peer, resources, room, datasets, catalog, guard);
@@ -108,7 +108,7 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
         private void begin(HttpRequest request) {
             checkSize(HttpUtil.getContentLength(request, 0L));
             if (resources.keyring != null
-                    && (HttpUtil.getContentLength(request, 0L) > MemoryBudget.OWN_BYTES
+                    && (HttpUtil.getContentLength(request, 0L) > BufferBudget.OWN_BYTES
                             || HttpUtil.isTransferEncodingChunked(request))) {
                 // Before the body, so that a stranger can't take the shared buffers.
                 router.admit(request);

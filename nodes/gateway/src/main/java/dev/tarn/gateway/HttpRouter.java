@@ -46,21 +46,21 @@ final class HttpRouter {
     }
 
     private final SocketChannel channel;
-    private final Peer peer;
-    private final Resources resources;
+    private final CallerSocket peer;
+    private final GatewayResources resources;
     private final ReplyRoom room;
     private final Datasets datasets;
-    private final Catalog catalog;
+    private final Management catalog;
     private final BrowserGuard guard;
     private String call = "other";
 
     HttpRouter(
             SocketChannel channel,
-            Peer peer,
-            Resources resources,
+            CallerSocket peer,
+            GatewayResources resources,
             ReplyRoom room,
             Datasets datasets,
-            Catalog catalog,
+            Management catalog,
             BrowserGuard guard) {
         this.catalog = catalog;
         this.channel = channel;

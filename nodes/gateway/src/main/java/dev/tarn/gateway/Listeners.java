@@ -30,15 +30,15 @@ final class Listeners implements AutoCloseable {
     private final ChannelGroup listening = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final ChannelGroup connected = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Datasets datasets;
-    private final Function<SocketChannel, Peer> peers;
+    private final Function<SocketChannel, CallerSocket> peers;
     private final @Nullable Tls tls;
-    private final Resources resources;
+    private final GatewayResources resources;
 
     /** Closing it stops the event loops. */
     Listeners(
             EventLoopGroup eventLoops,
             Datasets datasets,
-            Function<SocketChannel, Peer> peers,
+            Function<SocketChannel, CallerSocket> peers,
             GatewayLimits limits,
             @Nullable Tls tls,
             MeterRegistry metrics) {
@@ -46,12 +46,12 @@ final class Listeners implements AutoCloseable {
         this.datasets = datasets;
         this.peers = peers;
         this.tls = tls;
-        resources = new Resources(limits, tls == null ? null : tls.keyring(), metrics);
+        resources = new GatewayResources(limits, tls == null ? null : tls.keyring(), metrics);
         eventLoops.scheduleWithFixedDelay(resources::sweep, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
     }
 
     /** Returns the port. */
-    int listenHttp(InetSocketAddress address, String ownHost, Catalog catalog) {
+    int listenHttp(InetSocketAddress address, String ownHost, Management catalog) {
         BrowserGuard guard =
                 new BrowserGuard(!address.isUnresolved() && address.getAddress().isLoopbackAddress(), ownHost);
         return listen(
@@ -96,11 +96,11 @@ final class Listeners implements AutoCloseable {
     /** Takes no new connection, and waits for the open ones to have their requests answered. */
     void drain() {
         listening.close().awaitUninterruptibly();
-        tellAll(Connection.Stopping.SOON, NOTICE);
-        tellAll(Connection.Stopping.NOW, resources.limits.stall());
+        tellAll(CallerConnection.Stopping.SOON, NOTICE);
+        tellAll(CallerConnection.Stopping.NOW, resources.limits.stall());
     }
 
-    private void tellAll(Connection.Stopping stage, Duration wait) {
+    private void tellAll(CallerConnection.Stopping stage, Duration wait) {
         connected.forEach(channel -> channel.pipeline().fireUserEventTriggered(stage));
         connected.newCloseFuture().awaitUninterruptibly(wait.toMillis());
     }

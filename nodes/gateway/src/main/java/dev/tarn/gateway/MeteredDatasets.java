@@ -36,7 +36,7 @@ record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datas
 
     @Override
     public CompletableFuture<Void> write(
-            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, Peer peer) {
+            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer) {
         return datasets.write(dataset, writes, session, peer);
     }
 

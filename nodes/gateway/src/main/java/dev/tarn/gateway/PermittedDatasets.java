@@ -28,7 +28,7 @@ record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements 
 
     @Override
     public CompletableFuture<Void> write(
-            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, Peer peer) {
+            String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer) {
         return require(Right.WRITE, dataset).thenCompose(_ -> datasets.write(dataset, writes, session, peer));
     }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The Redis protocol. A connection is a session, so a command must see all that those before it saw or wrote. Pipelines
  * stay fast because each turn takes a run of like commands: reads share one batch-get, and writes are sent together.
  */
-final class RedisConnection extends Connection<RedisCommand> {
+final class RedisConnection extends CallerConnection<RedisCommand> {
     private static final int MAX_RUN = 1000;
     /** Until a connection has read something, nobody knows how large its values are. */
     private static final int FIRST_RUN_KEYS = 4;
@@ -50,7 +50,8 @@ final class RedisConnection extends Connection<RedisCommand> {
 
     private long turnStartNanos;
 
-    RedisConnection(SocketChannel channel, Peer peer, Resources resources, Datasets datasets, String ownHost) {
+    RedisConnection(
+            SocketChannel channel, CallerSocket peer, GatewayResources resources, Datasets datasets, String ownHost) {
         super(channel, resources);
         handshake = new RedisHandshake(
                 resources.keyring,
@@ -119,7 +120,7 @@ final class RedisConnection extends Connection<RedisCommand> {
                 RedisCommand command = commands.remove();
                 Object reply = attempt(() -> other(command));
                 replies.add(reply, handshake.resp3());
-            } while (replies.bytes() < MemoryBudget.OWN_BYTES / 2
+            } while (replies.bytes() < BufferBudget.OWN_BYTES / 2
                     && !commands.isEmpty()
                     && kindOf(commands.getFirst()) == Kind.OTHER
                     && !commands.getFirst().name().equals("EXEC"));

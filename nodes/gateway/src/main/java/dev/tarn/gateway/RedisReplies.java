@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The replies of one turn of a Redis connection. Each is counted in the metrics when they are taken. */
 final class RedisReplies implements AutoCloseable {
-    private final Resources resources;
+    private final GatewayResources resources;
     private final String call;
     private final long startNanos;
     private final ReplyBuffer out;
     private final List<@Nullable TarnException> outcomes = new ArrayList<>();
 
-    RedisReplies(Resources resources, ByteBufAllocator allocator, String call, long startNanos) {
+    RedisReplies(GatewayResources resources, ByteBufAllocator allocator, String call, long startNanos) {
         this.resources = resources;
         this.call = call;
         this.startNanos = startNanos;

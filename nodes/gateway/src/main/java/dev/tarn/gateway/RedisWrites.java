@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Carries out the writes of one Redis connection, in its sessions. */
-record RedisWrites(Peer peer, Datasets datasets, RedisSessions sessions, RedisRows.Source rows) {
+record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions, RedisRows.Source rows) {
     /**
      * A command that only writes.
      *

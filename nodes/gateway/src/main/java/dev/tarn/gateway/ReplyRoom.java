@@ -26,13 +26,13 @@ final class ReplyRoom {
         }
     }
 
-    private final MemoryBudget.Account account;
+    private final BufferBudget.Account account;
     private final Executor eventLoop;
     private final Executor largeReplies;
     private long fetchedBytes;
     private long neededBytes;
 
-    ReplyRoom(MemoryBudget.Account account, Executor eventLoop, Executor largeReplies) {
+    ReplyRoom(BufferBudget.Account account, Executor eventLoop, Executor largeReplies) {
         this.account = account;
         this.eventLoop = eventLoop;
         this.largeReplies = largeReplies;

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The HTTP calls that list datasets and versions, and choose what is served. */
-record VersionCalls(Catalog catalog, Caller caller) {
+record VersionCalls(Management catalog, Caller caller) {
     /** Those that the caller may read. */
     CompletableFuture<Json.Content> datasets() {
         return catalog.currentState().thenApply(state -> {

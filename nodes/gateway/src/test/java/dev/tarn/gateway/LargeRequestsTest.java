@@ -93,7 +93,7 @@ class LargeRequestsTest {
 
         // The stand-in has no limit of its own. A real client applies one, but only once it has all the rows.
         Throwable refusal = catchThrowable(() -> new HttpCalls(datasets)
-                .write("d", Json.parse("{\"writes\":[" + writes + "]}"), new Peer(null) {
+                .write("d", Json.parse("{\"writes\":[" + writes + "]}"), new CallerSocket(null) {
                     @Override
                     Optional<TarnException> refusalIfGone() {
                         return Optional.empty();

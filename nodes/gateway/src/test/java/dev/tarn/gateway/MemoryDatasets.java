@@ -43,7 +43,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** Stands in for a cluster with the datasets "members" and "blobs". Calls finish late, and out of order. */
-final class MemoryDatasets implements Datasets, Catalog {
+final class MemoryDatasets implements Datasets, Management {
     private static final String MEMBER = """
             {"type": "record", "name": "Member", "fields": [
               {"name": "id", "type": "long"},
@@ -128,7 +128,7 @@ final class MemoryDatasets implements Datasets, Catalog {
 
     @Override
     public synchronized CompletableFuture<Void> write(
-            String name, Function<DatasetCodec, List<Write>> writes, Session session, Peer peer) {
+            String name, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer) {
         peer.refusalIfGone().ifPresent(gone -> {
             throw gone;
         });

@@ -45,7 +45,7 @@ final class TestGateway implements AutoCloseable {
         listeners = new Listeners(
                 loops,
                 datasets,
-                channel -> new Peer(channel) {
+                channel -> new CallerSocket(channel) {
                     @Override
                     Optional<TarnException> refusalIfGone() {
                         return seesClosing ? super.refusalIfGone() : Optional.empty();

@@ -66,7 +66,7 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
             }
             saved = Definitions.parseFrom(mark);
         } catch (IOException | RuntimeException e) {
-            throw Source.unreadable(name, e);
+            throw InputSource.unreadable(name, e);
         }
         if (saved.getFormat() < WHOLE_FORMAT || saved.getFormat() > FORMAT || saved.getDatasetsCount() != 1) {
             throw new TarnException(
@@ -155,7 +155,7 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
                 }
             }
         } catch (IOException | AvroRuntimeException e) {
-            throw Source.unreadable(name, e);
+            throw InputSource.unreadable(name, e);
         }
         throw new TarnException(ErrorCode.INVALID, name + " is cut short");
     }

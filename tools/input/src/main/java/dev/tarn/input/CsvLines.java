@@ -144,7 +144,7 @@ final class CsvLines implements Closeable {
                         + " option(\"escape\", \"\\\"\"). " + QUOTES_ADVICE);
             case LineTooLong e -> place.refuse(e.getMessage() + ". Is a quote left open?");
             case null -> place.refuse("it can't be read");
-            default -> Source.unreadable(name, failure);
+            default -> InputSource.unreadable(name, failure);
         };
     }
 

@@ -79,7 +79,7 @@ public final class ExportMark {
                     .filter(kind -> end.endsWith(lineEnd(kind)))
                     .findFirst();
         } catch (IOException | RuntimeException e) {
-            throw Source.unreadable(file.name(), e);
+            throw InputSource.unreadable(file.name(), e);
         }
     }
 
@@ -90,7 +90,7 @@ public final class ExportMark {
                     ? Optional.empty()
                     : Optional.of(Exported.parseFrom(Base64.getDecoder().decode(mark)));
         } catch (IOException | RuntimeException e) {
-            throw Source.unreadable(file.name(), e);
+            throw InputSource.unreadable(file.name(), e);
         }
     }
 }

@@ -92,7 +92,7 @@ final class Folders {
             refuseTable(folder);
             new JobMarkers(folder, names(folder)).requireWhole();
         } catch (IOException e) {
-            throw Source.unreadable(folder.toString(), e);
+            throw InputSource.unreadable(folder.toString(), e);
         }
     }
 

@@ -32,7 +32,7 @@ public final class Input {
     private final Dataset dataset;
     private final Columns known;
     private final UnnamedFields notInJson;
-    private final List<Source<Row>> sources = new ArrayList<>();
+    private final List<InputSource<Row>> sources = new ArrayList<>();
     private final Map<Schema, String> schemas = new LinkedHashMap<>();
 
     /** Reads each file's schema. If the dataset has none yet, it reads all text files through to infer theirs. */

@@ -36,9 +36,9 @@ record InputFile(
         @Nullable TextStream pipe) {
 
     /** A text file's rows, with what {@code typing} makes of each cell of CSV and each folder's value. */
-    Source<JsonNode> textRows(Columns columns, Function<@Nullable String, JsonNode> typing) {
-        Source<ObjectNode> plain =
-                new Source<>(name, () -> format == Format.CSV ? csv(columns) : new JsonLines(name, text()));
+    InputSource<JsonNode> textRows(Columns columns, Function<@Nullable String, JsonNode> typing) {
+        InputSource<ObjectNode> plain =
+                new InputSource<>(name, () -> format == Format.CSV ? csv(columns) : new JsonLines(name, text()));
         Map<String, @Nullable String> fromFolders = folderColumns(columns);
         return plain.map(row -> {
             if (format == Format.CSV) {
@@ -60,7 +60,7 @@ record InputFile(
                             .distinct()
                             .toList();
         } catch (IOException e) {
-            throw Source.unreadable(name, e);
+            throw InputSource.unreadable(name, e);
         }
     }
 
@@ -76,7 +76,7 @@ record InputFile(
         try {
             Schema stored = format == Format.PARQUET
                     ? AvroTypes.withVectors(ParquetRows.schema(path, columns), column -> options.nullItems())
-                    : AvroRows.schema(path);
+                    : AvroFileRows.schema(path);
             List<String> own =
                     stored.getFields().stream().map(Schema.Field::name).toList();
             List<Schema> types = new ArrayList<>(
@@ -93,14 +93,15 @@ record InputFile(
         } catch (TarnException e) {
             throw new TarnException(ErrorCode.INVALID, name + ": " + e.getMessage(), e);
         } catch (IOException | RuntimeException e) {
-            throw Source.unreadable(name, e);
+            throw InputSource.unreadable(name, e);
         }
     }
 
     /** A Parquet or Avro file's rows under its {@link #schema}. */
-    Source<GenericRecord> records(Schema schema, Columns columns) {
-        Source<GenericRecord> stored = new Source<>(
-                name, () -> format == Format.PARQUET ? new ParquetRows(name, path, columns) : new AvroRows(name, path));
+    InputSource<GenericRecord> records(Schema schema, Columns columns) {
+        InputSource<GenericRecord> stored = new InputSource<>(
+                name,
+                () -> format == Format.PARQUET ? new ParquetRows(name, path, columns) : new AvroFileRows(name, path));
         Map<String, @Nullable String> fromFolders = folderColumns(columns);
         return stored.map(row -> {
             GenericRecord fitted = new GenericData.Record(schema);

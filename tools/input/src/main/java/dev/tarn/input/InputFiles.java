@@ -86,7 +86,7 @@ public final class InputFiles implements AutoCloseable {
             return this;
         } catch (IOException | RuntimeException e) {
             close();
-            throw Source.unreadable(name, e);
+            throw InputSource.unreadable(name, e);
         }
     }
 
@@ -114,7 +114,7 @@ public final class InputFiles implements AutoCloseable {
             try (InputStream in = Files.newInputStream(file.path())) {
                 in.transferTo(Funnels.asOutputStream(all));
             } catch (IOException e) {
-                throw Source.unreadable(file.path().toString(), e);
+                throw InputSource.unreadable(file.path().toString(), e);
             }
         }
         return all.hash().asLong();
@@ -148,7 +148,7 @@ public final class InputFiles implements AutoCloseable {
                 return !needsUnpacking(content, Format.of(path.toString(), content));
             }
         } catch (IOException | RuntimeException e) {
-            throw Source.unreadable(path.toString(), e);
+            throw InputSource.unreadable(path.toString(), e);
         }
     }
 
@@ -272,7 +272,7 @@ public final class InputFiles implements AutoCloseable {
             try {
                 all.addAll(folders.list(path));
             } catch (IOException | RuntimeException e) {
-                throw Source.unreadable(path.toString(), e);
+                throw InputSource.unreadable(path.toString(), e);
             }
         }
         return all;
@@ -323,7 +323,7 @@ public final class InputFiles implements AutoCloseable {
         try {
             return examine(file.path().toString(), file.path(), file.columns());
         } catch (IOException | RuntimeException e) {
-            throw Source.unreadable(file.path().toString(), e);
+            throw InputSource.unreadable(file.path().toString(), e);
         }
     }
 

@@ -127,7 +127,7 @@ final class JobMarkers {
                 });
             }
         } catch (IOException e) {
-            throw Source.unreadable(part.toString(), e);
+            throw InputSource.unreadable(part.toString(), e);
         }
     }
 

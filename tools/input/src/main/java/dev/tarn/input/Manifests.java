@@ -24,7 +24,7 @@ final class Manifests {
             requireListed(folder, files);
             requireRows(folder, files);
         } catch (IOException e) {
-            throw Source.unreadable(folder.toString(), e);
+            throw InputSource.unreadable(folder.toString(), e);
         }
     }
 

@@ -46,7 +46,7 @@ record ParquetField(Schema schema, Binder binder) {
     }
 
     /** What a node needs to know of those above it. */
-    private record Position(String path, Depth depth, Origin origin, ParquetUnits units) {
+    private record Position(String path, Depth depth, TimeConventions origin, ParquetUnits units) {
         Position field(int index) {
             return new Position(AvroTypes.nested(path, index), depth, origin, units);
         }
@@ -57,7 +57,7 @@ record ParquetField(Schema schema, Binder binder) {
     }
 
     static ParquetField root(ParquetFileReader file) {
-        Origin origin = Origin.of(file.getFileMetaData().keyValueMetadata());
+        TimeConventions origin = TimeConventions.of(file.getFileMetaData().keyValueMetadata());
         Position top = new Position(AvroTypes.ROW, Depth.ROWS, origin, ParquetUnits.of(file));
         return struct(file.getFileSchema().getRootNode().children(), top);
     }

@@ -33,16 +33,16 @@ final class ParquetLeaves {
 
     private final PrimitiveNode node;
     private final Depth depth;
-    private final Origin origin;
+    private final TimeConventions origin;
 
-    private ParquetLeaves(PrimitiveNode node, Depth depth, Origin origin) {
+    private ParquetLeaves(PrimitiveNode node, Depth depth, TimeConventions origin) {
         this.origin = origin;
         this.node = node;
         this.depth = depth;
     }
 
     /** @param duration the unit, if the column holds durations */
-    static ParquetField of(PrimitiveNode node, Depth depth, Origin origin, @Nullable ChronoUnit duration) {
+    static ParquetField of(PrimitiveNode node, Depth depth, TimeConventions origin, @Nullable ChronoUnit duration) {
         ParquetLeaves leaf = new ParquetLeaves(node, depth, origin);
         if (duration != null) {
             return leaf.duration(duration);
@@ -142,7 +142,7 @@ final class ParquetLeaves {
             }
             long units = day * unitsPerDay + nanosOfDay / unit.toNanos();
             if (origin.julianInt96()) {
-                Origin.refuseEarly(node.name(), type, units);
+                TimeConventions.refuseEarly(node.name(), type, units);
             }
             return units;
         });
@@ -160,7 +160,7 @@ final class ParquetLeaves {
     private ParquetField dated(org.apache.avro.LogicalType type) {
         return field(type.addToSchema(physicalSchema()), value -> {
             if (origin.julianDates()) {
-                Origin.refuseEarly(node.name(), type, ((Number) value).longValue());
+                TimeConventions.refuseEarly(node.name(), type, ((Number) value).longValue());
             }
             return value;
         });

@@ -125,7 +125,7 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
         try (ParquetFileReader file = open(path.toString(), S3Files.parquet(path))) {
             return rows(file);
         } catch (IOException | RuntimeException e) {
-            throw Source.unreadable(path.toString(), e);
+            throw InputSource.unreadable(path.toString(), e);
         }
     }
 

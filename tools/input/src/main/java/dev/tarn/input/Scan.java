@@ -26,20 +26,20 @@ final class Scan<T> {
     private static final int MAX_CHUNKS_KIB = (int) (Runtime.getRuntime().maxMemory() / 1024 / 32);
 
     private final Semaphore roomKib = new Semaphore(MAX_CHUNKS_KIB, true);
-    private final Iterator<Source<T>> unopened;
+    private final Iterator<InputSource<T>> unopened;
     private final Deque<OpenFile> open = new ArrayDeque<>();
     private final long maxOpen;
     private final LongConsumer progress;
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
-    private Scan(List<Source<T>> sources, int threads, LongConsumer progress) {
+    private Scan(List<InputSource<T>> sources, int threads, LongConsumer progress) {
         this.unopened = sources.iterator();
         this.maxOpen = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_OPEN_FILE, 1, threads);
         this.progress = progress;
     }
 
     /** Stops at the first failure, and throws it. */
-    static <T> void run(List<Source<T>> sources, List<? extends Receiver<T>> receivers, LongConsumer progress) {
+    static <T> void run(List<InputSource<T>> sources, List<? extends Receiver<T>> receivers, LongConsumer progress) {
         Scan<T> scan = new Scan<>(sources, receivers.size(), progress);
         List<Thread> threads = new ArrayList<>();
         for (Receiver<T> receiver : receivers) {
@@ -96,12 +96,12 @@ final class Scan<T> {
     }
 
     private final class OpenFile {
-        private final Source<T> source;
+        private final InputSource<T> source;
         private @Nullable ChunkReader<T> reader;
         private long reportedBytes;
         private boolean closed;
 
-        OpenFile(Source<T> source) {
+        OpenFile(InputSource<T> source) {
             this.source = source;
         }
 
@@ -125,7 +125,7 @@ final class Scan<T> {
                 }
                 return chunk;
             } catch (IOException | RuntimeException e) {
-                failure.compareAndSet(null, Source.unreadable(source.name(), e));
+                failure.compareAndSet(null, InputSource.unreadable(source.name(), e));
                 close();
                 return null;
             }
@@ -137,7 +137,7 @@ final class Scan<T> {
                     reader.close();
                 }
             } catch (IOException | RuntimeException e) {
-                failure.compareAndSet(null, Source.unreadable(source.name(), e));
+                failure.compareAndSet(null, InputSource.unreadable(source.name(), e));
             }
             closed = true;
             reader = null;

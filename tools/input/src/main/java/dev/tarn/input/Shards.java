@@ -99,7 +99,7 @@ final class Shards {
                     ? Optional.of(endsWithLineBreak(file))
                     : Optional.empty();
         } catch (IOException e) {
-            throw Source.unreadable(file.path().toString(), e);
+            throw InputSource.unreadable(file.path().toString(), e);
         }
     }
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tarn.client.OutdatedRevisionException;
 import dev.tarn.client.TarnClient;
-import dev.tarn.client.control.Commands;
+import dev.tarn.client.control.CommandSender;
 import dev.tarn.client.control.ControlView;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param served completes once a new dataset is served
  */
-public record Definitions(ControlView control, Commands commands, Function<String, CompletableFuture<Dataset>> served) {
+public record Definitions(
+        ControlView control, CommandSender commands, Function<String, CompletableFuture<Dataset>> served) {
     private static final Nothing NOTHING = Nothing.getDefaultInstance();
 
     public CompletableFuture<Dataset> create(DatasetSpec spec, @Nullable String schema) {
@@ -123,7 +124,7 @@ public record Definitions(ControlView control, Commands commands, Function<Strin
                 if (States.inFormat(control.state(), 3) && States.neverLoaded(dataset)) {
                     Command.Builder add =
                             Command.newBuilder().setAddSchema(schema).setRestoredAsShown(shown);
-                    return commands.submit(dataset, add, Commands.TIMEOUT_MS);
+                    return commands.submit(dataset, add, CommandSender.TIMEOUT_MS);
                 }
                 return shown ? addSchema(dataset, schema) : completedFuture(dataset);
             });
@@ -200,7 +201,7 @@ public record Definitions(ControlView control, Commands commands, Function<Strin
 
     /** Fails with an {@link OutdatedRevisionException} only once this client's state shows the later revision. */
     private CompletableFuture<ClusterState> submit(String name, String revision, Command.Builder command) {
-        return commands.submit(command.setDataset(name).setIfRevision(revision).build(), Commands.TIMEOUT_MS)
+        return commands.submit(command.setDataset(name).setIfRevision(revision).build(), CommandSender.TIMEOUT_MS)
                 .exceptionallyCompose(failure -> {
                     ErrorCode code = TarnException.from(failure).code();
                     if (code != ErrorCode.CONFLICT && code != ErrorCode.NOT_FOUND) {

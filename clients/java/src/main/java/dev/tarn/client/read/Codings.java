@@ -2,8 +2,8 @@ package dev.tarn.client.read;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tarn.client.route.KnownReplica;
 import dev.tarn.client.route.Peer;
-import dev.tarn.client.route.Replica;
 import dev.tarn.client.route.Route;
 import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.Call;
@@ -61,10 +61,10 @@ public final class Codings {
         private final CompletableFuture<Known> result = new CompletableFuture<>();
         private final VersionId id;
         private final Call call;
-        private final Iterator<Replica> unasked;
+        private final Iterator<KnownReplica> unasked;
         private int unfailed;
 
-        Fetch(VersionId id, int partition, List<Replica> replicas) {
+        Fetch(VersionId id, int partition, List<KnownReplica> replicas) {
             this.id = id;
             call = Call.newBuilder()
                     .setFetchCoding(FetchCoding.newBuilder()

@@ -1,8 +1,8 @@
 package dev.tarn.client.read;
 
+import dev.tarn.client.route.KnownReplica;
 import dev.tarn.client.route.Peer;
 import dev.tarn.client.route.Rank;
-import dev.tarn.client.route.Replica;
 import dev.tarn.protocol.get.GetReply;
 import java.util.Arrays;
 
@@ -14,7 +14,7 @@ final class Part {
     /** A part's allowance for its size. */
     static final int KEYS_PER_MS = 100;
 
-    final Replica replica;
+    final KnownReplica replica;
     /** The {@link Rank#place} that the replica had as it was chosen. */
     final int place;
 
@@ -41,7 +41,7 @@ final class Part {
     /** Whether it may have to wait for a handshake. */
     boolean connecting;
 
-    Part(Replica replica, int place, int priority, int expectedGroups) {
+    Part(KnownReplica replica, int place, int priority, int expectedGroups) {
         this.place = place;
         this.priority = priority;
         this.replica = replica;

@@ -24,7 +24,7 @@ record ReadRequest<R>(
         long deadlineMs,
         Function<ValueViews, R> shape,
         CompletableFuture<R> result,
-        ReadMeters meters,
+        ReadCounters meters,
         long startNanos) {
 
     long startMs() {

@@ -52,7 +52,7 @@ public final class Reader implements ReadSource {
     private final LargeReads largeReads;
     private final @Nullable ReadCache ownCache;
     private final AtomicInteger salts;
-    private final Map<String, ReadMeters> meters = new ConcurrentHashMap<>();
+    private final Map<String, ReadCounters> meters = new ConcurrentHashMap<>();
 
     public Reader(
             Loop loop,
@@ -129,12 +129,12 @@ public final class Reader implements ReadSource {
     }
 
     /** Names that are no dataset's share one entry, so that callers can't make the map grow. */
-    private ReadMeters metersOf(String name) {
-        ReadMeters known = meters.get(name);
+    private ReadCounters metersOf(String name) {
+        ReadCounters known = meters.get(name);
         return known != null
                 ? known
                 : meters.computeIfAbsent(
-                        control.state().containsDatasets(name) ? name : "", unused -> new ReadMeters());
+                        control.state().containsDatasets(name) ? name : "", unused -> new ReadCounters());
     }
 
     public Map<String, ReadMetrics> metrics() {

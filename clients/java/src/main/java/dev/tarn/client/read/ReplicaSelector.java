@@ -1,9 +1,9 @@
 package dev.tarn.client.read;
 
+import dev.tarn.client.route.KnownReplica;
 import dev.tarn.client.route.Latency;
 import dev.tarn.client.route.Peer;
 import dev.tarn.client.route.Rank;
-import dev.tarn.client.route.Replica;
 import dev.tarn.client.route.Route;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,7 @@ final class ReplicaSelector {
     }
 
     /** The index of the best replica whose bit in {@code tried} is clear, or -1. */
-    int choose(Replica[] replicas, int partition, long tried) {
+    int choose(KnownReplica[] replicas, int partition, long tried) {
         int best = -1;
         int bestRank = Rank.NONE;
         long bestAppeal = Long.MIN_VALUE;
@@ -104,7 +104,7 @@ final class ReplicaSelector {
     }
 
     /** Gives a group to the latest choice. */
-    Part assign(int group, int keys, Replica replica) {
+    Part assign(int group, int keys, KnownReplica replica) {
         int slot = slot(replica.peer());
         Part part = table[slot];
         if (part == null) {
@@ -121,11 +121,11 @@ final class ReplicaSelector {
         return anyCutoff && !peer.remote && peer.isSilentAlone(bearableSilenceMs, nowMs);
     }
 
-    boolean wouldRefuse(Replica replica) {
+    boolean wouldRefuse(KnownReplica replica) {
         return anyCutoff && priority < replica.cutoff().at(prefix, nowMs);
     }
 
-    private int rank(Replica replica, int partition) {
+    private int rank(KnownReplica replica, int partition) {
         int rank = replica.rank(partition, priority, nowMs);
         Latency way = replica.peer().latency;
         if (replica.remote() && (unreached.contains(way) || 2 * way.distanceMs() > deadlineMs - nowMs)) {

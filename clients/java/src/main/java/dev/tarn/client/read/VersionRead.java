@@ -4,8 +4,8 @@ import dev.tarn.client.ValueViews;
 import dev.tarn.client.cache.CacheUse;
 import dev.tarn.client.cache.PopularKeys;
 import dev.tarn.client.route.Health;
+import dev.tarn.client.route.KnownReplica;
 import dev.tarn.client.route.Rank;
-import dev.tarn.client.route.Replica;
 import dev.tarn.client.route.Route;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
@@ -113,9 +113,9 @@ final class VersionRead {
     }
 
     /** Whether the best replica of some unsent group is up, and meets the condition. */
-    boolean dependsOn(Route route, ReplicaSelector selector, Predicate<Replica> condition) {
+    boolean dependsOn(Route route, ReplicaSelector selector, Predicate<KnownReplica> condition) {
         for (int group = 0; group < flags.length; group++) {
-            Replica best = state(group) == UNSENT ? bestUntried(group, route, selector) : null;
+            KnownReplica best = state(group) == UNSENT ? bestUntried(group, route, selector) : null;
             if (best != null && selector.chosenPlace() != Rank.FAILING && condition.test(best)) {
                 return true;
             }
@@ -123,8 +123,8 @@ final class VersionRead {
         return false;
     }
 
-    private @Nullable Replica bestUntried(int group, Route route, ReplicaSelector selector) {
-        Replica[] replicas = replicasOf(group, route);
+    private @Nullable KnownReplica bestUntried(int group, Route route, ReplicaSelector selector) {
+        KnownReplica[] replicas = replicasOf(group, route);
         int chosen = selector.choose(replicas, groups.partition(group), tried[group]);
         return chosen < 0 ? null : replicas[chosen];
     }
@@ -163,7 +163,7 @@ final class VersionRead {
     }
 
     private void assign(int group, Route route, ReplicaSelector selector) {
-        Replica[] replicas = replicasOf(group, route);
+        KnownReplica[] replicas = replicasOf(group, route);
         int partition = groups.partition(group);
         int chosen = selector.choose(replicas, partition, tried[group]);
         if (chosen < 0) {
@@ -338,7 +338,7 @@ final class VersionRead {
         return Arrays.stream(part.groups, 0, part.size)
                 .filter(group -> state(group) != ANSWERED)
                 .allMatch(group -> {
-                    Replica other = bestUntried(group, route, selector);
+                    KnownReplica other = bestUntried(group, route, selector);
                     return other != null
                             && (selector.chosenPlace() <= part.place
                                     || (part.replica.remote() && selector.chosenPlace() != Rank.FAILING))
@@ -377,7 +377,7 @@ final class VersionRead {
         }
     }
 
-    private Replica[] replicasOf(int group, Route route) {
+    private KnownReplica[] replicasOf(int group, Route route) {
         return route.replicas(groups.partition(group));
     }
 

@@ -25,7 +25,7 @@ public final class Route {
     // These outlast the route, for as long as the dataset does.
     public final VersionChoice versions;
     public final Horizons horizons;
-    final Replicas known;
+    final KnownReplicas known;
 
     /** The control state's own object, of which {@link #dataset} is our region's view. */
     final Dataset recorded;
@@ -38,13 +38,13 @@ public final class Route {
     volatile long checkedAsOfMs = Freshness.NEVER;
     volatile @Nullable CompletableFuture<Void> connected;
 
-    private final AtomicReferenceArray<Replica[]> byPartition;
+    private final AtomicReferenceArray<KnownReplica[]> byPartition;
 
     /** @param alike a route with the same placement */
     Route(
             Dataset recorded,
             Dataset dataset,
-            Replicas known,
+            KnownReplicas known,
             Map<Long, Long> currentAsOfMs,
             VersionChoice versions,
             Horizons horizons,
@@ -60,7 +60,7 @@ public final class Route {
     }
 
     /** Those of our region come first. */
-    public Replica[] replicas(int partition) {
+    public KnownReplica[] replicas(int partition) {
         if (byPartition.get(partition) == null) {
             byPartition.compareAndSet(partition, null, known.of(dataset, partition));
         }
@@ -68,7 +68,7 @@ public final class Route {
     }
 
     /** The same, best first. */
-    public List<Replica> ranked(int partition, long nowMs) {
+    public List<KnownReplica> ranked(int partition, long nowMs) {
         // Ranks are taken once, since they may change during the sort.
         return Arrays.stream(replicas(partition))
                 .map(replica -> Map.entry(replica.rank(partition, 0, nowMs), replica))

@@ -121,7 +121,7 @@ public final class Router {
             return new Route(
                     recorded,
                     dataset,
-                    new Replicas(peers, region, loop.nowMs()),
+                    new KnownReplicas(peers, region, loop.nowMs()),
                     Map.of(),
                     versions(null, dataset),
                     new Horizons(),

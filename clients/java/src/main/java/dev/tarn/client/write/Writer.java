@@ -7,7 +7,7 @@ import dev.tarn.client.Session;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
 import dev.tarn.client.WriteSequence;
-import dev.tarn.client.control.Commands;
+import dev.tarn.client.control.CommandSender;
 import dev.tarn.client.control.ControlView;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
@@ -65,7 +65,7 @@ public final class Writer {
     private final Way plain;
     private final Lifetime lifetime;
     private final ControlView control;
-    private final Commands commands;
+    private final CommandSender commands;
     private final Handover handover;
     private final LossNews losses;
     private final WriteQueue queue;
@@ -77,7 +77,8 @@ public final class Writer {
     private final List<PutPacker> packers =
             Stream.generate(PutPacker::new).limit(PACKERS).toList();
 
-    public Writer(Loop loop, Log log, ControlView control, Commands commands, Handover handover, Lifetime lifetime) {
+    public Writer(
+            Loop loop, Log log, ControlView control, CommandSender commands, Handover handover, Lifetime lifetime) {
         this.handover = handover;
         this.loop = loop;
         this.log = log;
@@ -387,14 +388,15 @@ public final class Writer {
     private final class Call implements WriteQueue.Batch {
         private final Request request;
         private final @Nullable EncodedWrites encoded;
-        private final long deadlineMs = loop.nowMs() + Commands.TIMEOUT_MS;
+        private final long deadlineMs = loop.nowMs() + CommandSender.TIMEOUT_MS;
         /** Begun at once, so that a run of bad batches shares one wait and doesn't hold up the lane for one each. */
         private final CompletableFuture<?> synced;
 
         Call(Request request, @Nullable EncodedWrites encoded) {
             this.request = request;
             this.encoded = encoded;
-            synced = encoded == null ? control.syncFor(request.name(), Commands.TIMEOUT_MS) : completedFuture(null);
+            synced =
+                    encoded == null ? control.syncFor(request.name(), CommandSender.TIMEOUT_MS) : completedFuture(null);
         }
 
         @Override

@@ -18,7 +18,7 @@ class ReadMetricsTest {
 
     /** What so many reads of 50 keys add. */
     private ReadMetrics read(int times, ReadOptions options) {
-        ReadMetrics before = client.metrics().getOrDefault("d", new ReadMeters().snapshot());
+        ReadMetrics before = client.metrics().getOrDefault("d", new ReadCounters().snapshot());
         for (int i = 0; i < times; i++) {
             cluster.await(client.raw("d").getAllAsync(keys(50), options).exceptionally(failure -> null));
         }
@@ -67,7 +67,7 @@ class ReadMetricsTest {
 
     @Test
     void aQuantileIsTheBoundOfItsBucket() {
-        ReadMeters meters = new ReadMeters();
+        ReadCounters meters = new ReadCounters();
         assertThat(meters.snapshot().latencyMs(0.99)).isZero();
         for (int i = 0; i < 98; i++) {
             meters.answered(1, 0, 500_000);

@@ -22,7 +22,7 @@ public final class BatchReader implements Closeable {
 
     private static final int READ_BYTES = 128 << 10;
 
-    private final Segment segment;
+    private final KafkaSegment segment;
     private final FileChannel file;
     private final long size;
     private final long checksumsFrom;
@@ -35,7 +35,7 @@ public final class BatchReader implements Closeable {
     private boolean epochFell;
 
     /** Below {@code checksumsFrom} records are trimmed, and may be in the middle of being erased. */
-    public BatchReader(Segment segment, long position, long offset, long checksumsFrom) throws IOException {
+    public BatchReader(KafkaSegment segment, long position, long offset, long checksumsFrom) throws IOException {
         this.segment = segment;
         this.position = position;
         this.checksumsFrom = checksumsFrom;
@@ -113,7 +113,7 @@ public final class BatchReader implements Closeable {
     }
 
     /** For a reader at its end: whether the first batch of the next segment has an epoch that may follow. */
-    boolean isFollowedBy(Segment next) throws IOException {
+    boolean isFollowedBy(KafkaSegment next) throws IOException {
         RecordBatch first = next.batchAt(next.base());
         epochFell = first != null && first.partitionLeaderEpoch() < epoch;
         return !epochFell;

@@ -43,20 +43,20 @@ public record CopyFolder(Path parent, TopicPartition partition) {
         return parent.resolve(partition.toString());
     }
 
-    public List<Segment> segments() throws IOException {
-        return Segment.list(dir());
+    public List<KafkaSegment> segments() throws IOException {
+        return KafkaSegment.list(dir());
     }
 
     /** From the segment that holds the offset, or all if the offset is before them. */
-    public List<Segment> segmentsFrom(long offset) throws IOException {
-        List<Segment> all = segments();
+    public List<KafkaSegment> segmentsFrom(long offset) throws IOException {
+        List<KafkaSegment> all = segments();
         long before = all.stream().filter(segment -> segment.base() <= offset).count();
         return all.subList((int) Math.max(0, before - 1), all.size());
     }
 
     /** Of the record at the offset, or {@link Tail#NO_EPOCH} if the copy lacks it. */
     public int epochAt(long offset) throws IOException {
-        List<Segment> from = segmentsFrom(offset);
+        List<KafkaSegment> from = segmentsFrom(offset);
         RecordBatch batch = from.isEmpty() ? null : from.getFirst().batchAt(offset);
         return batch == null || batch.baseOffset() > offset ? Tail.NO_EPOCH : batch.partitionLeaderEpoch();
     }
@@ -91,7 +91,7 @@ public record CopyFolder(Path parent, TopicPartition partition) {
         ByteBufferOutputStream out = new ByteBufferOutputStream(PART_BYTES);
         int batches = 0;
         long next = BatchReader.ANY_OFFSET;
-        for (Segment segment : segmentsFrom(from - 1)) {
+        for (KafkaSegment segment : segmentsFrom(from - 1)) {
             if (next != BatchReader.ANY_OFFSET && next != segment.base()) {
                 break;
             }

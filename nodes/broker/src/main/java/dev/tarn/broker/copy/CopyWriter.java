@@ -20,7 +20,7 @@ public final class CopyWriter {
     private static final int SEGMENT_BYTES = 128 << 20;
 
     private final CopyFolder folder;
-    private Segment segment;
+    private KafkaSegment segment;
     private long end;
     private OptionalInt lastEpoch = OptionalInt.empty();
 
@@ -36,7 +36,7 @@ public final class CopyWriter {
         end = first.getBatches().isEmpty()
                 ? first.getStart()
                 : batches(first).iterator().next().baseOffset();
-        segment = Segment.in(folder.dir(), end);
+        segment = KafkaSegment.in(folder.dir(), end);
         Files.createFile(segment.file());
     }
 
@@ -66,7 +66,7 @@ public final class CopyWriter {
             return false;
         }
         if (Files.size(segment.file()) >= SEGMENT_BYTES) {
-            segment = Segment.in(folder.dir(), end);
+            segment = KafkaSegment.in(folder.dir(), end);
         }
         for (RecordBatch batch : batches(part)) {
             if (batch.baseOffset() != end || !batch.isValid()) {
@@ -86,7 +86,7 @@ public final class CopyWriter {
     }
 
     public void sync() throws IOException {
-        for (Segment written : folder.segments()) {
+        for (KafkaSegment written : folder.segments()) {
             Utils.flushFileIfExists(written.file());
         }
         Utils.flushDir(folder.dir());

@@ -13,7 +13,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 
 /** The place in a segment where the batch that begins with {@code offset} should be, and isn't. */
-public record Damage(Segment segment, long position, long offset) {
+public record Damage(KafkaSegment segment, long position, long offset) {
     /**
      * Writes another copy's batches over it. Those that both copies know to be saved are the same, byte for byte.
      *
@@ -24,8 +24,8 @@ public record Damage(Segment segment, long position, long offset) {
      * @return whether anything changed
      */
     public boolean patch(CopyPart part, long savedEnd, OptionalInt openSize) throws IOException {
-        long limit = Segment.list(segment.dir()).stream()
-                .mapToLong(Segment::base)
+        long limit = KafkaSegment.list(segment.dir()).stream()
+                .mapToLong(KafkaSegment::base)
                 .filter(base -> base > segment.base())
                 .reduce(Math.min(savedEnd, part.getSavedEnd()), Math::min);
         ByteBuffer good = part.getBatches().asReadOnlyByteBuffer();

@@ -41,7 +41,7 @@ public final class Inspector {
 
     private Condition inspect() throws IOException {
         dropFalseStart();
-        List<Segment> segments = folder.segments();
+        List<KafkaSegment> segments = folder.segments();
         if (held.isEmpty() && (segments.isEmpty() || isUnused(segments))) {
             Utils.delete(folder.dir().toFile());
             return new Condition.Empty();
@@ -61,8 +61,8 @@ public final class Inspector {
         if (held.isPresent()) {
             TrimmedGap.skip(folder.segmentsFrom(start).getFirst(), held.get());
         }
-        Segment kept = folder.segmentsFrom(start).getFirst();
-        for (Segment trimmed : segments) {
+        KafkaSegment kept = folder.segmentsFrom(start).getFirst();
+        for (KafkaSegment trimmed : segments) {
             if (trimmed.base() < kept.base()) {
                 trimmed.delete();
             }
@@ -87,9 +87,9 @@ public final class Inspector {
      * would then pass for trimmed.
      */
     private void dropFalseStart() throws IOException {
-        List<Segment> segments = folder.segments();
+        List<KafkaSegment> segments = folder.segments();
         for (int i = 1; i < segments.size(); i++) {
-            Segment segment = segments.get(i);
+            KafkaSegment segment = segments.get(i);
             if (Files.size(segment.file()) == 0 && segments.get(i - 1).batchAt(segment.base()) != null) {
                 segment.delete();
                 return;
@@ -107,7 +107,7 @@ public final class Inspector {
         if (whole.end() <= Math.max(savedEnd, whole.start()) || listed.isEmpty()) {
             return whole;
         }
-        Segment segment = folder.segmentsFrom(whole.end() - 1).getFirst();
+        KafkaSegment segment = folder.segmentsFrom(whole.end() - 1).getFirst();
         RecordBatch last = Objects.requireNonNull(segment.batchAt(whole.end() - 1));
         // Kafka lists an epoch before it appends to it. If the batch before has it too, it is the list that is wrong.
         if (last.partitionLeaderEpoch()
@@ -118,15 +118,15 @@ public final class Inspector {
         return checkSegments(whole.topicId(), whole.start(), true);
     }
 
-    private static boolean isUnused(List<Segment> segments) throws IOException {
+    private static boolean isUnused(List<KafkaSegment> segments) throws IOException {
         return segments.size() == 1 && Files.size(segments.getFirst().file()) == 0;
     }
 
     private Condition checkSegments(Uuid topicId, long start, boolean everything) throws IOException {
-        List<Segment> segments = folder.segments();
+        List<KafkaSegment> segments = folder.segments();
         for (int i = 0; ; i++) {
-            Segment segment = segments.get(i);
-            List<Segment> later = segments.subList(i + 1, segments.size());
+            KafkaSegment segment = segments.get(i);
+            List<KafkaSegment> later = segments.subList(i + 1, segments.size());
             long nextBase = later.isEmpty() ? Long.MAX_VALUE : later.getFirst().base();
             // A segment may have been finished before all of it was synced.
             if (nextBase <= savedEnd && !everything && endsAreRight(segment, nextBase)) {
@@ -143,7 +143,7 @@ public final class Inspector {
                 // After a mere kill, its last records may be in memory only.
                 segment.truncate(reader.position());
                 if (end != nextBase) {
-                    for (Segment unsaved : later.reversed()) {
+                    for (KafkaSegment unsaved : later.reversed()) {
                         unsaved.delete();
                     }
                     return new Condition.Whole(topicId, start, end);
@@ -154,13 +154,13 @@ public final class Inspector {
     }
 
     /** Kafka takes a finished segment's latest time from its index once, and then skips the segment by that. */
-    private static boolean endsAreRight(Segment segment, long nextBase) throws IOException {
-        ByteBuffer times = Segment.contents(segment.timeIndex());
-        int last = times.limit() - Segment.TIME_ENTRY_BYTES;
+    private static boolean endsAreRight(KafkaSegment segment, long nextBase) throws IOException {
+        ByteBuffer times = KafkaSegment.contents(segment.timeIndex());
+        int last = times.limit() - KafkaSegment.TIME_ENTRY_BYTES;
         if (last < 0
-                || last % Segment.TIME_ENTRY_BYTES != 0
+                || last % KafkaSegment.TIME_ENTRY_BYTES != 0
                 || !Files.exists(segment.offsetIndex())
-                || Files.size(segment.offsetIndex()) % Segment.OFFSET_ENTRY_BYTES != 0) {
+                || Files.size(segment.offsetIndex()) % KafkaSegment.OFFSET_ENTRY_BYTES != 0) {
             return false;
         }
         long latest = times.getLong(last);

@@ -47,15 +47,15 @@ public record SegmentScrub(Optional<Damage> damage, List<IndexFix> fixes) {
     public static SegmentScrub of(LogSegment live, long start, long end, boolean finished, IntConsumer pace)
             throws IOException {
         pace.accept(OPENING_BYTES);
-        Segment segment = new Segment(live.log().file().toPath(), live.baseOffset());
+        KafkaSegment segment = new KafkaSegment(live.log().file().toPath(), live.baseOffset());
         // Kafka appends a batch and then its entries, so these name nothing past the size that is taken after them.
         Index offsets = new Index(
                 segment.offsetIndex(),
-                Segment.OFFSET_ENTRY_BYTES,
+                KafkaSegment.OFFSET_ENTRY_BYTES,
                 finished ? Integer.MAX_VALUE : live.offsetIndex().entries());
         Index times = new Index(
                 segment.timeIndex(),
-                Segment.TIME_ENTRY_BYTES,
+                KafkaSegment.TIME_ENTRY_BYTES,
                 finished ? Integer.MAX_VALUE : live.timeIndex().entries());
         int size = live.size();
         long latest = RecordBatch.NO_TIMESTAMP;
@@ -96,7 +96,7 @@ public record SegmentScrub(Optional<Damage> damage, List<IndexFix> fixes) {
         Index(Path file, int width, int count) throws IOException {
             this.file = file;
             this.width = width;
-            ByteBuffer contents = Segment.contents(file, IntMath.saturatedMultiply(count, width));
+            ByteBuffer contents = KafkaSegment.contents(file, IntMath.saturatedMultiply(count, width));
             for (int i = 0; i < Math.min(count, contents.limit() / width); i++) {
                 entries.add(contents.slice(i * width, width));
             }

@@ -26,7 +26,7 @@ public final class TrimEraser {
      *
      * @param pace is told of the bytes before they are written
      */
-    public static void erase(Segment segment, long start, IntConsumer pace) throws IOException {
+    public static void erase(KafkaSegment segment, long start, IntConsumer pace) throws IOException {
         if (start <= segment.base()) {
             return;
         }

@@ -150,7 +150,7 @@ public final class BrokerSettings {
         set("socket.receive.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
         set("replica.socket.receive.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
         set("socket.listen.backlog.size", 1024);
-        set("max.connections", ConnectionLimit.FOR_BROKER);
+        set("max.connections", DescriptorGuard.FOR_BROKER);
         set("max.incremental.fetch.session.cache.slots", 10_000);
         set("log.index.size.max.bytes", INDEX_BYTES);
         // Each partition would register a dozen beans.

@@ -157,7 +157,7 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
             census = new Census(
                     logs.size(),
                     logs.stream().mapToLong(UnifiedLog::size).sum(),
-                    ConnectionLimit.spareSegments(logs),
+                    DescriptorGuard.spareSegments(logs),
                     leads(logs));
         }
         return census;
@@ -194,23 +194,23 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
     @Override
     public void hangUp() {
         loadedBroker()
-                .ifPresent(loaded -> ConnectionLimit.closeDownTo(0, loaded.socketServer(), ConnectionLimit.FOR_BROKER));
+                .ifPresent(loaded -> DescriptorGuard.closeDownTo(0, loaded.socketServer(), DescriptorGuard.FOR_BROKER));
     }
 
     @Override
     public int mostCopies() {
         Census counted = census();
-        return counted.copies + counted.spareSegments - ConnectionLimit.SEGMENTS_FOR_GROWTH;
+        return counted.copies + counted.spareSegments - DescriptorGuard.SEGMENTS_FOR_GROWTH;
     }
 
     @Override
     public int copiesForPushes() {
-        return ConnectionLimit.SEGMENTS_FOR_GROWTH - ConnectionLimit.LAST_SEGMENTS;
+        return DescriptorGuard.SEGMENTS_FOR_GROWTH - DescriptorGuard.LAST_SEGMENTS;
     }
 
     @Override
     public boolean isShortOfSegments() {
-        return census().spareSegments < ConnectionLimit.LAST_SEGMENTS;
+        return census().spareSegments < DescriptorGuard.LAST_SEGMENTS;
     }
 
     /** Whether so many more bytes would start a segment. */
@@ -383,9 +383,9 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     public void shedIdleConnections() {
         if (quorumStarted) {
-            ConnectionLimit.makeRoom(voter.socketServer(), ConnectionLimit.FOR_VOTER);
+            DescriptorGuard.makeRoom(voter.socketServer(), DescriptorGuard.FOR_VOTER);
         }
-        loadedBroker().ifPresent(loaded -> ConnectionLimit.makeRoom(loaded.socketServer(), ConnectionLimit.FOR_BROKER));
+        loadedBroker().ifPresent(loaded -> DescriptorGuard.makeRoom(loaded.socketServer(), DescriptorGuard.FOR_BROKER));
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.tarn.broker.kafka;
 
 import com.google.common.reflect.Reflection;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
@@ -67,7 +67,7 @@ public final class GuardedQuorum extends SharedServer {
             throw new IllegalStateException("Kafka opened the metadata log up to offset " + end + ", and it reached "
                     + heldEnd + ". The node's next start copies it from the others");
         }
-        if (!Segment.areAllOpen((UnifiedLog) Fields.get(manager.raftLog(), "log"))) {
+        if (!KafkaSegment.areAllOpen((UnifiedLog) Fields.get(manager.raftLog(), "log"))) {
             throw new IllegalStateException("Kafka met an I/O error as it listed its metadata. Start the node again");
         }
         KafkaRaftClient<?> raft = manager.client();

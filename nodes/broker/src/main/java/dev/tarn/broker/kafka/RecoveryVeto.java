@@ -5,7 +5,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.log.KafkaLayout;
 import java.io.File;
 import java.io.IOException;
@@ -66,7 +66,7 @@ public final class RecoveryVeto extends TurboFilter implements AutoCloseable {
         String folder = file.getParentFile().getName();
         try {
             if (isOurs(folder)
-                    && new Segment(file.toPath(), LogFileUtils.offsetFromFile(file)).unreadableBytes() < bytes) {
+                    && new KafkaSegment(file.toPath(), LogFileUtils.offsetFromFile(file)).unreadableBytes() < bytes) {
                 throw veto(folder);
             }
         } catch (IOException failure) {

@@ -2,7 +2,7 @@ package dev.tarn.broker.migrate;
 
 import dev.tarn.broker.copy.BatchReader;
 import dev.tarn.broker.copy.Inventory;
-import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.KafkaSegment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -16,7 +16,7 @@ public final class TrimmedGap {
     private TrimmedGap() {}
 
     /** If the segment has one, puts what follows the trim in a new segment, which leaves the old one wholly trimmed. */
-    public static void skip(Segment segment, Inventory.Held held) throws IOException {
+    public static void skip(KafkaSegment segment, Inventory.Held held) throws IOException {
         long start = held.start();
         if (start <= segment.base()) {
             return;
@@ -51,7 +51,7 @@ public final class TrimmedGap {
         }
     }
 
-    private static void split(Segment segment, long position, long base) throws IOException {
+    private static void split(KafkaSegment segment, long position, long base) throws IOException {
         // Kafka deletes a file of this name, should a crash leave it.
         Path unfinished = segment.dir().resolve("rest.deleted");
         try (InputStream rest = Files.newInputStream(segment.file())) {
@@ -59,6 +59,7 @@ public final class TrimmedGap {
             Files.copy(rest, unfinished, StandardCopyOption.REPLACE_EXISTING);
         }
         Utils.flushFileIfExists(unfinished);
-        Utils.atomicMoveWithFallback(unfinished, Segment.in(segment.dir(), base).file());
+        Utils.atomicMoveWithFallback(
+                unfinished, KafkaSegment.in(segment.dir(), base).file());
     }
 }

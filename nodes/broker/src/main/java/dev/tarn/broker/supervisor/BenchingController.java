@@ -69,7 +69,7 @@ public final class BenchingController {
     void fence(BrokerRegistration broker) {
         controller()
                 .processBrokerHeartbeat(
-                        Leaders.CONTEXT,
+                        LeaderMoves.CONTEXT,
                         new BrokerHeartbeatRequestData()
                                 .setBrokerId(broker.id())
                                 .setBrokerEpoch(broker.epoch())

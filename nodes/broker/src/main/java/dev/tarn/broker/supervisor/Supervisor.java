@@ -220,7 +220,7 @@ public final class Supervisor implements AutoCloseable {
             sweptEpoch = epoch.get();
             fenceLost(voter, image, survey.connected());
         } else if (election.isDone()) {
-            placeLeaders(new Leaders(voter.controller(), image), verdict, survey);
+            placeLeaders(new LeaderMoves(voter.controller(), image), verdict, survey);
         }
         if (!epoch.equals(Optional.of(sweptEpoch)) || sweptEpoch == resignedEpoch) {
             // Without a quorum no copy can fall in or out, so only a wait under this leader counts.
@@ -274,7 +274,7 @@ public final class Supervisor implements AutoCloseable {
     }
 
     /** A failure needs no handling: the next round starts from what has come of it. */
-    private void placeLeaders(Leaders leaders, Verdict verdict, Survey survey) {
+    private void placeLeaders(LeaderMoves leaders, Verdict verdict, Survey survey) {
         Set<Integer> cutOff = ids(verdict.cutOff().keySet().stream());
         Optional<String> hub = verdict.hub();
         if (hub.isPresent()) {
@@ -289,7 +289,7 @@ public final class Supervisor implements AutoCloseable {
             election = leaders.toPreferred(broker -> !suspects.contains(broker))
                     .thenAcceptAsync(
                             moved -> {
-                                if (moved >= Leaders.RETURNED_AT_ONCE) {
+                                if (moved >= LeaderMoves.RETURNED_AT_ONCE) {
                                     rebalancedMs = nowMs() - REBALANCE_MS + REBALANCE_STEP_MS;
                                 }
                             },

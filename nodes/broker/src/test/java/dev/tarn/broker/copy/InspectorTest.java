@@ -208,7 +208,7 @@ class InspectorTest {
     }
 
     private static void setLastEpoch(CopyFolder copy, long end, int epoch) throws IOException {
-        Segment last = copy.segments().getLast();
+        KafkaSegment last = copy.segments().getLast();
         byte[] bytes = Files.readAllBytes(last.file());
         int position = bytes.length - last.batchAt(end - 1).sizeInBytes();
         ByteBuffer.wrap(bytes).putInt(position + Records.LOG_OVERHEAD, epoch);
@@ -234,7 +234,7 @@ class InspectorTest {
     @Test
     void aCrashWhileErasingIsNoDamage() throws Exception {
         CopyFolder copy = copy();
-        Segment last = copy.segments().getLast();
+        KafkaSegment last = copy.segments().getLast();
         byte[] before = Files.readAllBytes(last.file());
         TrimEraser.erase(last, 70, _ -> {});
         byte[] torn = Files.readAllBytes(last.file());
@@ -336,9 +336,11 @@ class InspectorTest {
             Arrays.fill(bytes, position + 9, position + 64, garbage);
             Files.write(file, bytes);
 
-            assertThat(Cut.prepare(live, 0, 74)).map(Damage::offset).contains(70L);
+            assertThat(SegmentTruncation.prepare(live, 0, 74))
+                    .map(Damage::offset)
+                    .contains(70L);
             assertThat(file).hasBinaryContent(bytes);
-            assertThat(Cut.prepare(live, 0, 70)).isEmpty();
+            assertThat(SegmentTruncation.prepare(live, 0, 70)).isEmpty();
             log.truncateTo(70);
 
             assertThat(log.logEndOffset()).isEqualTo(70);

@@ -8,10 +8,10 @@ import java.util.Optional;
 
 /** Moves sound replicas of one dataset: out of a shared zone, and from the fullest servers to the emptiest. */
 final class Balancer {
-    private final Layout layout;
-    private final Admission admission;
+    private final DraftPlacement layout;
+    private final RebuildAdmission admission;
 
-    Balancer(Layout layout, Admission admission) {
+    Balancer(DraftPlacement layout, RebuildAdmission admission) {
         this.layout = layout;
         this.admission = admission;
     }

@@ -8,10 +8,10 @@ import java.util.Optional;
 final class Leaders {
     private static final int FIT = 0;
 
-    private final Layout layout;
+    private final DraftPlacement layout;
     private final int[] led;
 
-    Leaders(Layout layout, int nodes) {
+    Leaders(DraftPlacement layout, int nodes) {
         this.layout = layout;
         this.led = new int[nodes];
     }

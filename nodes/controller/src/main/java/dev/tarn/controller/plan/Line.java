@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition's placement while it is being planned. */
 final class Line {
-    final Layout layout;
+    final DraftPlacement layout;
     final int partition;
     final Placement before;
     final List<Node> replicas = new ArrayList<>();
@@ -29,7 +29,7 @@ final class Line {
 
     private final Readiness readiness;
 
-    Line(Layout layout, int partition, Placement before, Map<String, Node> nodes, Readiness readiness) {
+    Line(DraftPlacement layout, int partition, Placement before, Map<String, Node> nodes, Readiness readiness) {
         this.layout = layout;
         this.partition = partition;
         this.before = before;

@@ -43,13 +43,13 @@ final class Mixer {
         }
     }
 
-    private final Layout layout;
-    private final Admission admission;
+    private final DraftPlacement layout;
+    private final RebuildAdmission admission;
     private final Map<Seat, List<Line>> seats = new LinkedHashMap<>();
     private final Multiset<Pair> shared = HashMultiset.create();
     private final Set<String> busy = new HashSet<>();
 
-    Mixer(Layout layout, Admission admission) {
+    Mixer(DraftPlacement layout, RebuildAdmission admission) {
         this.layout = layout;
         this.admission = admission;
         for (Line line : layout.lines) {

@@ -2,7 +2,7 @@ package dev.tarn.controller.plan;
 
 /** A server, and what one run of the planner has given it over all datasets. */
 final class Node {
-    final Host host;
+    final PlannedServer host;
     /** Its place in a ring in which neighbours are in different zones. */
     final int index;
 
@@ -15,7 +15,7 @@ final class Node {
     int rebuildsIn;
     int rebuildsOut;
 
-    Node(Host host, int index, int zone, Readiness readiness) {
+    Node(PlannedServer host, int index, int zone, Readiness readiness) {
         this.host = host;
         this.index = index;
         this.zone = zone;
@@ -32,7 +32,7 @@ final class Node {
     }
 
     boolean up() {
-        return host.status() == Host.Status.UP;
+        return host.status() == PlannedServer.Status.UP;
     }
 
     boolean takesReplicas() {
@@ -40,6 +40,6 @@ final class Node {
     }
 
     boolean keepsReplicas() {
-        return host.status() != Host.Status.GONE && !host.drained();
+        return host.status() != PlannedServer.Status.GONE && !host.drained();
     }
 }

@@ -30,24 +30,24 @@ import java.util.stream.IntStream;
 public final class Planner {
     private final Map<String, Node> nodes = new HashMap<>();
     private final List<Node> targets = new ArrayList<>();
-    private final List<Layout> layouts = new ArrayList<>();
-    private final Admission admission;
+    private final List<DraftPlacement> layouts = new ArrayList<>();
+    private final RebuildAdmission admission;
     /** Whether there are several machines, and some have several servers. */
     private final boolean mixed;
 
     private record Copy(Line line, Node target) {}
 
-    private Planner(List<Host> hosts, Readiness readiness, RebuildBudget budget) {
-        admission = new Admission(budget);
+    private Planner(List<PlannedServer> hosts, Readiness readiness, RebuildBudget budget) {
+        admission = new RebuildAdmission(budget);
         // In the order of their names, a machine's servers would all share their slices with the same two machines,
         // which would each get half its load when it dies.
-        long machines = hosts.stream().map(Host::machine).distinct().count();
+        long machines = hosts.stream().map(PlannedServer::machine).distinct().count();
         mixed = machines > 1 && machines < hosts.size();
-        Map<String, List<Host>> byZone = hosts.stream()
-                .sorted(Comparator.comparingLong((Host host) -> mixed ? scatter(host) : 0)
-                        .thenComparing(Host::name))
-                .collect(Collectors.groupingBy(Host::zone, TreeMap::new, Collectors.toList()));
-        List<List<Host>> zones = List.copyOf(byZone.values());
+        Map<String, List<PlannedServer>> byZone = hosts.stream()
+                .sorted(Comparator.comparingLong((PlannedServer host) -> mixed ? scatter(host) : 0)
+                        .thenComparing(PlannedServer::name))
+                .collect(Collectors.groupingBy(PlannedServer::zone, TreeMap::new, Collectors.toList()));
+        List<List<PlannedServer>> zones = List.copyOf(byZone.values());
         for (int rank = 0; nodes.size() < hosts.size(); rank++) {
             List<Integer> order =
                     new ArrayList<>(IntStream.range(0, zones.size()).boxed().toList());
@@ -62,7 +62,7 @@ public final class Planner {
         }
     }
 
-    private static long scatter(Host host) {
+    private static long scatter(PlannedServer host) {
         return KeyHash.of(host.name().getBytes(UTF_8));
     }
 
@@ -79,7 +79,11 @@ public final class Planner {
      * @param hosts the region's servers, with distinct names; one that isn't listed has been removed
      */
     public static List<Place> plan(
-            String region, List<Host> hosts, Collection<Dataset> datasets, Readiness readiness, RebuildBudget budget) {
+            String region,
+            List<PlannedServer> hosts,
+            Collection<Dataset> datasets,
+            Readiness readiness,
+            RebuildBudget budget) {
         Planner planner = new Planner(hosts, readiness, budget);
         datasets.stream()
                 .sorted(Comparator.comparing(dataset -> dataset.getSpec().getName()))
@@ -101,7 +105,7 @@ public final class Planner {
     }
 
     private void load(String region, Dataset dataset, Readiness readiness) {
-        Layout layout = new Layout(dataset, nodes.size(), targets);
+        DraftPlacement layout = new DraftPlacement(dataset, nodes.size(), targets);
         for (int partition = 0; partition < Partitions.placed(dataset); partition++) {
             Line line = new Line(layout, partition, States.placement(dataset, region, partition), nodes, readiness);
             line.finishRebuilds();
@@ -159,7 +163,7 @@ public final class Planner {
 
     private void balance() {
         int zones = (int) targets.stream().map(node -> node.zone).distinct().count();
-        for (Layout layout : layouts) {
+        for (DraftPlacement layout : layouts) {
             if (!admission.full()) {
                 Balancer balancer = new Balancer(layout, admission);
                 balancer.spreadOverZones(zones);
@@ -167,12 +171,12 @@ public final class Planner {
             }
         }
         if (mixed) {
-            layouts.stream().filter(Layout::sliced).forEach(this::mix);
+            layouts.stream().filter(DraftPlacement::sliced).forEach(this::mix);
         }
     }
 
     /** A new dataset has nothing to copy, so it makes all its trades at once. */
-    private void mix(Layout layout) {
+    private void mix(DraftPlacement layout) {
         boolean isNew = layout.lines.stream().allMatch(Line::isNew);
         boolean again = isNew || !admission.full();
         while (again) {
@@ -188,7 +192,7 @@ public final class Planner {
         all.forEach(Leaders::balance);
     }
 
-    private static Place changes(Layout layout) {
+    private static Place changes(DraftPlacement layout) {
         Place.Builder place = Place.newBuilder()
                 .setDataset(layout.dataset.getSpec().getName())
                 .setDatasetId(layout.dataset.getId());

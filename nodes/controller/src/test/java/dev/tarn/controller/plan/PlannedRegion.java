@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 final class PlannedRegion implements Readiness {
     static final String REGION = "east";
 
-    final Map<String, Host> hosts = new TreeMap<>();
+    final Map<String, PlannedServer> hosts = new TreeMap<>();
     final Set<String> notServing = new HashSet<>();
     final Set<String> strained = new HashSet<>();
     RebuildBudget budget = RebuildBudget.DEFAULT;
@@ -49,7 +49,7 @@ final class PlannedRegion implements Readiness {
     void addServers(int count) {
         for (int i = 0; i < count; i++) {
             String name = "s" + hosts.size();
-            hosts.put(name, new Host(name, name, "z" + hosts.size() % zones, Host.Status.UP, false));
+            hosts.put(name, new PlannedServer(name, name, "z" + hosts.size() % zones, PlannedServer.Status.UP, false));
         }
     }
 
@@ -59,9 +59,11 @@ final class PlannedRegion implements Readiness {
                 .build());
     }
 
-    void set(String name, Host.Status status, boolean drained) {
+    void set(String name, PlannedServer.Status status, boolean drained) {
         hosts.put(
-                name, new Host(name, hosts.get(name).machine(), hosts.get(name).zone(), status, drained));
+                name,
+                new PlannedServer(
+                        name, hosts.get(name).machine(), hosts.get(name).zone(), status, drained));
     }
 
     List<Place> plan() {
@@ -117,7 +119,7 @@ final class PlannedRegion implements Readiness {
 
     private long live(Placement placement) {
         return placement.getReplicasList().stream()
-                .filter(name -> hosts.containsKey(name) && hosts.get(name).status() != Host.Status.GONE)
+                .filter(name -> hosts.containsKey(name) && hosts.get(name).status() != PlannedServer.Status.GONE)
                 .count();
     }
 
@@ -142,7 +144,7 @@ final class PlannedRegion implements Readiness {
     /** The most less the fewest, over the servers that take replicas. */
     long spread(Map<String, Long> counts) {
         List<Long> all = hosts.values().stream()
-                .filter(host -> host.status() == Host.Status.UP && !host.drained())
+                .filter(host -> host.status() == PlannedServer.Status.UP && !host.drained())
                 .map(host -> counts.getOrDefault(host.name(), 0L))
                 .toList();
         return Collections.max(all) - Collections.min(all);

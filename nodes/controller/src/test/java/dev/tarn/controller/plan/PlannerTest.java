@@ -22,8 +22,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlannerTest {
-    private static final List<Host.Status> STATUSES =
-            List.of(Host.Status.UP, Host.Status.UP, Host.Status.UP, Host.Status.DOWN, Host.Status.GONE);
+    private static final List<PlannedServer.Status> STATUSES = List.of(
+            PlannedServer.Status.UP,
+            PlannedServer.Status.UP,
+            PlannedServer.Status.UP,
+            PlannedServer.Status.DOWN,
+            PlannedServer.Status.GONE);
 
     @ParameterizedTest
     @CsvSource({"1,1,12", "2,2,12", "3,3,12", "4,4,12", "4,1,12", "7,7,21", "12,3,36", "40,40,120", "30,3,100"})
@@ -46,7 +50,8 @@ class PlannerTest {
         for (int i = 0; i < 300; i++) {
             String machine = "m" + i / 10;
             String name = machine + "-s" + i % 10;
-            region.hosts.put(name, new Host(name, machine, "z" + i / 10 % zones, Host.Status.UP, false));
+            region.hosts.put(
+                    name, new PlannedServer(name, machine, "z" + i / 10 % zones, PlannedServer.Status.UP, false));
         }
         assertThat(region.settle().copies).isZero();
         assertThat(replicaSets(region)).hasSize(100);
@@ -72,9 +77,9 @@ class PlannerTest {
     @Test
     void aMachineThatHasLostAMateTradesNoSlices() {
         PlannedRegion region = slicedByName(6, 4, 3, 72);
-        region.set("m0-s0", Host.Status.DOWN, false);
+        region.set("m0-s0", PlannedServer.Status.DOWN, false);
         assertThat(region.settle().copies).isZero();
-        region.set("m0-s0", Host.Status.UP, false);
+        region.set("m0-s0", PlannedServer.Status.UP, false);
         assertThat(region.settle().copies).isPositive();
     }
 
@@ -94,7 +99,7 @@ class PlannerTest {
         PlannedRegion region = new PlannedRegion(4, 4, 48).settle();
         long held = region.replicas().get("s0");
         region.fresh = false;
-        region.set("s0", Host.Status.GONE, false);
+        region.set("s0", PlannedServer.Status.GONE, false);
         for (int round = 0; round < 20; round++) {
             region.plan().forEach(region::apply);
         }
@@ -113,7 +118,7 @@ class PlannerTest {
         region.setReplicas(4);
         region.step();
         String joining = region.placements().getFirst().getJoining(0);
-        region.set(joining, Host.Status.GONE, false);
+        region.set(joining, PlannedServer.Status.GONE, false);
         region.settle().setReplicas(3);
         assertThat(region.settle().placements().getFirst().getJoiningList())
                 .startsWith(joining)
@@ -123,7 +128,7 @@ class PlannerTest {
         region.setReplicas(5);
         region.settle().fresh = false;
         region.setReplicas(3);
-        region.set(region.placements().getFirst().getReplicas(1), Host.Status.GONE, false);
+        region.set(region.placements().getFirst().getReplicas(1), PlannedServer.Status.GONE, false);
         assertThat(region.settle().placements().getFirst().getReplicasCount()).isEqualTo(5);
         region.fresh = true;
         assertThat(region.settle().placements().getFirst().getReplicasCount()).isEqualTo(3);
@@ -132,14 +137,20 @@ class PlannerTest {
     @Test
     void sparesTakeOverFromDeadSuccessorsOfTheLastCopies() {
         PlannedRegion region = new PlannedRegion(9, 9, 1).settle();
-        region.placements().getFirst().getReplicasList().forEach(name -> region.set(name, Host.Status.GONE, false));
+        region.placements()
+                .getFirst()
+                .getReplicasList()
+                .forEach(name -> region.set(name, PlannedServer.Status.GONE, false));
         region.step();
-        region.placements().getFirst().getJoiningList().forEach(name -> region.set(name, Host.Status.GONE, false));
+        region.placements()
+                .getFirst()
+                .getJoiningList()
+                .forEach(name -> region.set(name, PlannedServer.Status.GONE, false));
 
         Placement last = region.settle().placements().getFirst();
         assertThat(last.getReplicasList())
                 .hasSize(3)
-                .allMatch(name -> region.hosts.get(name).status() == Host.Status.UP);
+                .allMatch(name -> region.hosts.get(name).status() == PlannedServer.Status.UP);
         assertThat(last.getJoiningList()).isEmpty();
     }
 
@@ -158,7 +169,7 @@ class PlannerTest {
                 region.rebuildsFinish = random.nextBoolean();
             }
             region.rebuildsFinish = true;
-            names.forEach(name -> region.set(name, Host.Status.UP, false));
+            names.forEach(name -> region.set(name, PlannedServer.Status.UP, false));
             assertThat(region.settle().placements())
                     .as("seed " + seed)
                     .allMatch(line -> line.getReplicasCount() == 3 && line.getJoiningCount() == 0);
@@ -171,12 +182,14 @@ class PlannerTest {
         PlannedRegion region = new PlannedRegion(0, zones, partitions);
         for (int i = 0; i < machines * serversOnEach; i++) {
             String name = "m" + i / serversOnEach + "-s" + i % serversOnEach;
-            region.hosts.put(name, new Host(name, name, "z" + i / serversOnEach % zones, Host.Status.UP, false));
+            region.hosts.put(
+                    name,
+                    new PlannedServer(name, name, "z" + i / serversOnEach % zones, PlannedServer.Status.UP, false));
         }
         region.settle()
                 .hosts
-                .replaceAll((name, host) ->
-                        new Host(name, name.substring(0, name.indexOf('-')), host.zone(), host.status(), false));
+                .replaceAll((name, host) -> new PlannedServer(
+                        name, name.substring(0, name.indexOf('-')), host.zone(), host.status(), false));
         return region;
     }
 
@@ -199,7 +212,8 @@ class PlannerTest {
     @Test
     void slicesStayWhereNoTradeWouldHelp() {
         PlannedRegion region = new PlannedRegion(60, 3, 180).settle();
-        region.hosts.replaceAll((name, host) -> new Host(name, host.zone(), host.zone(), host.status(), false));
+        region.hosts.replaceAll(
+                (name, host) -> new PlannedServer(name, host.zone(), host.zone(), host.status(), false));
         assertThat(region.plan()).isEmpty();
     }
 
@@ -224,7 +238,7 @@ class PlannerTest {
     @CsvSource({"3", "12"})
     void aServerThatIsReplacedLateRestoresItsSlice(int zones) {
         PlannedRegion region = new PlannedRegion(12, zones, 36).settle();
-        region.set("s0", Host.Status.GONE, false);
+        region.set("s0", PlannedServer.Status.GONE, false);
         assertThat(replicaSets(region.settle())).hasSizeGreaterThan(4);
         region.addServers(1);
         assertThat(replicaSets(region.settle())).hasSize(4);
@@ -247,7 +261,7 @@ class PlannerTest {
         PlannedRegion region = new PlannedRegion(12, 1, 36);
         region.setReplicas(6);
         long held = region.settle().replicas().get("s0");
-        region.set("s0", Host.Status.GONE, false);
+        region.set("s0", PlannedServer.Status.GONE, false);
         assertThat(region.settle().copies).isEqualTo(held);
         region.addServers(1);
         assertThat(region.settle().replicas().get("s12"))
@@ -260,8 +274,8 @@ class PlannerTest {
         PlannedRegion region = new PlannedRegion(6, 3, 12);
         region.setReplicas(6);
         region.settle();
-        region.set("s0", Host.Status.DOWN, false);
-        region.set("s3", Host.Status.DOWN, false);
+        region.set("s0", PlannedServer.Status.DOWN, false);
+        region.set("s3", PlannedServer.Status.DOWN, false);
         region.notServing.add("s1");
         region.setReplicas(3);
         region.step();
@@ -284,10 +298,10 @@ class PlannerTest {
     @Test
     void aShortOutageMovesOnlyLeaders() {
         PlannedRegion region = new PlannedRegion(4, 4, 12).settle();
-        region.set("s1", Host.Status.DOWN, false);
+        region.set("s1", PlannedServer.Status.DOWN, false);
         assertThat(region.settle().copies).isZero();
         assertThat(region.leaders()).doesNotContainKey("s1");
-        region.set("s1", Host.Status.UP, false);
+        region.set("s1", PlannedServer.Status.UP, false);
         region.notServing.add("s1");
         assertThat(region.settle().leaders()).doesNotContainKey("s1");
         region.notServing.clear();
@@ -300,7 +314,7 @@ class PlannerTest {
         PlannedRegion region = new PlannedRegion(7, 7, 21).settle();
         region.budget = new RebuildBudget(1, 1, 1, 1);
         List<String> lost = region.placements().get(5).getReplicasList().subList(0, 2);
-        lost.forEach(name -> region.set(name, Host.Status.GONE, false));
+        lost.forEach(name -> region.set(name, PlannedServer.Status.GONE, false));
         region.step();
         assertThat(region.placements())
                 .filteredOn(line -> line.getJoiningCount() > 0)
@@ -324,9 +338,9 @@ class PlannerTest {
         PlannedRegion region = new PlannedRegion(4, 4, 48).settle();
         region.rebuildsFinish = false;
         region.strained.addAll(region.hosts.keySet());
-        region.set("s0", Host.Status.GONE, false);
+        region.set("s0", PlannedServer.Status.GONE, false);
         assertThat(region.settle().copies).isEqualTo(3);
-        region.set("s1", Host.Status.GONE, false);
+        region.set("s1", PlannedServer.Status.GONE, false);
         assertThat(region.settle().copies).isGreaterThan(3);
     }
 
@@ -346,9 +360,9 @@ class PlannerTest {
         PlannedRegion region = new PlannedRegion(4, 4, 12).settle();
         Map<String, Long> before = region.replicas();
         region.rebuildsFinish = false;
-        region.set("s0", Host.Status.GONE, false);
+        region.set("s0", PlannedServer.Status.GONE, false);
         assertThat(region.settle().copies).isPositive();
-        region.set("s0", Host.Status.UP, false);
+        region.set("s0", PlannedServer.Status.UP, false);
         assertThat(region.settle().placements()).allMatch(line -> line.getJoiningCount() == 0);
         assertThat(region.replicas()).isEqualTo(before);
     }
@@ -356,7 +370,7 @@ class PlannerTest {
     @Test
     void aDrainedServerKeepsWhatHasNowhereToGo() {
         PlannedRegion region = new PlannedRegion(3, 3, 12).settle();
-        region.set("s0", Host.Status.UP, true);
+        region.set("s0", PlannedServer.Status.UP, true);
         assertThat(region.settle().replicas()).containsEntry("s0", 12L);
         assertThat(region.leaders()).doesNotContainKey("s0");
     }
@@ -392,7 +406,8 @@ class PlannerTest {
                 } else {
                     boolean drain = random.nextBoolean();
                     random.ints(2, 0, servers)
-                            .forEach(i -> region.set("s" + i, drain ? Host.Status.UP : Host.Status.GONE, drain));
+                            .forEach(i -> region.set(
+                                    "s" + i, drain ? PlannedServer.Status.UP : PlannedServer.Status.GONE, drain));
                 }
                 long minimum = region.settle().replicas().entrySet().stream()
                         .mapToLong(after -> Math.max(0, after.getValue() - before.getOrDefault(after.getKey(), 0L)))
@@ -447,7 +462,7 @@ class PlannerTest {
                 region.step();
             }
             region.rebuildsFinish = true;
-            List.copyOf(region.hosts.keySet()).forEach(name -> region.set(name, Host.Status.UP, false));
+            List.copyOf(region.hosts.keySet()).forEach(name -> region.set(name, PlannedServer.Status.UP, false));
             assertThat(region.settle().placements())
                     .allMatch(line -> line.getReplicasCount() == 3
                             && line.getJoiningCount() == 0
@@ -473,7 +488,7 @@ class PlannerTest {
                 region.rebuildsFinish = random.nextBoolean();
             }
             region.rebuildsFinish = true;
-            List.copyOf(region.hosts.keySet()).forEach(name -> region.set(name, Host.Status.UP, false));
+            List.copyOf(region.hosts.keySet()).forEach(name -> region.set(name, PlannedServer.Status.UP, false));
             int expected = Math.min(servers, replicas);
             assertThat(replicaSets(region.settle())).as("seed " + seed).allMatch(set -> set.size() == expected);
             assertZonesApart(region);
@@ -494,7 +509,7 @@ class PlannerTest {
                 .mapToObj(i -> "s" + i)
                 .toList();
         long held = lost.stream().mapToLong(region.replicas()::get).sum();
-        lost.forEach(name -> region.set(name, Host.Status.GONE, false));
+        lost.forEach(name -> region.set(name, PlannedServer.Status.GONE, false));
         time("150 servers lost", region);
         assertThat(region.settle().replicas().keySet()).doesNotContainAnyElementsOf(lost);
         System.out.println("Copies: " + region.copies + " for " + held + " lost replicas");
@@ -512,8 +527,8 @@ class PlannerTest {
 
     private static void assertZonesApart(PlannedRegion region) {
         long zones = region.hosts.values().stream()
-                .filter(host -> host.status() == Host.Status.UP && !host.drained())
-                .map(Host::zone)
+                .filter(host -> host.status() == PlannedServer.Status.UP && !host.drained())
+                .map(PlannedServer::zone)
                 .distinct()
                 .count();
         for (Placement line : region.placements()) {

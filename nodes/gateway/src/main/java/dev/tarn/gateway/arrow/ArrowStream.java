@@ -46,7 +46,7 @@ public final class ArrowStream {
     /** A dataset of bytes has the one field, named "value". */
     public static ArrowStream ofBytes(List<byte @Nullable []> values, long maxBytes) {
         Buffer.Allocator allocator = new Buffer.Allocator(maxBytes, values);
-        Layouts.Bytes column = new Columns(allocator).binary("value");
+        Layouts.Bytes column = new ArrowColumns(allocator).binary("value");
         for (byte[] value : values) {
             if (value == null) {
                 column.addNull();
@@ -65,7 +65,7 @@ public final class ArrowStream {
         if (reader == null) {
             return new ArrowStream(List.of(), values, allocator);
         }
-        Column records = new Layouts.Structs("", new Columns(allocator).fieldsOf(reader.schema()), allocator);
+        Column records = new Layouts.Structs("", new ArrowColumns(allocator).fieldsOf(reader.schema()), allocator);
         BinaryDecoder in = null;
         for (byte[] value : values) {
             if (value == null) {

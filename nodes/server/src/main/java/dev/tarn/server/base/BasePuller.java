@@ -21,9 +21,9 @@ import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.host.HostedStream;
 import dev.tarn.server.host.ReplicaState;
 import dev.tarn.server.replica.Replica;
+import dev.tarn.server.source.PeerSurvey;
 import dev.tarn.server.source.Source;
 import dev.tarn.server.source.SourceRule;
-import dev.tarn.server.source.Survey;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.store.Base;
@@ -130,7 +130,7 @@ final class BasePuller {
             if (logFailed || !host.logTurn().ask()) {
                 leave();
             }
-        } else if (source instanceof Source.Donor(Survey.Answer donor)
+        } else if (source instanceof Source.Donor(PeerSurvey.Answer donor)
                 && donor.feed().getBusy()
                 && use() == Budget.Use.REBUILD
                 && !logFailed

@@ -13,7 +13,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.DiscardedIds;
-import dev.tarn.store.Source;
+import dev.tarn.store.LookupSource;
 import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
 import java.util.ArrayList;
@@ -162,8 +162,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
     }
 
     /** For the keys that no patch names. Make it after noting the stream's position. */
-    public Source source() {
-        return new Source(stream, deltas, beneath.checkpoint(), beneath.base(), cut());
+    public LookupSource source() {
+        return new LookupSource(stream, deltas, beneath.checkpoint(), beneath.base(), cut());
     }
 
     /**

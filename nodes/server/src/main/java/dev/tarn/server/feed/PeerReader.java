@@ -11,7 +11,7 @@ import dev.tarn.server.host.Count;
 import dev.tarn.server.host.Halt;
 import dev.tarn.server.host.Host;
 import dev.tarn.server.host.HostedReplica;
-import dev.tarn.server.source.Survey.Answer;
+import dev.tarn.server.source.PeerSurvey.Answer;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources.Lane;

@@ -9,9 +9,9 @@ import dev.tarn.server.host.ReplicaState.Choosing;
 import dev.tarn.server.host.ReplicaState.Copying;
 import dev.tarn.server.host.ReplicaState.Following;
 import dev.tarn.server.host.ReplicaState.Leading;
+import dev.tarn.server.source.PeerSurvey;
 import dev.tarn.server.source.Source;
 import dev.tarn.server.source.SourceRule;
-import dev.tarn.server.source.Survey;
 import dev.tarn.server.work.Activity;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -93,10 +93,10 @@ public final class StreamPuller {
     private void take(Source source, SourceRule rule) {
         outrunAbroad &= replica.lagMs() > Timing.STALE_MS;
         switch (source) {
-            case Source.Leader(Survey.Answer peer) -> enter(new Following(readPeer(peer, true)));
-            case Source.Donor(Survey.Answer peer)
+            case Source.Leader(PeerSurvey.Answer peer) -> enter(new Following(readPeer(peer, true)));
+            case Source.Donor(PeerSurvey.Answer peer)
             when outrunAbroad && !rule.logAway() && !replica.peers().inRegion().contains(peer.address()) -> lead();
-            case Source.Donor(Survey.Answer peer) -> enter(new Copying(readPeer(peer, false)));
+            case Source.Donor(PeerSurvey.Answer peer) -> enter(new Copying(readPeer(peer, false)));
             case Source.None(Halt halt) -> replica.halt(halt);
             case Source.TheLog _ -> {
                 lead();
@@ -134,7 +134,7 @@ public final class StreamPuller {
                 }));
     }
 
-    private PeerReader readPeer(Survey.Answer peer, boolean leader) {
+    private PeerReader readPeer(PeerSurvey.Answer peer, boolean leader) {
         return new PeerReader(replica, activity.child(), peer, leader, ending -> peerEnded(peer.address(), ending));
     }
 

@@ -1,7 +1,7 @@
 package dev.tarn.server.host;
 
 import dev.tarn.proto.Dataset;
-import dev.tarn.server.source.Survey;
+import dev.tarn.server.source.PeerSurvey;
 
 /**
  * Why a replica has halted.
@@ -21,7 +21,7 @@ public record Halt(String cause, int loss, boolean refuses) {
         return new Halt("The log has lost records: " + how, lossesBefore + 1, false);
     }
 
-    public static Halt witnessed(Survey.Answer witness, boolean refuses) {
+    public static Halt witnessed(PeerSurvey.Answer witness, boolean refuses) {
         return new Halt(
                 "The log has lost records: " + witness.address() + " has halted over them"
                         + (refuses ? ". This replica may lack them, and answers no reads" : ""),

@@ -22,7 +22,7 @@ import dev.tarn.server.host.ReplicaState.Opening;
 import dev.tarn.server.migrate.Refetch;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
-import dev.tarn.server.source.Peers;
+import dev.tarn.server.source.PeerAddresses;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Waiters;
@@ -433,8 +433,8 @@ public final class HostedReplica {
         return bases.get(pushId);
     }
 
-    public Peers peers() {
-        return new Peers(host, dataset, id.partition());
+    public PeerAddresses peers() {
+        return new PeerAddresses(host, dataset, id.partition());
     }
 
     public Optional<HostedStream> hostedStream() {

@@ -26,7 +26,7 @@ final class AsideReads {
         void start(Runnable done);
     }
 
-    private record Owner(long datasetId, Lane lane) {}
+    private record Owner(long datasetId, ReadTier lane) {}
 
     private static final class Backlog {
         final Queue<Runnable> reads = new ArrayDeque<>();
@@ -68,7 +68,7 @@ final class AsideReads {
         return disks.getUnchecked(datasetId);
     }
 
-    void run(long datasetId, Lane lane, Read read) {
+    void run(long datasetId, ReadTier lane, Read read) {
         Owner owner = new Owner(datasetId, lane);
         if (admit(owner, () -> submit(owner, read))) {
             submit(owner, read);
@@ -80,7 +80,7 @@ final class AsideReads {
      * work is thus on the threads that rest in an overload.
      */
     void runAtDisk(long datasetId, Executor networkThread, Read read) {
-        Owner owner = new Owner(datasetId, Lane.DISK);
+        Owner owner = new Owner(datasetId, ReadTier.DISK);
         if (admit(owner, () -> networkThread.execute(() -> start(owner, read)))) {
             start(owner, read);
         }
@@ -98,13 +98,13 @@ final class AsideReads {
             return true;
         }
         backlog.reads.add(startLater);
-        queuedAtDisk += owner.lane == Lane.DISK ? 1 : 0;
+        queuedAtDisk += owner.lane == ReadTier.DISK ? 1 : 0;
         return false;
     }
 
     private void submit(Owner owner, Read read) {
         Runnable task = () -> start(owner, read);
-        if (owner.lane != Lane.LARGE || takeTurn(task)) {
+        if (owner.lane != ReadTier.LARGE || takeTurn(task)) {
             threads.execute(task);
         }
     }
@@ -127,7 +127,7 @@ final class AsideReads {
     /** Each read queues for a thread anew, behind those of other datasets. */
     private void start(Owner owner, Read read) {
         read.start(() -> {
-            Runnable waiting = owner.lane == Lane.LARGE ? passTurn() : null;
+            Runnable waiting = owner.lane == ReadTier.LARGE ? passTurn() : null;
             if (waiting != null) {
                 threads.execute(waiting);
             }
@@ -141,7 +141,7 @@ final class AsideReads {
     private synchronized @Nullable Runnable takeNext(Owner owner) {
         Backlog backlog = backlogs.computeIfAbsent(owner, _ -> new Backlog());
         Runnable next = backlog.reads.poll();
-        queuedAtDisk -= next != null && owner.lane == Lane.DISK ? 1 : 0;
+        queuedAtDisk -= next != null && owner.lane == ReadTier.DISK ? 1 : 0;
         if (next == null && --backlog.running == 0) {
             backlogs.remove(owner);
         }

@@ -28,7 +28,7 @@ import dev.tarn.store.EntryCopier;
 import dev.tarn.store.ErasureSieve;
 import dev.tarn.store.Lookup;
 import dev.tarn.store.LookupBatch;
-import dev.tarn.store.Source;
+import dev.tarn.store.LookupSource;
 import dev.tarn.store.StreamErasures;
 import io.netty.buffer.ByteBuf;
 import java.lang.foreign.MemorySegment;
@@ -203,7 +203,7 @@ final class BatchRead {
         if (instead != null) {
             return refused(instead);
         }
-        Source from = held.version().hasPatches() ? ownersSource(held, key) : held.source();
+        LookupSource from = held.version().hasPatches() ? ownersSource(held, key) : held.source();
         if (from == null) {
             return refused(Outcome.NOT_SERVING);
         }
@@ -238,7 +238,7 @@ final class BatchRead {
     }
 
     /** Null if a patch can't be read. */
-    private @Nullable Source ownersSource(Held held, int key) {
+    private @Nullable LookupSource ownersSource(Held held, int key) {
         HeldVersion patch = held.version().likelyPatch(hashes[key]);
         if (patch == null) {
             return held.source();
@@ -283,11 +283,11 @@ final class BatchRead {
 
     /** Whether it reads files that are not in memory. */
     boolean isCold() {
-        return partitions.any(Source::isCold);
+        return partitions.any(LookupSource::isCold);
     }
 
     boolean hasColdIndex() {
-        return partitions.any(Source::hasColdIndex);
+        return partitions.any(LookupSource::hasColdIndex);
     }
 
     /** A copy of the request, from which it can be answered later. */
@@ -305,7 +305,7 @@ final class BatchRead {
         ViewRead view = wanted == null ? null : group.prepareView(source(), request.schemas(), wanted);
         int valueBytes = view == null ? (int) Math.min(lookups.locatedBytes(first, end), Limits.REQUEST_BYTES) : 0;
         if (valueBytes > group.lane.maxBytes) {
-            throw new Postponed(Lane.LARGE);
+            throw new Postponed(ReadTier.LARGE);
         }
         ByteBuf out = exchange()
                 .allocate(ReplyCodec.HEADER_BYTES

@@ -34,7 +34,7 @@ final class CheckedAnswers {
     private final DatasetCodec codec;
     private final @Nullable ViewRead view;
     private final ByteBuf out;
-    private final Lane lane;
+    private final ReadTier lane;
     private long valueBytes;
     private long examinedBytes;
     private boolean hasAbsent;
@@ -126,7 +126,7 @@ final class CheckedAnswers {
         try {
             resolved = resolving.apply(reader);
         } catch (Lookup.Cold _) {
-            throw new Postponed(Lane.WAITING);
+            throw new Postponed(ReadTier.WAITING);
         } catch (Lookup.Failed failure) {
             if (failure.code() == ErrorCode.CORRUPT) {
                 refuseAsDamaged(held, failure.damagedBase());
@@ -172,8 +172,8 @@ final class CheckedAnswers {
     /** Merging holds several copies of the row on the heap, and only the lane of large reads is bounded by that. */
     private void beforeMerging(int bytes) {
         Limits.check("For this server's heap, the size in bytes of a row that has updates", bytes, MOST_MERGED_BYTES);
-        if (bytes > SMALL_ROW_BYTES && lane != Lane.LARGE) {
-            throw new Postponed(Lane.LARGE);
+        if (bytes > SMALL_ROW_BYTES && lane != ReadTier.LARGE) {
+            throw new Postponed(ReadTier.LARGE);
         }
         examine(bytes);
     }
@@ -194,7 +194,7 @@ final class CheckedAnswers {
         Limits.check(
                 "The size in bytes of the records that a batch-get examines", examinedBytes, Limits.EXAMINED_BYTES);
         if (examinedBytes > lane.maxBytes) {
-            throw new Postponed(Lane.LARGE);
+            throw new Postponed(ReadTier.LARGE);
         }
     }
 

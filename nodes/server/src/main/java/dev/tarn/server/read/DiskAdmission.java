@@ -18,7 +18,7 @@ final class DiskAdmission {
     synchronized @Nullable LoadReport admit(
             int priority, int timeoutMs, @Nullable LoadReport report, long waitedNanos, long nowNanos) {
         if (!shedder.admit(
-                priority, timeoutMs, waitedNanos, fetchingNanos.get() / Lane.DISK.readsPerDataset, nowNanos)) {
+                priority, timeoutMs, waitedNanos, fetchingNanos.get() / ReadTier.DISK.readsPerDataset, nowNanos)) {
             throw new ShedException("The server's disk has more reads than it can finish", shedder.cutoff(), false);
         }
         if (priority == Priority.NONE || (shedder.cutoff() == 0 && waitedNanos <= Shedder.TARGET_NANOS)) {

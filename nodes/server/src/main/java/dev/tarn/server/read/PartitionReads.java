@@ -6,7 +6,7 @@ import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.Shown;
-import dev.tarn.store.Source;
+import dev.tarn.store.LookupSource;
 import dev.tarn.store.StreamErasures;
 import dev.tarn.store.StreamState;
 import java.util.ArrayList;
@@ -31,13 +31,13 @@ final class PartitionReads {
             StreamState state,
             long shownBelow,
             long freshAsOfMs,
-            Source source,
+            LookupSource source,
             @Nullable StreamErasures erasures) {}
 
     private static final int RECENT = 128;
 
     private final List<Held> held = new ArrayList<>();
-    private final List<Source> patches = new ArrayList<>();
+    private final List<LookupSource> patches = new ArrayList<>();
     /** By the partition's last bits. Two that collide are merely looked at again. */
     private final @Nullable Held[] recent = new Held[RECENT];
 
@@ -60,13 +60,13 @@ final class PartitionReads {
     }
 
     /** Notes that a key is looked up in a patch. */
-    Source using(Source patch) {
+    LookupSource using(LookupSource patch) {
         patches.add(patch);
         return patch;
     }
 
     /** Whether that is true of any replica that has been found, or any patch that is used. */
-    boolean any(Predicate<Source> condition) {
+    boolean any(Predicate<LookupSource> condition) {
         for (int i = 0; i < held.size(); i++) {
             if (condition.test(held.get(i).source)) {
                 return true;
@@ -129,7 +129,7 @@ final class PartitionReads {
             refusal = Outcome.NO_VERSION;
             return null;
         }
-        Source source = version.source();
+        LookupSource source = version.source();
         // An earlier write could have expired by now, though a later one renewed it in time.
         long shownBelow = dataset.expires() ? Long.MAX_VALUE : Math.max(shown.position(), state.completeAt());
         StreamErasures erasures = new StreamErasures(replica.stream(), dataset.placement());

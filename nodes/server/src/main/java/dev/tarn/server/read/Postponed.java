@@ -4,9 +4,9 @@ package dev.tarn.server.read;
 final class Postponed extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    final Lane lane;
+    final ReadTier lane;
 
-    Postponed(Lane lane) {
+    Postponed(ReadTier lane) {
         super(null, null, false, false);
         this.lane = lane;
     }

@@ -37,7 +37,7 @@ final class ReadGroup {
 
     long startMs;
 
-    Lane lane = Lane.NETWORK;
+    ReadTier lane = ReadTier.NETWORK;
 
     private final Catalog catalog;
     private final ExcerptReader excerpts;

@@ -42,7 +42,7 @@ public final class ReadService implements GetService {
     private final Executor mayBlock;
 
     /** For reads that are set aside. The last one in is the first out, so few are ever touched. */
-    private final BlockingDeque<ReadGroup> spareGroups = new LinkedBlockingDeque<>(Lane.DISK.readsPerDataset);
+    private final BlockingDeque<ReadGroup> spareGroups = new LinkedBlockingDeque<>(ReadTier.DISK.readsPerDataset);
 
     private final Deque<ReadGroup> loneGroups = new ConcurrentLinkedDeque<>();
 
@@ -160,16 +160,16 @@ public final class ReadService implements GetService {
             waiting.add(
                     read.awaited(),
                     Math.min(read.waitMs(), MAX_WAIT_MS),
-                    () -> aside.answer(Lane.WAITING, meters.nanoTime()));
+                    () -> aside.answer(ReadTier.WAITING, meters.nanoTime()));
         } else if (read.isCold()) {
-            postpone(read, read.hasColdIndex() ? Lane.WAITING : Lane.DISK, startNanos);
+            postpone(read, read.hasColdIndex() ? ReadTier.WAITING : ReadTier.DISK, startNanos);
         } else {
             return false;
         }
         return true;
     }
 
-    private void postpone(BatchRead read, Lane lane, long startNanos) {
+    private void postpone(BatchRead read, ReadTier lane, long startNanos) {
         try {
             new Aside(read).answer(lane, startNanos);
         } catch (TarnException e) {
@@ -245,14 +245,14 @@ public final class ReadService implements GetService {
             }
         }
 
-        void answer(Lane lane, long startNanos) {
+        void answer(ReadTier lane, long startNanos) {
             AsideReads.Read read = done -> {
                 ReadGroup group = requireNonNullElseGet(spareGroups.pollFirst(), newGroup);
                 group.startNanos = startNanos;
                 group.lane = lane;
                 try {
                     Runnable end = () -> end(group, done);
-                    fetch(group, lane == Lane.DISK ? admitToDisk(end) : end);
+                    fetch(group, lane == ReadTier.DISK ? admitToDisk(end) : end);
                 } catch (Postponed e) {
                     clear(group, done);
                     answer(e.lane, startNanos);
@@ -262,7 +262,7 @@ public final class ReadService implements GetService {
                     asideReads.release(datasetId, charge);
                 }
             };
-            if (lane == Lane.DISK) {
+            if (lane == ReadTier.DISK) {
                 asideReads.runAtDisk(datasetId, exchange.isOnItsThread() ? exchange::resume : mayBlock, read);
             } else {
                 asideReads.run(datasetId, lane, read);
@@ -302,13 +302,13 @@ public final class ReadService implements GetService {
                 return;
             }
             long bytes = group.lookups.locatedBytes(0, group.lookups.count());
-            if (bytes > group.lane.maxBytes && group.lane != Lane.LARGE) {
-                throw new Postponed(bytes > Lane.WAITING.maxBytes ? Lane.LARGE : Lane.WAITING);
+            if (bytes > group.lane.maxBytes && group.lane != ReadTier.LARGE) {
+                throw new Postponed(bytes > ReadTier.WAITING.maxBytes ? ReadTier.LARGE : ReadTier.WAITING);
             }
             if (exchange.isOnItsThread()) {
                 DiskEvents.watchOnThisThread();
             }
-            group.cold.fetch(group.lane == Lane.DISK ? exchange::resume : mayBlock, then);
+            group.cold.fetch(group.lane == ReadTier.DISK ? exchange::resume : mayBlock, then);
         }
 
         private void end(ReadGroup group, Runnable done) {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.store.KeyFilter;
-import dev.tarn.store.Source;
+import dev.tarn.store.LookupSource;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public final class HeldVersion {
 
     private final KeyFilter[] filters;
 
-    private volatile @Nullable Source source;
+    private volatile @Nullable LookupSource source;
 
     public HeldVersion(long number, Layers layers, long minPosition) {
         this.number = number;
@@ -68,8 +68,8 @@ public final class HeldVersion {
     }
 
     /** Where the keys that no patch names are looked up. All reads share it. Ask after noting the stream's position. */
-    public Source source() {
-        Source known = source;
+    public LookupSource source() {
+        LookupSource known = source;
         if (known == null || !known.isCurrent()) {
             known = layers.source();
             source = known;

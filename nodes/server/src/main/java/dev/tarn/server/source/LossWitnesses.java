@@ -6,7 +6,7 @@ import dev.tarn.proto.LostRecords;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.host.Halt;
 import dev.tarn.server.host.HostedReplica;
-import dev.tarn.server.source.Survey.Answer;
+import dev.tarn.server.source.PeerSurvey.Answer;
 import dev.tarn.store.StreamState;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * Only a replica that applied some records can tell that the log has lost them. To any other the log looks whole, and it
  * would read their keys as absent or older, with a small lag. So it halts on its peers' word.
  */
-public record LossWitnesses(HostedReplica replica, Survey survey) {
+public record LossWitnesses(HostedReplica replica, PeerSurvey survey) {
     /** What a replica that has halted over a loss tells its peers. */
     public static LostRecords testimony(HostedReplica halted, Halt halt) {
         Optional<StreamState> held = halted.hostedStream()

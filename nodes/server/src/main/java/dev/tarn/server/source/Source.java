@@ -1,7 +1,7 @@
 package dev.tarn.server.source;
 
 import dev.tarn.server.host.Halt;
-import dev.tarn.server.source.Survey.Answer;
+import dev.tarn.server.source.PeerSurvey.Answer;
 import java.util.Optional;
 
 /** Where a replica's data comes from. */

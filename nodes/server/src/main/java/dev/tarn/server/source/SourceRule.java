@@ -10,7 +10,7 @@ import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.host.ReplicaState.Choosing;
 import dev.tarn.server.host.ReplicaState.Following;
 import dev.tarn.server.host.ReplicaState.Leading;
-import dev.tarn.server.source.Survey.Answer;
+import dev.tarn.server.source.PeerSurvey.Answer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,12 +34,12 @@ import java.util.function.Supplier;
  * <p>Freshness starts only at the log and can only age on its way, so replicas that feed each other in a circle go
  * stale, and one of them turns to the log. A wrong choice costs time and nothing else.
  */
-public record SourceRule(HostedReplica replica, Survey survey) {
+public record SourceRule(HostedReplica replica, PeerSurvey survey) {
     private static final long LOG_AWAY_MS = 3_000;
     private static final Optional<Source> LOG = Optional.of(new Source.TheLog());
 
     public SourceRule(HostedReplica replica) {
-        this(replica, new Survey(replica));
+        this(replica, new PeerSurvey(replica));
     }
 
     /** Whether the rule would leave the replica as it is without asking anyone, as it does nearly always. Cheap. */

@@ -30,7 +30,7 @@ class AsideReadsTest {
         AsideReads few = new AsideReads(threads::add, 1L << 30);
         List<Integer> order = new ArrayList<>();
         for (int dataset : List.of(1, 1, 1, 2, 3)) {
-            few.run(dataset, Lane.LARGE, done -> {
+            few.run(dataset, ReadTier.LARGE, done -> {
                 order.add(dataset);
                 done.run();
             });
@@ -46,12 +46,12 @@ class AsideReadsTest {
     void aBacklogOfLargeReadsDelaysAnotherDatasetByTwoOfThem() {
         List<Integer> order = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
-            reads.run(1, Lane.LARGE, done -> {
+            reads.run(1, ReadTier.LARGE, done -> {
                 order.add(1);
                 done.run();
             });
         }
-        reads.run(2, Lane.LARGE, done -> {
+        reads.run(2, ReadTier.LARGE, done -> {
             order.add(2);
             done.run();
         });

@@ -32,7 +32,7 @@ class DiskAdmissionTest {
             if (arrivedNanos >= 2 * SECOND) {
                 waits.add(freeNanos - arrivedNanos);
             }
-            disk.onFetched(READ_NANOS * Lane.DISK.readsPerDataset);
+            disk.onFetched(READ_NANOS * ReadTier.DISK.readsPerDataset);
             freeNanos += READ_NANOS;
         }
         assertThat(waits.size()).isGreaterThan(19_000);

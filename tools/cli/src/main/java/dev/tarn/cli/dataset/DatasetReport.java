@@ -3,7 +3,7 @@ package dev.tarn.cli.dataset;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.cli.Listing;
 import dev.tarn.client.Admin;
-import dev.tarn.client.StreamedKeys;
+import dev.tarn.client.StreamedKeyCounts;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
 import dev.tarn.status.DatasetRows;
@@ -16,7 +16,7 @@ public final class DatasetReport {
 
     public static Listing listing(Admin admin) {
         Collection<Dataset> datasets = new TreeMap<>(admin.state().getDatasetsMap()).values();
-        StreamedKeys streamed = TarnClient.await(admin.streamedKeys(datasets));
+        StreamedKeyCounts streamed = TarnClient.await(admin.streamedKeys(datasets));
         return listing(datasets.stream()
                 .map(dataset -> DatasetRows.summary(dataset, streamed.of(dataset)))
                 .toList());

@@ -101,7 +101,7 @@ public final class ExportFile implements Closeable {
                     .build());
             return;
         }
-        byte[] row = avroRows == null ? JsonLines.line(codec, key, value, lineEnd) : avroRows.encode(key, value);
+        byte[] row = avroRows == null ? JsonLinesOutput.line(codec, key, value, lineEnd) : avroRows.encode(key, value);
         try {
             append(row);
         } catch (IOException e) {

@@ -86,7 +86,7 @@ final class Group {
     }
 
     /** With the leader's epoch, Kafka can tell whether the topic has lost what lay before the position. */
-    OffsetAndMetadata offset(Progress progress) {
+    OffsetAndMetadata offset(PartitionProgress progress) {
         OffsetAndMetadata position = progress.saved();
         Note note = new Note(
                 new Origin(ends, growth.noted(), growth.isDoubted(), progress.pass(), progress.wroteMs()),

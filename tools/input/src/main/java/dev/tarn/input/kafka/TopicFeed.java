@@ -104,7 +104,7 @@ final class TopicFeed {
     private final Sink sink;
     private final Settings settings;
     private final List<Change> batch = new ArrayList<>();
-    private final Map<TopicPartition, Progress> assigned = new HashMap<>();
+    private final Map<TopicPartition, PartitionProgress> assigned = new HashMap<>();
     private final Set<TopicPartition> inBatch = new HashSet<>();
     private final Map<TopicPartition, Sender> senders = new HashMap<>();
     /** By offset, the writes of an {@link OldBatch} that have yet to count. */
@@ -239,7 +239,7 @@ final class TopicFeed {
         if (waits(source, message.offset())) {
             return;
         }
-        Progress progress = progress(source);
+        PartitionProgress progress = progress(source);
         Sender sender = requireNonNull(senders.get(source));
         Intent old = progress.oldBatch();
         List<Change> changes;
@@ -370,7 +370,7 @@ final class TopicFeed {
         polledTo = Map.of();
         FeedEpoch epoch = settings.epoch;
         group.starts(partitions).forEach((source, start) -> {
-            Progress progress = new Progress(start);
+            PartitionProgress progress = new PartitionProgress(start);
             assigned.put(source, progress);
             senders.put(
                     source,
@@ -387,7 +387,7 @@ final class TopicFeed {
         arrived = null;
     }
 
-    private void inherit(TopicPartition source, Progress progress) {
+    private void inherit(TopicPartition source, PartitionProgress progress) {
         Intent intent = progress.oldBatch();
         if (intent == null) {
             return;
@@ -446,7 +446,7 @@ final class TopicFeed {
         batchBytes = 0;
     }
 
-    private Progress progress(TopicPartition source) {
+    private PartitionProgress progress(TopicPartition source) {
         return requireNonNull(assigned.get(source));
     }
 

@@ -15,10 +15,10 @@ final class S3FileSystem extends FileSystem {
     private static final FileSystemProvider PROVIDER = new S3Provider();
 
     final Bucket bucket;
-    final Listing listing;
+    final BucketTree listing;
     final Blocks blocks;
 
-    S3FileSystem(Bucket bucket, Listing listing, Blocks blocks) {
+    S3FileSystem(Bucket bucket, BucketTree listing, Blocks blocks) {
         this.bucket = bucket;
         this.listing = listing;
         this.blocks = blocks;

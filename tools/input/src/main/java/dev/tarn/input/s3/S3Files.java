@@ -35,7 +35,7 @@ public final class S3Files implements AutoCloseable {
             return new Source(bucket, new Blocks(bucket));
         });
         Path root = Path.of("/", url.group(2));
-        return new S3Path(new S3FileSystem(source.bucket, new Listing(source.bucket, root), source.blocks), root);
+        return new S3Path(new S3FileSystem(source.bucket, new BucketTree(source.bucket, root), source.blocks), root);
     }
 
     public static boolean isRemote(Path path) {

@@ -26,7 +26,7 @@ record S3Path(S3FileSystem files, Path names) implements Path {
 
     @Override
     public String toString() {
-        return names.isAbsolute() ? files.bucket.url(Listing.key(names)) : names.toString();
+        return names.isAbsolute() ? files.bucket.url(BucketTree.key(names)) : names.toString();
     }
 
     /** Also from another listing. */

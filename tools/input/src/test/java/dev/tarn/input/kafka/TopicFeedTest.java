@@ -425,7 +425,7 @@ class TopicFeedTest {
     @Test
     void aHoleIsAsOldAsTheLastTimeThatAllWasSaved() {
         List<Long> ages = new ArrayList<>();
-        Progress progress = new Progress(new Group.Start(
+        PartitionProgress progress = new PartitionProgress(new Group.Start(
                 new OffsetAndMetadata(10), true, new Note(null, 1_000, null, new Note.Round(0, 1, 0, 1, 0, 0))));
         progress.countMessage();
         progress.polledTo(new OffsetAndMetadata(11));

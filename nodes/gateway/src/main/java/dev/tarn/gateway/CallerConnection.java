@@ -1,0 +1,344 @@
+package dev.tarn.gateway;
+
+import static dev.tarn.gateway.BufferBudget.OWN_BYTES;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection in either protocol. It takes turns: answer what is waiting, send that, go on. So replies keep
+ * their order, and a client that doesn't read stops being read, once it has sent as much as one request may have. Everything runs on the channel's event loop.
+ *
+ * @param <R> a decoded request
+ */
+abstract class CallerConnection<R> {
+    private static final Logger LOG = LoggerFactory.getLogger(CallerConnection.class);
+    private static final int MAX_WAITING = 1000;
+    /** What a decoded request takes beyond its bytes. */
+    private static final int REQUEST_OVERHEAD_BYTES = 192;
+    /** A client that takes no reply for this long may be sending its whole pipeline first, as redis-py does. */
+    private static final long READ_AHEAD_AFTER_MS = 200;
+    /** How long a connection that the gateway has ended stays open for the client to take the last reply. */
+    private static final long LINGER_MS = 1000;
+
+    /** What the listeners tell each connection as the gateway stops. */
+    enum Stopping {
+        /** Clients that can be told to reconnect are, with their next reply. */
+        SOON,
+        /** No new request is begun. */
+        NOW
+    }
+
+    private enum Turn {
+        READING,
+        ANSWERING,
+        SENDING
+    }
+
+    final SocketChannel channel;
+    final GatewayResources resources;
+    final ReplyRoom room;
+
+    private final BufferBudget.Account requestMemory;
+    private final BufferBudget.Account replyMemory;
+    private final Input input = new Input();
+    private final Deque<R> waiting = new ArrayDeque<>();
+    /** Of the waiting requests, and before them of those that are being answered. */
+    private final Deque<Long> sizes = new ArrayDeque<>();
+
+    private volatile Turn turn = Turn.READING;
+    /** When the connection began to wait for what it now expects of the client. */
+    private volatile long waitingSinceNanos = System.nanoTime();
+    /** No more requests are taken, and the connection ends once those before are answered. */
+    private boolean ending;
+
+    private boolean readsAhead;
+    private boolean inputEnded;
+    private @Nullable Stopping stopping;
+    private @Nullable TarnException refusal;
+    private long partialBytes;
+    private long waitingBytes;
+
+    CallerConnection(SocketChannel channel, GatewayResources resources) {
+        this.channel = channel;
+        this.resources = resources;
+        requestMemory = resources.requests.open(
+                this::awaitingClientNanos, () -> channel.eventLoop().execute(this::giveUpInput));
+        replyMemory = resources.replies.open(this::awaitingClientNanos, channel::close);
+        room = new ReplyRoom(replyMemory, channel.eventLoop(), resources.largeReplies);
+    }
+
+    /** Takes one or more requests from the queue, and answers them. A bad request gets an answer too. */
+    abstract CompletableFuture<ByteBuf> answer(Deque<R> requests);
+
+    /** The last message of a connection whose input is refused. */
+    abstract ByteBuf farewell(TarnException cause);
+
+    /** Whether it has taken a part of something, such as a request's head, and must see the rest to answer. */
+    abstract boolean isMidway();
+
+    /** The requests that it has answered but still keeps. */
+    long keptBytes() {
+        return 0;
+    }
+
+    /** Whether the connection has yet to log in, and so may take none of the shared buffers. */
+    boolean isStranger() {
+        return false;
+    }
+
+    /** Call this before the protocol's decoder is added. */
+    final void open() {
+        channel.pipeline().addLast(input);
+        long periodMs = resources.limits.stall().toMillis() / 4;
+        Future<?> watch =
+                channel.eventLoop().scheduleAtFixedRate(this::closeIfSilent, periodMs, periodMs, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(closed -> {
+            watch.cancel(false);
+            waiting.clear();
+            requestMemory.close();
+            replyMemory.close();
+        });
+        if (!resources.connections.admit(channel, () -> System.nanoTime() - awaitingClientNanos())) {
+            refuse(new TarnException(
+                    ErrorCode.OVERLOADED,
+                    "The gateway has its limit of " + resources.limits.connections()
+                            + " connections; try again later"));
+            channel.eventLoop().execute(this::advance);
+            closeSoon();
+        }
+    }
+
+    final void receive(R request) {
+        if (!ending) {
+            waiting.add(request);
+            long size = partialBytes + (waiting.size() > MAX_WAITING ? REQUEST_OVERHEAD_BYTES : 0);
+            sizes.add(size);
+            waitingBytes += size;
+            partialBytes = 0;
+            if (waiting.size() == MAX_WAITING) {
+                channel.config().setAutoRead(false);
+            }
+        }
+    }
+
+    /** For input that can't be followed any further. Requests before it are still answered. */
+    final void refuse(TarnException cause) {
+        if (!ending) {
+            refusal = cause;
+            ending = true;
+        }
+    }
+
+    /** Ends the connection after the reply that is being made. */
+    final void endAfterReply() {
+        ending = true;
+        refusal = null;
+        waiting.clear();
+    }
+
+    /** Whether the gateway is stopping, and the client has sent nothing beyond what is being answered. */
+    final boolean canStopAfterReply() {
+        return stopping != null && waiting.isEmpty() && partialBytes == 0 && !isMidway();
+    }
+
+    private void advance() {
+        if (stopping == Stopping.NOW && partialBytes == 0 && !isMidway()) {
+            ending = true;
+        }
+        boolean hasRoom = requestMemory.tryHold(inputBytes());
+        if (turn != Turn.READING) {
+            channel.config().setAutoRead(hasRoom && (waiting.isEmpty() || mayReadAhead()));
+        } else if (!waiting.isEmpty()) {
+            turn = Turn.ANSWERING;
+            answer(waiting).whenCompleteAsync(this::send, channel.eventLoop());
+        } else if (ending) {
+            end();
+        } else {
+            channel.config().setAutoRead(hasRoom);
+            if (!hasRoom) {
+                requestMemory
+                        .awaitHold(inputBytes())
+                        .handleAsync((granted, failure) -> failure == null, channel.eventLoop())
+                        .thenAccept(this::afterWaitForRoom);
+            }
+        }
+    }
+
+    private boolean mayReadAhead() {
+        return readsAhead && inputBytes() < resources.limits.requestBytes();
+    }
+
+    private void afterWaitForRoom(boolean granted) {
+        if (granted) {
+            advance();
+        } else {
+            giveUpInput();
+        }
+    }
+
+    private void giveUpInput() {
+        if (turn == Turn.SENDING || !channel.isOpen()) {
+            channel.close();
+            return;
+        }
+        refuse(BufferBudget.noRoom());
+        dropDecoders();
+        advance();
+    }
+
+    private void send(ByteBuf reply, @Nullable Throwable failure) {
+        if (failure != null) {
+            fail(failure);
+            return;
+        }
+        waitingSinceNanos = System.nanoTime();
+        turn = Turn.SENDING;
+        while (sizes.size() > waiting.size()) {
+            waitingBytes -= sizes.remove();
+        }
+        requestMemory.tryHold(inputBytes());
+        replyMemory.hold(reply.readableBytes());
+        ChannelFuture sending = channel.writeAndFlush(reply);
+        if (!sending.isDone()) {
+            channel.eventLoop().schedule(() -> readAheadUnless(sending), READ_AHEAD_AFTER_MS, TimeUnit.MILLISECONDS);
+        }
+        sending.addListener(sent -> {
+            readsAhead = false;
+            waitingSinceNanos = System.nanoTime();
+            turn = Turn.READING;
+            replyMemory.hold(0);
+            if (sent.isSuccess()) {
+                advance();
+            } else {
+                channel.close();
+            }
+        });
+    }
+
+    private void readAheadUnless(ChannelFuture sending) {
+        if (!sending.isDone()) {
+            readsAhead = true;
+            advance();
+        }
+    }
+
+    /** Input is drained until the client closes, because closing on unread bytes would reset it and lose the reply. */
+    private void end() {
+        channel.config().setAutoRead(!inputEnded);
+        ByteBuf last = refusal == null ? Unpooled.EMPTY_BUFFER : farewell(refusal);
+        refusal = null;
+        channel.writeAndFlush(last).addListener(sent -> {
+            SslHandler tls = channel.pipeline().get(SslHandler.class);
+            if (inputEnded) {
+                channel.close();
+            } else if (tls != null) {
+                tls.closeOutbound().addListener(closed -> channel.shutdownOutput());
+            } else {
+                channel.shutdownOutput();
+            }
+            if (stopping != null) {
+                closeSoon();
+            }
+        });
+    }
+
+    private void closeSoon() {
+        channel.eventLoop().schedule(() -> channel.close(), LINGER_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Frees the part of a request that they hold. */
+    private void dropDecoders() {
+        while (!input.equals(channel.pipeline().last())) {
+            channel.pipeline().removeLast();
+        }
+        partialBytes = 0;
+    }
+
+    private long inputBytes() {
+        return partialBytes + waitingBytes + keptBytes();
+    }
+
+    private long awaitingClientNanos() {
+        return turn == Turn.ANSWERING ? 0 : System.nanoTime() - waitingSinceNanos;
+    }
+
+    private void closeIfSilent() {
+        boolean midway = turn == Turn.SENDING || ending || partialBytes > 0;
+        if (awaitingClientNanos() > (midway ? resources.limits.stall() : resources.limits.idle()).toNanos()) {
+            channel.close();
+        }
+    }
+
+    private void fail(Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.error("Closing the connection from {}", channel.remoteAddress(), cause);
+        }
+        channel.close();
+    }
+
+    /** Sees bytes before the decoder does. */
+    private final class Input extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf bytes = (ByteBuf) message;
+            if (ending) {
+                bytes.release();
+                return;
+            }
+            if (partialBytes == 0 && turn != Turn.SENDING) {
+                waitingSinceNanos = System.nanoTime();
+            }
+            partialBytes += bytes.readableBytes();
+            context.fireChannelRead(bytes);
+            if (partialBytes > OWN_BYTES && waiting.isEmpty() && isStranger()) {
+                refuse(new TarnException(ErrorCode.UNAUTHENTICATED, "Log in before sending a large request"));
+            }
+            if (ending) {
+                dropDecoders();
+            } else if (!requestMemory.tryHold(inputBytes())) {
+                channel.config().setAutoRead(false);
+            }
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            // Not passed on: a decoder with half a request would ask for more input while reading is paused.
+            advance();
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof ChannelInputShutdownEvent) {
+                inputEnded = true;
+                ending = true;
+                advance();
+            } else if (event instanceof Stopping stage) {
+                stopping = stage;
+                advance();
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            fail(cause);
+        }
+    }
+}

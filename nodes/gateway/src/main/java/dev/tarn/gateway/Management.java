@@ -1,0 +1,41 @@
+package dev.tarn.gateway;
+
+import dev.tarn.client.ErasureAdmin;
+import dev.tarn.client.GroupAdmin;
+import dev.tarn.client.VersionAdmin;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.SetSettings;
+import dev.tarn.security.Caller;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What HTTP callers can do to the cluster beyond reading and writing. It checks no rights. */
+interface Management {
+    /** It has every change from before the call. */
+    CompletableFuture<ClusterState> currentState();
+
+    /** See {@link HeardDeletions#offsetAt}. */
+    long offsetAt(long nanos);
+
+    /** See {@link dev.tarn.client.Admin#defineDataset(DatasetSpec, String, String)}. */
+    CompletableFuture<?> define(DatasetSpec spec, @Nullable String schema, String revision);
+
+    /** See {@link dev.tarn.client.Admin#deleteDataset(String, String)}. */
+    CompletableFuture<?> delete(String dataset, String revision);
+
+    /** The same for its settings. */
+    CompletableFuture<?> set(String dataset, SetSettings settings, String revision);
+
+    /** Where the dataset's stream ends now, as a push takes it for its as-of time. */
+    CompletableFuture<String> cut(String dataset);
+
+    VersionAdmin versions(String dataset);
+
+    GroupAdmin group(String name);
+
+    ErasureAdmin erasures(String dataset);
+
+    /** The JSON that the status page shows. It names every node and dataset. Don't change the array. */
+    CompletableFuture<byte[]> overview(Caller viewer);
+}
