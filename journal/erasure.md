@@ -43,4 +43,18 @@ An independent tester (a model) then found seven more: W410, W411, H414, W416, H
 `trials/ErasureCost.java` ran once, on three cores of a machine that was full of other work, so its times are rough. A million erasures took 4.3 s in calls of 10,000, and the next push of 2 million rows, which carried them, 11.3 s.
 A read then took 759 ns of CPU a key, against 481 in a dataset without erasures, whose rounds ranged from 379 to 700 between their quartiles. Every answer was right.
 
-The extra search is not prefetched with the batch's other look-ups. That is the first thing to try if the cost holds on a quiet machine.
+That search ran key by key, so its cache misses overlapped with nothing. `ErasureSieve` now lists a batch's tags, loads them together, and leaves only the keys that those let through to the exact search. A dataset without a ledger skips it.
+
+The table has CPU time per key in an embedded reader, which runs a server's read path. The machine was shared and noisy, so all four readers ran at once on the same three cores, three times. Compare within a column.
+
+| Reader and dataset | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Release 0.3.0, no erasures | 352 ns | 510 ns | 454 ns |
+| Today, no erasures | 351 ns | 472 ns | 460 ns |
+| A million erasures, key by key | 606 ns | 662 ns | 703 ns |
+| A million erasures, sifted | 554 ns | 584 ns | 660 ns |
+
+So a plain dataset has not become slower, and the sieve by itself saves 43 to 78 ns. A first run with one reader after another gave 497, 506, 631 and 662 ns, and so showed no gain. Every answer was right. A server's own CPU time was not measured.
+
+The guess that prefetching would remove most of the cost was wrong, since 110 to 200 ns remain. In a profile, sifting takes 11% of a read, half of that in waiting for memory, and the exact searches 3%. Another 8% goes to the ordinary look-up in the stream's index,
+which the erasures have filled with two million slots. A compact filter of their own would shrink both, but it would have to be stored with the index. It was not built.

@@ -35,6 +35,23 @@ Partitions of a grown dataset that share a stream are scanned at different posit
 Each member's backup is pushed and held, and one control record then serves them all. Every member needs a backup, and all must be of the same full pushes, since a restore must not mix two models either.
 An export therefore names the number under which its group's pushes were first served. Restores have no HTTP or Python call, because those interfaces take no files.
 
+## How long it takes
+
+`trials/operation-times.sh` ran once, with one region, one server and the command all on three cores of a busy machine, and files in memory. Rows have 200 bytes. Each time includes the command's start, which takes over a second.
+
+| Step | 10,000 rows | A million rows |
+|---|--:|--:|
+| Push of a CSV file | 4.7 s | 9.1 s |
+| Backup | 3.3 s | 6.6 s |
+| Restore | 3.2 s | 6.6 s |
+| Erasing one key, without its purge | 1.7 s | 1.5 s |
+| Growth from 4 to 16 partitions, until reads go to those | 2.3 s | 5.0 s |
+| Streaming the same rows with a time to live | 3.2 s | 16.9 s |
+| Their backup | 3.5 s | 8.9 s |
+| Their restore | 4.0 s | 12.5 s |
+
+A restore used to do all its work on one thread, while a push uses every core. Each part of a backup is now read by a thread of its own, which hands runs of keys to all cores. The table has that form.
+
 ## Losses without padding
 
 An accepted loss used to pad the stream past every position that a cut or a halted replica named. A replica that was away could have read further, so offsets were still used twice.

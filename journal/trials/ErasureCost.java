@@ -12,7 +12,7 @@ import java.util.*;
 import java.util.function.LongSupplier;
 
 /**
- * CPU per key of 100-key reads, with so many erasures. Every answer is checked. With none it runs on release 0.3.0 too. See read-cost.sh.
+ * CPU per key of 100-key reads, with so many erasures. Every answer is checked. With none it runs on release 0.3.0 too.
  * Arguments: CLUSTER_FILE ERASURES, and then "load", "embedded FOLDER" or "server PID".
  */
 public final class ErasureCost {
