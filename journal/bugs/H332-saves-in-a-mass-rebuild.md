@@ -14,7 +14,7 @@
 **The cause was the rig.** In the first run twelve servers wrote 12.8 GB to the disk that the log nodes sync to. In the second, the slow windows were those in which five servers
 started on the log nodes' seven cores. The other suspect was the turns at the log, since release 0.1.0 had none, and had 0.7 s.
 
-The scenario now gives the three log nodes six cores of their own, and keeps the servers' files in memory. The log nodes stay on the real disk, which all three share. Putting them in memory
+A second form, `rebuild-storm-saves`, gives the three log nodes six cores of their own, and keeps the servers' files in memory. The log nodes stay on the real disk, which all three share. Putting them in memory
 instead would have taken the syncs out of the saves. The workload and every limit are as before. On a quiet 32-core virtual machine, in the only two runs:
 
 | | Run 1 | Run 2 |
@@ -29,4 +29,6 @@ instead would have taken the syncs out of the saves. The workload and every limi
 So the turns read as much as in the first failed run, in two thirds of the time, and saves took 1.05 and 1.02 times as long. Nothing in Tarn changed for this.
 
 **What it doesn't show.** The cores and the disk were not separated one at a time. The log's data fits in the page cache here, whereas at real size a turn reads up to 512 MiB/s from the disk that the saves sync to.
-And this scenario's reads no longer run beside writes to a disk. `tarn bench dense` measures that for a rebuild's source and for a push.
+
+A reviewer, a model, found that files in memory make the demands on reads lighter. So `rebuild-storm` stays on the disk, with every demand but the one on saves, and with the log nodes' own cores. It has not been run again,
+so its read p99 of 7.9 ms and the pushes that were read 1.12 times still stand as misses.

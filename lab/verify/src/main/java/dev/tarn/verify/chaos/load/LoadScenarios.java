@@ -7,9 +7,13 @@ import java.util.List;
 public final class LoadScenarios {
     public static final List<Scenario> ALL = List.of(
             new Scenario(
-                            "rebuild-storm",
-                            "324 replicas and 10 GB are rebuilt under a drain, a stream and pushes",
-                            Rebuilds::storm)
+                    "rebuild-storm",
+                    "324 replicas and 10 GB are rebuilt under a drain, a stream and pushes",
+                    run -> Rebuilds.storm(run, false)),
+            new Scenario(
+                            "rebuild-storm-saves",
+                            "The same with the disk left to the log nodes, and saves stay quick",
+                            run -> Rebuilds.storm(run, true))
                     .withServersInMemory(),
             new Scenario(
                     "rebuild-speed",
