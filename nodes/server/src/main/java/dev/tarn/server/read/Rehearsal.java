@@ -69,7 +69,7 @@ public final class Rehearsal {
     /** With these the queue grows for long enough that the server sheds. */
     private static final int REQUESTS_PER_OVERLOAD = 300;
 
-    private static final long OVERLOADED_NANOS_PER_GET = 400_000;
+    private static final long OVERLOADED_NANOS_PER_GET = 1_100_000;
     private static final int SHORT_TIMEOUT_MS = 100;
 
     private static final long PATIENCE_MS = 10_000;
