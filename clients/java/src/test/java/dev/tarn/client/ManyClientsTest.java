@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,6 +172,22 @@ class ManyClientsTest {
         startThreeWithOneCold();
         cluster.loop.repeat(1000, () -> cluster.node("east-0").stall(8, cluster.loop.nowMs()));
         assertThat(offer(12_600, 7.9).p99()).isLessThan(5);
+    }
+
+    @Test
+    void aDeadZoneIsProbedAFewServersAtATimeAndSoonUsedAgain() {
+        start(300, 1, 100);
+        List<FakeNode> zone = IntStream.range(0, 100).mapToObj(i -> cluster.node("east-" + 3 * i)).toList();
+        offer(100, 1);
+        zone.forEach(node -> node.failure = ErrorCode.UNAVAILABLE);
+        int probesBefore = zone.stream().mapToInt(node -> node.probes).sum();
+        assertThat(offer(100, 1).failed()).hasValue(0);
+        assertThat(zone.stream().mapToInt(node -> node.probes).sum() - probesBefore).isLessThan(110);
+
+        zone.forEach(node -> node.failure = null);
+        offer(100, 1.5);
+        offer(100, 1);
+        assertThat(zone).allMatch(node -> node.gets > 0);
     }
 
     @Test

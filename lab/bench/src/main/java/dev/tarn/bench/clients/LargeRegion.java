@@ -40,6 +40,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import static java.util.stream.Collectors.toSet;
+import org.HdrHistogram.HistogramIterationValue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -48,7 +51,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * A new client in a cluster of 3 x 1,500 servers and 7,500 partitions, with TLS. It has a real connection for each server, but
- * all lead to one stand-in process, and its control state is dictated.
+ * all lead to two stand-in processes, and its control state is dictated.
  */
 final class LargeRegion implements Transport {
     private static final int SERVERS = 1500;
@@ -57,6 +60,7 @@ final class LargeRegion implements Transport {
     private static final String DATASET = "wide";
 
     private final StateFeed feed;
+    private volatile boolean changesEnded;
 
     private LargeRegion(StateFeed feed) {
         this.feed = feed;
@@ -83,7 +87,30 @@ final class LargeRegion implements Transport {
     static void run(Path dir, Consumer<String> out) throws IOException, GeneralSecurityException {
         ClusterConfig cluster = config(dir);
         new Authority(cluster).init();
-        Process standIn = new ProcessBuilder(
+        Process standIn = startStandIn(dir);
+        Process zone = startStandIn(dir);
+        String address = "127.0.0.1:" + standIn.inputReader().readLine();
+        String zoneAddress = "127.0.0.1:" + zone.inputReader().readLine();
+        Set<String> inZone = IntStream.range(0, SERVERS / 3).mapToObj(i -> "east-" + 3 * i + ":1").collect(toSet());
+        try (ThreadLoop control = new ThreadLoop("control");
+                NettyTransport sockets = new NettyTransport(cluster, 1);
+                NettyLanes lanes = new NettyLanes(sockets, 2, server -> inZone.contains(server) ? zoneAddress : address);
+                KafkaLog log = new KafkaLog(cluster, "east")) {
+            LargeRegion region = new LargeRegion(new StateFeed(control, state()));
+            control.repeat(100, () -> region.feed.freshness().advanceTo(control.nowMs()));
+            try (TarnClient client = TarnClient.start(
+                    cluster, "east", sockets.loop(), region, lanes.lanes(), log, new SplittableRandom(1))) {
+                region.measure(TarnClient.await(client.connected()), control, out);
+                region.lose(zone, client, out);
+            }
+        } finally {
+            standIn.destroy();
+            zone.destroy();
+        }
+    }
+
+    private static Process startStandIn(Path dir) throws IOException {
+        return new ProcessBuilder(
                         ProcessHandle.current().info().command().orElseThrow(),
                         "-Xmx2g",
                         "-cp",
@@ -92,20 +119,26 @@ final class LargeRegion implements Transport {
                         dir.toString())
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
-        String address = "127.0.0.1:" + standIn.inputReader().readLine();
-        try (ThreadLoop control = new ThreadLoop("control");
-                NettyTransport sockets = new NettyTransport(cluster, 1);
-                NettyLanes lanes = new NettyLanes(sockets, 2, _ -> address);
-                KafkaLog log = new KafkaLog(cluster, "east")) {
-            LargeRegion region = new LargeRegion(new StateFeed(control, state()));
-            control.repeat(100, () -> region.feed.freshness().advanceTo(control.nowMs()));
-            try (TarnClient client = TarnClient.start(
-                    cluster, "east", sockets.loop(), region, lanes.lanes(), log, new SplittableRandom(1))) {
-                region.measure(TarnClient.await(client.connected()), control, out);
-            }
-        } finally {
-            standIn.destroy();
+    }
+
+    /** The control state never tells of it. One read is under way at a time, so slow ones count by their time. */
+    private void lose(Process zone, TarnClient client, Consumer<String> out) {
+        changesEnded = true;
+        ReadCost cost = new ReadCost(client.raw(DATASET), Workload.of(ClientRig.DATA));
+        cost.blockingMicros(20, Duration.ofSeconds(2));
+        Histogram before = cost.blockingMicros(20, Duration.ofSeconds(5));
+        zone.destroyForcibly();
+        Histogram after = cost.blockingMicros(20, Duration.ofSeconds(5));
+        out.accept("  Reads of 20 keys in 5 s: %s when calm; %s once 500 servers are killed"
+                .formatted(describeStalls(before), describeStalls(after)));
+    }
+
+    private static String describeStalls(Histogram micros) {
+        long slowMicros = 0;
+        for (HistogramIterationValue value : micros.recordedValues()) {
+            slowMicros += value.getValueIteratedTo() > 5000 ? value.getValueIteratedTo() * value.getCountAtValueIteratedTo() : 0;
         }
+        return "%d ms in reads over 5 ms, the slowest %d".formatted(slowMicros / 1000, micros.getMaxValue() / 1000);
     }
 
     private void measure(TarnClient client, Loop control, Consumer<String> out) {
@@ -141,6 +174,9 @@ final class LargeRegion implements Transport {
 
     /** The client gets a whole new state, which costs it more than a real change does. */
     private void changeOneServer() {
+        if (changesEnded) {
+            return;
+        }
         Server server = Servers.named(feed.state(), "east-0");
         feed.reset(Servers.put(
                         feed.state().toBuilder(),
