@@ -82,4 +82,17 @@ So did `aRouteThatHasGrownALittleLongerCostsABusyClientNoRead` and `aRouteThatGr
 The scenarios were then run on 16 cores of a quiet virtual machine. In the last run of each, `hot-prefix`, `overload`, `shift-away`, `shift-back` and `crowd-sick-server` failed no read that they must answer,
 nor did a rebuild at 55% of the peak in `tarn bench clients faults`. An earlier run of `shift-away`, at a higher rate, had failed 19 of 838,113. All but `shift-back` still missed a limit of 5 ms somewhere.
 
-It is open again: in one of three runs of the short `hot-prefix` in CI, 6 reads of other prefixes failed. `OverloadIT.besideAHotPrefix` now expects that failure at times.
+## Beside a hot prefix
+
+In one of three runs of the short `hot-prefix`, 6 reads of other prefixes failed. On four cores of a busy machine 265 did, with "Reads of placed come faster than its servers, its quota or this client allow",
+though their timeout was 10 s and a second dataset lost none. Reading the code gave three causes, and each was then shown by a test that failed.
+
+| Cause | Fix | Test | Before | After |
+|---|---|---|--:|--:|
+| All of a dataset's reads shared the client's window of 32 MiB. Once the hot prefix had shown that the overload lasts, whatever waited there was refused after 8 ms. The exemption for other prefixes covered only cutoffs | Popular prefixes and the rest are two `Tenant`s, each with its own window, patience and retry budget. The exemption is gone | `aPrefixThatIsTooMuchForTheClientItselfCostsOthersNoRead` | 141 of 300 failed | 0 |
+| A client remembered one prefix's cutoff for each server. The scenario has two, which erased each other's | It remembers each | `twoLimitedPrefixesOfOneServerAreBothKeptBack` | 4,483 calls | Under 200 |
+| A server's majority vote found one prefix. The second had no limit, and counted towards the other prefixes' share | Any prefix with 12 of the last 128 reads is popular, in server and client alike | `HotPrefixTest`, with two | A queue of 30 ms, the model's most | Under 10 ms |
+
+A window for each prefix was not built, since a hundred of them would bound nothing. Nor was a table of counts by hash, in which a quiet prefix would now and then share a hot one's fate.
+
+With all three, the same run on the same four cores failed none, though the machine was so busy that the servers answered only a third as much. `OverloadIT.besideAHotPrefix` is an ordinary test again.

@@ -1,0 +1,45 @@
+# H460: a rolling restart failed thousands of reads
+
+**The problem.** `tarn bench clients restarts` at 55% of the peak failed 111, 1,890 and 0 reads. While one of its three servers restarts, the other two carry 82% of their peak.
+
+**How it was known.** [A trial build](../trials/client-events.patch) counted every client's calls, cutoffs and suspicions by the tenth of a second, beside all JVMs' logs of pauses and deoptimisations.
+Two runs shared a 32-core virtual machine whose host withheld 40 CPU-seconds, and failed about 3,700 and 7,598 reads. A third had the machine to itself, with nothing withheld, and failed none at a p99 of 4.4 ms.
+So a disturbance is needed, and Tarn then made far too much of it.
+
+Nearly all failures were `OVERLOADED`, in three bursts of 1 to 2 s. Two came as the last server left, or just before, and one as a new server joined. In each, a server's compiled `Admission.admit` or `Shedder.admit` was
+thrown away, since its rehearsal had never refused a read. Cutoffs then reached 3.5 halvings, which is right for eleven times the capacity, though the load had not changed.
+
+**The cause.** The first cutoff is set in one step, from how fast the queue grows. A server that is ten times as slow for 70 ms looks just like one with ten times the load. The cutoff then took most of a second to fall.
+In the simulation, that slowdown alone fails 4,458 reads, where the real bursts had 3,193 to 4,388.
+
+| Simulated: both remaining servers are slower by | Failed before | Onset waits while this interval has fewer gets than usual | **While the whole stretch of long queues has** |
+|---|--:|--:|--:|
+| 10 times for 70 ms | 4,458 | 2,316 | 197 |
+| 5 times for 90 ms | 4,052 | 228 | 228 |
+| 3 times for 150 ms | 2,444 | 430 | 430 |
+| 10 times for 200 ms | 5,949 | 4,532 | 2,206 |
+| 2 times for 2 s, a real overload | 8,125 | 8,125 | 8,125 |
+
+The wait is at most 250 ms. A tenfold load has more gets than usual, so its first seconds are unchanged. An overload by fewer but far costlier reads is now noticed up to 250 ms later.
+The reads that still fail have waited for three quarters of their 100 ms.
+
+**The rehearsal** now ends each act with an overload, made by pausing before each get. The first attempt lasted 140 ms, and a real server's log showed that `Shedder.admit` was still thrown away:
+the new rule had taken the rehearsal for a hiccup. It now lasts 350 ms.
+
+## A wrong guess: crowding
+
+The counts showed clients swinging together from one server to the other, so that was the first suspect. But in the simulation a server that stops for 100 ms fails only 4 reads. Crowding costs latency alone.
+These are reads over 5 ms, of 100,000.
+
+| After an answer, a server that was silent | Two servers; one stalls 8 ms each second | 40 ms every 2 s | Three servers; one stalls 8 ms in every 50 |
+|---|--:|--:|--:|
+| Is avoided until a probe clears it, as before | 1,242 | 3,796 | 1,004 |
+| Is well if the silence was short | 492 | 6,115 | 4,269 |
+| Is well if it was the first time | 492 | 6,760 | 1,020 |
+| **Is avoided only if two better ones remain, or it has relapsed three times** | 496 | 3,615 | 1,004 |
+
+[The others](../trials/crowding-after-a-hiccup.patch) are kept. The ramp and the early leaving had no part in the bursts.
+
+**Tests.** `aBriefSlowdownOfTheTwoServersThatAreLeftIsNotTakenForAnOverload` and `afterAHiccupClientsDontAllCrowdOnTheOneOtherServer` in `ManyClientsTest`, and `RehearsalTest`. All failed before.
+
+**Left.** A client's own compiled code is thrown away when its process first meets a closed connection or a refusal. A generator with one busy core then stood for 200 ms, and 76 reads timed out.
