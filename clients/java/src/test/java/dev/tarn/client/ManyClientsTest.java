@@ -6,6 +6,7 @@ import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.control.Servers;
+import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -185,9 +186,9 @@ class ManyClientsTest {
         assertThat(zone.stream().mapToInt(node -> node.probes).sum() - probesBefore).isLessThan(110);
 
         zone.forEach(node -> node.failure = null);
-        offer(100, 1.5);
+        offer(100, States.EASING_IN_MS / 1000.0);
         offer(100, 1);
-        assertThat(zone).allMatch(node -> node.gets > 0);
+        assertThat(zone).extracting(node -> node.gets).doesNotContain(0);
     }
 
     @Test

@@ -112,13 +112,16 @@ final class Connection {
                     @Override
                     protected void initChannel(Channel channel) {
                         Sockets.preferCubic(channel);
-                        channel.pipeline().addLast(tls == null ? new Replies() : tls.callTo(target, new Replies()));
                     }
                 })
                 .connect(target.getHost(), target.getPort());
         connecting = attempt;
         attempt.addListener(done -> {
             if (done.isSuccess()) {
+                // Only now, since a TLS engine costs more than a connection that is refused.
+                attempt.channel().pipeline().addLast(tls == null ? new Replies() : tls.callTo(target, new Replies()));
+            }
+            if (done.isSuccess() && attempt.channel().isActive()) {
                 ByteBuf hello = attempt.channel().alloc().buffer();
                 Frames.writeHello(hello, clusterId);
                 Frames.writeReceipt(hello, Frames.FIRST_RECEIPT);
@@ -126,7 +129,7 @@ final class Connection {
                 writeOutbox(attempt.channel());
                 keepAlive(attempt.channel());
             } else {
-                TarnException failure = unavailable(String.valueOf(done.cause().getMessage()));
+                TarnException failure = unavailable(done.isSuccess() ? "the connection was closed" : String.valueOf(done.cause().getMessage()));
                 failUnsent(failure);
                 drop(attempt.channel(), failure);
             }

@@ -199,6 +199,13 @@ public final class Peer {
 
     /** Whether to send a probe now. If so, {@link #probed} must follow. */
     synchronized boolean startProbe(long nowMs) {
+        boolean due = needsProbe(nowMs);
+        probeSentMs = due ? nowMs : probeSentMs;
+        return due;
+    }
+
+    /** Also judges the server by a probe that it still owes. */
+    synchronized boolean needsProbe(long nowMs) {
         if (health == Health.WELL) {
             return false;
         }
@@ -210,8 +217,7 @@ public final class Peer {
             }
             return false;
         }
-        probeSentMs = nowMs >= nextProbeMs ? nowMs : NOT_PROBING;
-        return probeSentMs != NOT_PROBING;
+        return nowMs >= nextProbeMs;
     }
 
     synchronized void probed(boolean answered, long sentMs, long nowMs) {

@@ -8,6 +8,7 @@ import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /**
@@ -27,6 +29,10 @@ final class Prober {
     /** So 1,500 servers take 2 s, and no read waits behind more handshakes than these. */
     private static final int CONNECTS_PER_PERIOD = 16;
 
+    /** A probe of a server that is down opens a connection on the reads' thread. Those that succeed allow more. */
+    private static final int RECONNECTS_PER_PERIOD = 2;
+
+    private static final int PROBES_PER_PERIOD = 32;
     private static final int MOST_CONNECTING = 48;
     private static final long TIMEOUT_MS = 1500;
 
@@ -36,6 +42,7 @@ final class Prober {
     private final Set<Peer> suspects = new LinkedHashSet<>();
     private final Deque<Peer> unconnected = new ArrayDeque<>();
     private final Map<Peer, CompletableFuture<Void>> connections = new HashMap<>();
+    private final AtomicInteger reconnected = new AtomicInteger();
     private boolean ticking;
 
     /** @param wanted false once the server has left, or the client is closed */
@@ -81,9 +88,7 @@ final class Prober {
     private void tick() {
         ticking = false;
         suspects.removeIf(peer -> peer.health() == Health.WELL || !wanted.test(peer));
-        for (Peer peer : suspects) {
-            var unused = probe(peer);
-        }
+        probeSuspects();
         int room = Math.min(CONNECTS_PER_PERIOD, MOST_CONNECTING - (connections.size() - unconnected.size()));
         for (; room > 0 && !unconnected.isEmpty(); room--) {
             Peer peer = unconnected.remove();
@@ -97,6 +102,24 @@ final class Prober {
         }
         if (!suspects.isEmpty() || !unconnected.isEmpty()) {
             tickIn(PERIOD_MS);
+        }
+    }
+
+    /** In turn, and only a few at a time, since a whole zone may have died. */
+    private void probeSuspects() {
+        int reconnects = Math.min(CONNECTS_PER_PERIOD, RECONNECTS_PER_PERIOD * (1 + reconnected.getAndSet(0)));
+        long nowMs = loop.nowMs();
+        List<Peer> due = new ArrayList<>();
+        for (Peer peer : suspects) {
+            if (peer.needsProbe(nowMs) && peer.up && due.size() < PROBES_PER_PERIOD && (!peer.isDown() || reconnects-- > 0)) {
+                due.add(peer);
+            }
+        }
+        for (Peer peer : due) {
+            suspects.remove(peer);
+            suspects.add(peer);
+            boolean wasDown = peer.isDown();
+            var unused = probe(peer).thenRun(() -> reconnected.addAndGet(wasDown && !peer.isDown() ? 1 : 0));
         }
     }
 
