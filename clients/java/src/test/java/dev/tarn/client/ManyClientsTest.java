@@ -178,12 +178,15 @@ class ManyClientsTest {
     @Test
     void aDeadZoneIsProbedAFewServersAtATimeAndSoonUsedAgain() {
         start(300, 1, 100);
-        List<FakeNode> zone = IntStream.range(0, 100).mapToObj(i -> cluster.node("east-" + 3 * i)).toList();
+        List<FakeNode> zone = IntStream.range(0, 100)
+                .mapToObj(i -> cluster.node("east-" + 3 * i))
+                .toList();
         offer(100, 1);
         zone.forEach(node -> node.failure = ErrorCode.UNAVAILABLE);
         int probesBefore = zone.stream().mapToInt(node -> node.probes).sum();
         assertThat(offer(100, 1).failed()).hasValue(0);
-        assertThat(zone.stream().mapToInt(node -> node.probes).sum() - probesBefore).isLessThan(110);
+        assertThat(zone.stream().mapToInt(node -> node.probes).sum() - probesBefore)
+                .isLessThan(110);
 
         zone.forEach(node -> node.failure = null);
         offer(100, States.EASING_IN_MS / 1000.0);

@@ -54,6 +54,10 @@ final class Connection {
     private final IntObjectMap<Request<?>> awaited = new IntObjectHashMap<>();
     private final Receipts receipts = new Receipts();
     private @Nullable ChannelFuture connecting;
+    private Outage outage = new Outage();
+    /** When it was lost, until the next request has dealt with that. */
+    private long closedMs = NOT_WAITING;
+
     private int lastId;
     private int lastIdAtSweep;
     private @Nullable Future<?> sweep;
@@ -71,6 +75,12 @@ final class Connection {
         this.tls = tls;
         this.hostNames = hostNames;
         this.loop = loop;
+    }
+
+    /** Before its first use, and only with others of the same event loop. */
+    Connection sharing(Outage shared) {
+        outage = shared;
+        return this;
     }
 
     <R> Request<R> send(Request<R> request) {
@@ -93,6 +103,11 @@ final class Connection {
 
     private void flush() {
         flushScheduled.set(false);
+        if (closedMs != NOT_WAITING && outage.explains(closedMs, ThreadLoop.clockMs())) {
+            closedMs = NOT_WAITING;
+            failUnsent(unavailable("the connection was closed"));
+            return;
+        }
         ChannelFuture attempt = connecting == null ? connect() : connecting;
         if (attempt.isSuccess()) {
             writeOutbox(attempt.channel());
@@ -101,6 +116,8 @@ final class Connection {
     }
 
     private ChannelFuture connect() {
+        long closedBeforeMs = closedMs;
+        closedMs = NOT_WAITING;
         HostAndPort target = HostAndPort.fromString(address);
         ChannelFuture attempt = new Bootstrap()
                 .group(loop)
@@ -129,7 +146,13 @@ final class Connection {
                 writeOutbox(attempt.channel());
                 keepAlive(attempt.channel());
             } else {
-                TarnException failure = unavailable(done.isSuccess() ? "the connection was closed" : String.valueOf(done.cause().getMessage()));
+                if (closedBeforeMs != NOT_WAITING) {
+                    outage.onRefused(closedBeforeMs);
+                }
+                TarnException failure = unavailable(
+                        done.isSuccess()
+                                ? "the connection was closed"
+                                : String.valueOf(done.cause().getMessage()));
                 failUnsent(failure);
                 drop(attempt.channel(), failure);
             }
@@ -256,6 +279,7 @@ final class Connection {
 
     private void drop(Channel channel, TarnException failure) {
         if (connecting != null && connecting.channel().equals(channel)) {
+            closedMs = connecting.isSuccess() ? ThreadLoop.clockMs() : NOT_WAITING;
             connecting = null;
             receipts.forget();
             silentSinceMs = NOT_WAITING;

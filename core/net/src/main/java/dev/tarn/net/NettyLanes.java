@@ -93,7 +93,11 @@ public final class NettyLanes implements AutoCloseable {
                 ? IntStream.range(0, lanes.size())
                 : IntStream.of(servers % lanes.size());
         return owners.mapToObj(lanes::get)
-                .map(lane -> new Link(lane, transport.newConnection(detour.apply(address), lane.loop)))
+                .map(lane -> new Link(
+                        lane,
+                        transport
+                                .newConnection(detour.apply(address), lane.loop)
+                                .sharing(lane.outage)))
                 .toList();
     }
 
@@ -122,6 +126,7 @@ public final class NettyLanes implements AutoCloseable {
         private final int index;
         private final LendableEventLoop loop;
         private final ArrayPool pool;
+        private final Outage outage = new Outage();
         private final BiFunction<GetReply, @Nullable Throwable, Integer> onEnd;
 
         NettyLane(int index, LendableEventLoop loop, int pooledBytes) {

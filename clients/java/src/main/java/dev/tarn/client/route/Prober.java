@@ -111,7 +111,10 @@ final class Prober {
         long nowMs = loop.nowMs();
         List<Peer> due = new ArrayList<>();
         for (Peer peer : suspects) {
-            if (peer.needsProbe(nowMs) && peer.up && due.size() < PROBES_PER_PERIOD && (!peer.isDown() || reconnects-- > 0)) {
+            if (peer.needsProbe(nowMs)
+                    && peer.up
+                    && due.size() < PROBES_PER_PERIOD
+                    && (!peer.isDown() || reconnects-- > 0)) {
                 due.add(peer);
             }
         }

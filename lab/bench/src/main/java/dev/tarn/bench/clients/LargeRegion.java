@@ -1,6 +1,7 @@
 package dev.tarn.bench.clients;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Stopwatch;
 import dev.tarn.bench.EchoServer;
@@ -41,13 +42,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import static java.util.stream.Collectors.toSet;
-import org.HdrHistogram.HistogramIterationValue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.HistogramIterationValue;
 
 /**
  * A new client in a cluster of 3 x 1,500 servers and 7,500 partitions, with TLS. It has a real connection for each server, but
@@ -91,10 +91,13 @@ final class LargeRegion implements Transport {
         Process zone = startStandIn(dir);
         String address = "127.0.0.1:" + standIn.inputReader().readLine();
         String zoneAddress = "127.0.0.1:" + zone.inputReader().readLine();
-        Set<String> inZone = IntStream.range(0, SERVERS / 3).mapToObj(i -> "east-" + 3 * i + ":1").collect(toSet());
+        Set<String> inZone = IntStream.range(0, SERVERS / 3)
+                .mapToObj(i -> "east-" + 3 * i + ":1")
+                .collect(toSet());
         try (ThreadLoop control = new ThreadLoop("control");
                 NettyTransport sockets = new NettyTransport(cluster, 1);
-                NettyLanes lanes = new NettyLanes(sockets, 2, server -> inZone.contains(server) ? zoneAddress : address);
+                NettyLanes lanes =
+                        new NettyLanes(sockets, 2, server -> inZone.contains(server) ? zoneAddress : address);
                 KafkaLog log = new KafkaLog(cluster, "east")) {
             LargeRegion region = new LargeRegion(new StateFeed(control, state()));
             control.repeat(100, () -> region.feed.freshness().advanceTo(control.nowMs()));
@@ -136,7 +139,9 @@ final class LargeRegion implements Transport {
     private static String describeStalls(Histogram micros) {
         long slowMicros = 0;
         for (HistogramIterationValue value : micros.recordedValues()) {
-            slowMicros += value.getValueIteratedTo() > 5000 ? value.getValueIteratedTo() * value.getCountAtValueIteratedTo() : 0;
+            slowMicros += value.getValueIteratedTo() > 5000
+                    ? value.getValueIteratedTo() * value.getCountAtValueIteratedTo()
+                    : 0;
         }
         return "%d ms in reads over 5 ms, the slowest %d".formatted(slowMicros / 1000, micros.getMaxValue() / 1000);
     }
