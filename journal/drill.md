@@ -113,6 +113,10 @@ The median machine with ten servers was 23% busy, and a log node 35%. The compil
 At second 260 the drill moves the readers back in the same instant as it sends the command that restores their region. Their first reads probably still went abroad, since only west's generators were slow.
 At second 280 whole generators stalled for 100 to 250 ms.
 
+## The second run at 3 × 300
+
+It has one question, which stand-ins on one machine can't settle: after the client's change in `e2cf5c13`, is the window of the loss within 1.25 times the floor?
+
 ## Power loss
 
 [The manual](../docs/performance.md#power-loss) has the run. Of 4.6 million writes, 4,008,190 were saved and 153,275 refused. Of the 438,535 with an unknown outcome, 11,951 were there, in all regions alike.
