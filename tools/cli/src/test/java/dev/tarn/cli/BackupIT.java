@@ -23,6 +23,7 @@ import dev.tarn.proto.KeptMarks;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.feed.FeedRewind;
+import dev.tarn.push.feed.PausedFeeds;
 import dev.tarn.records.Json;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
@@ -238,7 +239,7 @@ class BackupIT {
         assertThat(Maps.transformValues(rows("mingled"), JsonNode::hashCode)).isEqualTo(before);
     }
 
-    /** W524. */
+    /** W524, S525 and S526. */
     @Test
     void feedsThatAFailedRestoreSetBackCountNothingTwice() throws IOException {
         create("halfway", schema(ID, A));
@@ -249,7 +250,14 @@ class BackupIT {
             Dataset dataset = TarnClient.await(client.admin().describe("halfway"));
             List<KeptMarks> marks = new ArrayList<>();
             files.backup().orElseThrow().readWhile(key -> !key.hasMarks() || marks.add(key.getMarks()));
-            FeedRewind.of(dataset.getSpec(), marks).orElseThrow().pause(client, dataset);
+            FeedRewind rewind = FeedRewind.of(dataset.getSpec(), marks).orElseThrow();
+            PausedFeeds overtaken = rewind.pause(client, dataset);
+            cluster.tarn("write", "halfway", file("late.jsonl", "{'id':'late','a':1}"), "--feed=late");
+            assertThatThrownBy(() -> overtaken.requireAllOf(
+                            TarnClient.await(client.admin().describe("halfway"))))
+                    .hasMessageContaining("feed late");
+            assertThat(rewind.pause(client, dataset).epochs()).containsOnlyKeys("f", "late");
+            assertThatThrownBy(() -> overtaken.resume(client.admin(), dataset)).hasMessageContaining("feed f");
         }
         cluster.tarn("export", "halfway", path("second.backup"));
 
@@ -264,6 +272,7 @@ class BackupIT {
                         List.of("waits for a restore", "unfinished restore", "after a failed one"),
                         (said, cause) -> assertThat(said).contains(cause));
         cluster.tarn("feeds", "halfway", "--forget=f");
+        cluster.tarn("feeds", "halfway", "--forget=late");
         cluster.tarn("restore", "halfway", path("second.backup"), "--confirm", "--leave-feeds");
     }
 

@@ -2,6 +2,7 @@ package dev.tarn.push.feed;
 
 import static dev.tarn.client.TarnClient.await;
 
+import com.google.common.collect.Maps;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.MarkRecords;
 import dev.tarn.log.StreamMarks;
@@ -63,8 +64,9 @@ public final class FeedRewind {
         return feeds.stream().map(Feed::getEpoch).toList();
     }
 
-    /** Call it before the restore takes its cut. Returns whether there is any feed. */
-    public boolean pause(TarnClient client, Dataset dataset) {
+    /** Call it before the restore takes its cut. */
+    public PausedFeeds pause(TarnClient client, Dataset known) {
+        Dataset dataset = FeedEpoch.current(client.admin(), known);
         Map<String, Feed> saved = new LinkedHashMap<>();
         dataset.getFeedsList().forEach(feed -> saved.put(feed.getName(), Feed.getDefaultInstance()));
         feeds.forEach(feed -> saved.put(feed.getName(), feed));
@@ -95,7 +97,7 @@ public final class FeedRewind {
                                 partition,
                                 MarkRecords.passing(dataset, marks(partition, begun))))
                 .toList()));
-        return !begun.isEmpty();
+        return new PausedFeeds(Map.copyOf(Maps.transformValues(begun, FeedEpoch::epoch)));
     }
 
     private List<Mark> marks(int partition, Map<String, FeedEpoch> begun) {
@@ -115,13 +117,5 @@ public final class FeedRewind {
 
     private static Mark in(FeedEpoch epoch, Mark.Builder mark) {
         return mark.setFeed(epoch.index()).setEpoch(epoch.epoch()).build();
-    }
-
-    public static void resume(TarnClient client, Dataset dataset) {
-        for (Feed feed : FeedEpoch.current(client.admin(), dataset).getFeedsList()) {
-            if (feed.getPaused()) {
-                var unused = FeedEpoch.open(client.admin(), dataset, feed.getName(), Feed.Builder::clearPaused);
-            }
-        }
     }
 }

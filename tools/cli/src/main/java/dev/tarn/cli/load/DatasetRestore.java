@@ -12,6 +12,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptMarks;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -19,7 +20,9 @@ import dev.tarn.push.AsOf;
 import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
+import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedRewind;
+import dev.tarn.push.feed.PausedFeeds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +38,7 @@ final class DatasetRestore {
     private final BackupFile backup;
     private final Exported export;
     private final Optional<FeedRewind> feeds;
-    private boolean rewound;
+    private PausedFeeds paused = PausedFeeds.NONE;
 
     /** Changes nothing, and throws if the restore is to be refused. */
     DatasetRestore(TarnClient client, Dataset dataset, InputFiles files, boolean confirmed, boolean leaveFeeds) {
@@ -80,15 +83,28 @@ final class DatasetRestore {
     }
 
     boolean hasRewoundFeeds() {
-        return rewound;
+        return !paused.epochs().isEmpty();
     }
 
-    /** Stops the feeds, and pushes the backup. The push of a group's member is held. */
-    PushResult push(Consumer<String> notes) throws IOException {
+    /** Stops the feeds, and takes the cut. */
+    PushJob begin() {
         InheritedErasures.apply(
                 client, name, export, Optional.of(backup.definition().getSpec()), false);
-        rewound = feeds.isPresent() && feeds.get().pause(client, dataset);
+        paused = feeds.map(rewind -> rewind.pause(client, dataset)).orElse(PausedFeeds.NONE);
         PushJob job = await(PushJob.begin(client, name, AsOf.restoring(export), files.listedBytes()));
+        try {
+            if (feeds.isPresent()) {
+                paused.requireAllOf(job.dataset());
+            }
+            return job;
+        } catch (TarnException e) {
+            await(job.abort(String.valueOf(e.getMessage())));
+            throw e;
+        }
+    }
+
+    /** The push of a group's member is held. */
+    PushResult push(PushJob job, Consumer<String> notes) throws IOException {
         FilePush push = new FilePush(client, job, null, false, ExpectedRows.ANY, notes);
         push.restoreExactly();
         return dataset.getGroup().isEmpty()
@@ -98,11 +114,17 @@ final class DatasetRestore {
 
     /** Call it once the backup is served, as that version. */
     void resumeFeeds(long version) {
-        if (rewound) {
+        if (hasRewoundFeeds()) {
             // The messages that are sent again would count twice there.
             retireBelow(version);
+            if (FeedEpoch.current(client.admin(), dataset).getVersionsList().stream()
+                    .anyMatch(Version::getRollback)) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        name + " was rolled back during the restore, so its feeds wait. Run the restore again");
+            }
         }
-        FeedRewind.resume(client, dataset);
+        paused.resume(client.admin(), dataset);
     }
 
     private void retireBelow(long version) {

@@ -15,6 +15,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Groups;
+import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,9 +63,11 @@ public final class RestoreCommand extends Subcommand {
             List<Dataset> members = Groups.members(await(client.admin().currentState(Duration.ofMinutes(1))), name);
             List<DatasetRestore> restores =
                     members.isEmpty() ? List.of(prepareAlone(client, opened)) : prepareGroup(client, members, opened);
+            // All cuts come first, so that writes during the loads count on top in every member.
+            List<PushJob> jobs = restores.stream().map(DatasetRestore::begin).toList();
             List<PushResult> pushes = new ArrayList<>();
-            for (DatasetRestore restore : restores) {
-                pushes.add(restore.push(this::note));
+            for (int i = 0; i < jobs.size(); i++) {
+                pushes.add(restores.get(i).push(jobs.get(i), this::note));
             }
             long version = members.isEmpty()
                     ? pushes.getFirst().version()
