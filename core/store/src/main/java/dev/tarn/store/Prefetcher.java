@@ -11,8 +11,6 @@ import java.util.Arrays;
  * <p>One per thread, which holds a {@linkplain MemoryPins pin} from when it learns the addresses until it has loaded them.
  */
 final class Prefetcher {
-    private static final int LINE_BYTES = 64;
-
     private long[] addresses = new long[64];
     private int count;
 
@@ -31,13 +29,11 @@ final class Prefetcher {
         addresses[count++] = address;
     }
 
-    /** Every line of a range. It makes its own room. */
+    /** Both ends of a range, since the lines between cost more to load than that saves. It makes its own room. */
     void addRange(long first, int length) {
-        makeRoom(length / LINE_BYTES + 2);
-        for (int at = 0; at < length; at += LINE_BYTES) {
-            add(first + at);
-        }
+        makeRoom(2);
         if (length > 0) {
+            add(first);
             add(first + length - 1);
         }
     }
