@@ -1,5 +1,7 @@
 package dev.tarn.bench.peers;
 
+import java.util.ArrayList;
+import java.util.function.DoubleFunction;
 import dev.tarn.bench.Load;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -9,13 +11,15 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * One trial of a ladder, written like {@code valkey:500k:push}.
+ * One step of a ladder, written like {@code valkey:500k:push}.
  *
  * @param keysPerSecond for each server core
  */
-record Step(Store store, long keysPerSecond, boolean push, int seconds, boolean profile) {
+record Step(Store store, long keysPerSecond, boolean push, int seconds, boolean profile, boolean bracket) {
+    private static final double BRACKET_FACTOR = 1.06;
+    private static final int MOST_BRACKET_TRIALS = 5;
     private static final Pattern FORM = Pattern.compile(
-            "(?:(?<store>[a-z]+):)?(?<rate>[1-9]\\d{0,7})(?<thousands>k)?(?:(?<push>:push)|:(?<seconds>[1-9]\\d{0,3})s)?(?<profile>:profile)?");
+            "(?:(?<store>[a-z]+):)?(?<rate>[1-9]\\d{0,7})(?<thousands>k)?(?:(?<push>:push)|:(?<seconds>[1-9]\\d{0,3})s)?(?:(?<profile>:profile)|(?<bracket>:bracket))?");
 
     static Step parse(String text) {
         Matcher parts = FORM.matcher(text);
@@ -33,7 +37,31 @@ record Step(Store store, long keysPerSecond, boolean push, int seconds, boolean 
                 Long.parseLong(parts.group("rate")) * (parts.group("thousands") == null ? 1 : 1000),
                 push,
                 seconds == null ? usualSeconds : Integer.parseInt(seconds),
-                parts.group("profile") != null);
+                parts.group("profile") != null,
+ parts.group("bracket") != null);
+    }
+
+    /**
+     * Runs one trial. To bracket the limit, it goes on until a rate has held and one has failed: upward from one that held, and
+     * else downward. Above a rate that held, a void trial is repeated.
+     */
+    List<Trial> run(DoubleFunction<Trial> atKeysPerSecond) {
+        List<Trial> trials = new ArrayList<>();
+        double rate = (double) keysPerSecond;
+        boolean held = false;
+        boolean failed = false;
+        do {
+            Trial trial = atKeysPerSecond.apply(rate);
+            trials.add(trial);
+            held |= trial.held();
+            failed |= !trial.held() && !trial.isVoid();
+            if (trial.held()) {
+                rate *= BRACKET_FACTOR;
+            } else if (!held) {
+                rate /= BRACKET_FACTOR;
+            }
+        } while (bracket && !(held && failed) && trials.size() < MOST_BRACKET_TRIALS);
+        return trials;
     }
 
     private static Store storeNamed(String name) {

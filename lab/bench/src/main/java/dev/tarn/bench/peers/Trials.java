@@ -1,5 +1,6 @@
 package dev.tarn.bench.peers;
 
+import java.util.stream.Collectors;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tarn.bench.Load;
 import dev.tarn.bench.Target;
@@ -76,10 +77,11 @@ final class Trials {
             warm = true;
             WARM_UP_SHARES.forEach(share -> warmUp(share * readsPerSecond));
         }
-        Workload load = workload.at(readsPerSecond, step.seconds());
         if (!step.profile()) {
-            return describeFully(onServersCores(new Plan(load, step.push(), false, () -> {})));
+            List<Trial> trials = step.run(rate -> onServersCores(new Plan(workload.at(shape.readsPerSecond(rate), step.seconds()), step.push(), false, () -> {})));
+            return trials.stream().map(this::describeFully).collect(Collectors.joining("\n"));
         }
+        Workload load = workload.at(readsPerSecond, step.seconds());
         try (Profile profile = new Profile(scratch.resolve("perf.data"), cores.servers())) {
             Trial trial = onServersCores(new Plan(load, step.push(), false, profile::begin));
             List<ProcessHandle> jvms = store.runsOnJvm() ? store.servers() : List.of();

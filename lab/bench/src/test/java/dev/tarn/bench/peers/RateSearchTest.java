@@ -17,6 +17,18 @@ class RateSearchTest {
     }
 
     @Test
+    void aLaddersBracketEndsWithARateThatHeldAndOneThatFailed() {
+        for (String start : List.of("100k", "115k")) {
+            List<Trial> trials = Step.parse(start + ":bracket").run(rate -> trial(rate, rate > 107_000, 0, 0));
+            assertThat(trials).hasSize(3);
+            assertThat(trials.get(1).held()).isNotEqualTo(trials.get(2).held());
+        }
+        assertThat(Step.parse("100k:bracket").run(rate -> trial(rate, rate > 101_000, 9, 0)))
+                .extracting(trial -> trial.worst().keysPerSecond() / 1000)
+                .containsExactly(100L, 106L, 106L, 106L, 106L);
+    }
+
+    @Test
     void onlyWholeTrialsCountAndALoneFailureLowersNothing() {
         AtomicInteger trials = new AtomicInteger();
         RateSearch search = new RateSearch(1000, (rate, length) -> {
