@@ -88,3 +88,11 @@ The guess was that they begin when the reader's slice ends. Only three did. Most
 no longer eligible, and the kernel chose a waiting thread, which kept the core until a tick. Even an idle-ranked thread is owed 0.3% of the core, and takes it in such lumps.
 
 Loading a profiler's agent at that rate, which throws compiled code away, made reads fail in two windows. So a server near its peak doesn't ride out a large deoptimisation.
+
+## Rests near the peak
+
+Gets share more as a thread fills, so it can be busy all the time and still answer within 2 or 3 ms. But half a second of that counted as an overload, and cost it a tenth of the core, and after a second a third,
+since a young server's compiler always has work. At 860,000 keys a second the compiler got twice its usual share while reads failed. Now those rests need gets that wait over 5 ms. A thread that is full but
+keeps up gives a twentieth, after 2 s. **This change's gain by itself was not measured.**
+
+Caching `PartitionReads.Held` was not built. Young collections took 0.1% of a server's time in the main job, 6 ms each on average, and it would make them rarer but no shorter.

@@ -7,25 +7,33 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long gets have lately waited for one read thread. A few busy connections never divide evenly among the threads, so a thread
- * that falls behind hands one to a thread that keeps up. See journal/threads.md.
+ * How busy one read thread has lately been. A few busy connections never divide evenly among the threads, so a thread whose
+ * gets have to wait hands one to a thread with time to spare. See journal/bugs/H450-one-read-thread-sets-the-limit.md.
  */
 final class LoopQueue {
     /** At most one connection leaves in each. */
-    private static final long WINDOW_NANOS = 10_000_000;
-
+    private static final long WINDOW_NANOS = 5_000_000;
     /** Behind a backlog, one connection's gets could fill a whole window. */
     private static final int FEWEST_FLUSHES = 4;
 
-    private static final long LONG_WAIT_NANOS = 1_000_000;
+    private static final long LONG_WAIT_NANOS = 1_500_000;
+    /** A connection with more of its thread's gets would only take the queue with it. */
+    private static final double LARGEST_PART = 0.6;
+
+    private static final double LEAST_DIFFERENCE = 0.1;
 
     final EventLoop loop;
     private final List<LoopQueue> all;
 
-    private volatile long windowStartNanos = System.nanoTime();
-    /** Of the last window. */
-    private volatile long meanWaitNanos;
+    /** The share of its time, over the last few windows. Threads may lose each other's updates, which does no harm. */
+    private volatile double busy;
+    // A thread that is deep in a backlog ends no window, and must not pass for idle.
+    private volatile boolean answering;
+    private volatile long changedNanos = System.nanoTime();
 
+    // Of the present window.
+    private long windowStartNanos = changedNanos;
+    private long workedNanos;
     private long waitsNanos;
     private int flushes;
     private int gets;
@@ -42,7 +50,11 @@ final class LoopQueue {
     }
 
     /** Call it on the loop's thread, like {@link #betterFor}. */
-    void onGet(Part connection, long waitedNanos) {
+    void onGet(Part connection, long waitedNanos, long nowNanos) {
+        if (!answering) {
+            changedNanos = nowNanos;
+            answering = true;
+        }
         connection.gets = connection.windowStartNanos == windowStartNanos ? connection.gets + 1 : 1;
         connection.windowStartNanos = windowStartNanos;
         waitsNanos += waitedNanos;
@@ -52,33 +64,43 @@ final class LoopQueue {
     /** Where a connection should go whose gets have just been answered; null if it stays. */
     @Nullable
     LoopQueue betterFor(Part connection, long nowNanos) {
-        flushes++;
-        if (nowNanos - windowStartNanos < WINDOW_NANOS || flushes < FEWEST_FLUSHES || gets == 0) {
+        if (!answering) {
             return null;
         }
-        long waitNanos = waitsNanos / gets;
-        // One that makes most of the load would only take the queue with it.
-        boolean mayLeave = waitNanos > LONG_WAIT_NANOS && 2 * connection.gets <= gets;
-        meanWaitNanos = waitNanos;
+        workedNanos += nowNanos - changedNanos;
+        changedNanos = nowNanos;
+        answering = false;
+        if (++flushes < FEWEST_FLUSHES || nowNanos - windowStartNanos < WINDOW_NANOS) {
+            return null;
+        }
+        double part = (double) connection.gets / gets;
+        boolean mayLeave = waitsNanos / gets > LONG_WAIT_NANOS && part <= LARGEST_PART;
+        double before = busy;
+        busy = (before + (double) workedNanos / (nowNanos - windowStartNanos)) / 2;
         windowStartNanos = nowNanos;
+        workedNanos = 0;
         waitsNanos = 0;
         gets = 0;
         flushes = 0;
-        return mayLeave ? muchShorterThan(waitNanos, nowNanos) : null;
+        return mayLeave ? withRoomFor(part * busy, nowNanos) : null;
     }
 
-    private @Nullable LoopQueue muchShorterThan(long waitNanos, long nowNanos) {
-        LoopQueue shortest = Collections.min(all, Comparator.comparingLong(queue -> queue.waitNanosAt(nowNanos)));
-        if (2 * shortest.waitNanosAt(nowNanos) >= waitNanos) {
+    /** Room for a part of it will do, since threads that are all nearly full have to take the odd connection in turn. */
+    private @Nullable LoopQueue withRoomFor(double load, long nowNanos) {
+        LoopQueue idlest = Collections.min(all, Comparator.comparingDouble(queue -> queue.busyAt(nowNanos)));
+        double itsLoad = idlest.busyAt(nowNanos);
+        if (busy - itsLoad < LEAST_DIFFERENCE) {
             return null;
         }
         // So that the other threads don't all choose it too.
-        shortest.meanWaitNanos = waitNanos;
-        return shortest;
+        idlest.busy = Math.min(1, itsLoad + load);
+        return idlest;
     }
 
-    private long waitNanosAt(long nowNanos) {
-        boolean idle = nowNanos - windowStartNanos > 2 * (WINDOW_NANOS + meanWaitNanos);
-        return idle ? 0 : meanWaitNanos;
+    private double busyAt(long nowNanos) {
+        if (nowNanos - changedNanos < WINDOW_NANOS) {
+            return busy;
+        }
+        return answering ? 1 : 0;
     }
 }

@@ -108,7 +108,7 @@ final class ServedConnection extends Frames.Reader {
                     Turns turns = Turns.ofThisThread();
                     turns.onGet(context.executor(), arrivalNanos);
                     if (isOnReadThread(context)) {
-                        queue.onGet(part, turns.waitedNanos());
+                        queue.onGet(part, turns.waitedNanos(), arrivalNanos);
                     }
                     gets.serve(body, exchange);
                 }
@@ -164,7 +164,7 @@ final class ServedConnection extends Frames.Reader {
 
     private void leaveLongQueue(Channel channel) {
         long lastArrivalNanos = arrivalNanos;
-        LoopQueue better = queue.betterFor(part, lastArrivalNanos);
+        LoopQueue better = queue.betterFor(part, System.nanoTime());
         if (better != null && unanswered.get() == 0 && channel.isWritable()) {
             listeners.move(channel, () -> {
                 // A request that has slipped in may be with another thread, which will hand its reply to this one.

@@ -71,19 +71,21 @@ class ListenerLoopsTest {
     }
 
     @Test
-    void aConnectionThatMakesMostOfTheQueueStaysAndOthersLeave() {
+    void aConnectionThatMakesMostOfTheQueueStaysAndOthersLeaveForAThreadThatIsNotStuck() {
         List<LoopQueue> queues = new ArrayList<>();
-        queues.addAll(List.of(new LoopQueue(null, queues), new LoopQueue(null, queues)));
+        Stream.generate(() -> new LoopQueue(null, queues)).limit(3).forEach(queues::add);
         LoopQueue.Part heavy = new LoopQueue.Part();
         LoopQueue.Part light = new LoopQueue.Part();
         long nowNanos = System.nanoTime();
+        queues.get(1).onGet(new LoopQueue.Part(), 0, nowNanos);
         for (LoopQueue.Part last : List.of(heavy, light)) {
-            for (LoopQueue.Part part : List.of(heavy, heavy, light)) {
-                queues.get(0).onGet(part, 5_000_000);
-                assertThat(queues.get(0).betterFor(part, nowNanos)).isNull();
+            LoopQueue better = null;
+            for (LoopQueue.Part part : List.of(heavy, heavy, light, last)) {
+                queues.get(0).onGet(part, 5_000_000, nowNanos);
+                nowNanos += 5_000_000;
+                better = queues.get(0).betterFor(part, nowNanos);
             }
-            nowNanos += 10_000_000;
-            assertThat(queues.get(0).betterFor(last, nowNanos)).isEqualTo(last.equals(light) ? queues.get(1) : null);
+            assertThat(better).isEqualTo(last.equals(light) ? queues.get(2) : null);
         }
     }
 }

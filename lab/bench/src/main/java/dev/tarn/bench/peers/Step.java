@@ -1,11 +1,11 @@
 package dev.tarn.bench.peers;
 
-import java.util.ArrayList;
-import java.util.function.DoubleFunction;
 import dev.tarn.bench.Load;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -38,7 +38,7 @@ record Step(Store store, long keysPerSecond, boolean push, int seconds, boolean 
                 push,
                 seconds == null ? usualSeconds : Integer.parseInt(seconds),
                 parts.group("profile") != null,
- parts.group("bracket") != null);
+                parts.group("bracket") != null);
     }
 
     /**

@@ -1,6 +1,5 @@
 package dev.tarn.bench.peers;
 
-import java.util.stream.Collectors;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tarn.bench.Load;
 import dev.tarn.bench.Target;
@@ -17,6 +16,7 @@ import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs trials of one store on the measured cores. */
@@ -78,7 +78,8 @@ final class Trials {
             WARM_UP_SHARES.forEach(share -> warmUp(share * readsPerSecond));
         }
         if (!step.profile()) {
-            List<Trial> trials = step.run(rate -> onServersCores(new Plan(workload.at(shape.readsPerSecond(rate), step.seconds()), step.push(), false, () -> {})));
+            List<Trial> trials = step.run(rate -> onServersCores(
+                    new Plan(workload.at(shape.readsPerSecond(rate), step.seconds()), step.push(), false, () -> {})));
             return trials.stream().map(this::describeFully).collect(Collectors.joining("\n"));
         }
         Workload load = workload.at(readsPerSecond, step.seconds());

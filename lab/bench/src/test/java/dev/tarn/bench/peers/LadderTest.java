@@ -12,7 +12,8 @@ class LadderTest {
     @Test
     void readsStepsAndNamesABadOne() {
         assertThat(Step.parse("3000:4s")).isEqualTo(new Step(Store.TARN, 3000, false, 4, false, false));
-        assertThat(Step.parse("bare:500k:push:profile")).isEqualTo(new Step(Store.BARE, 500_000, true, 30, true, false));
+        assertThat(Step.parse("bare:500k:push:profile"))
+                .isEqualTo(new Step(Store.BARE, 500_000, true, 30, true, false));
         assertThatThrownBy(() -> Step.parse("500k:push:5s")).hasMessageContaining("500k:push:5s");
         assertThatThrownBy(() -> Step.parse("redis:5k")).hasMessageContaining("[tarn, valkey, memcached, bare]");
     }
