@@ -76,3 +76,56 @@ the wiping of a retired base. Sleeps in Tarn's own long loops can't reach the co
 
 The waking thread replaced the sleeps. Staying with a replica saved up to 9% of a server's CPU, but within 2 ms it more than doubled
 the median, and within 1 ms its gain was inside the noise. It was dropped.
+
+## Lending was removed
+
+Measured again in Java, once connections were no longer [paced](flat-look-up.md), lending paid at no size. These are ns a key on the read thread, with lending and then
+without, from two servers that took turns every 50 ms (`trials/reads/Stand.java`):
+
+| A reply | Linux 6.18, with a few percent stolen by the host | Linux 7.3, a shared machine |
+|---|---|---|
+| 22 × 1 KB | 1,297, 1,223 | |
+| 50 × 1 KB | 1,367, 1,380; 1,225, 1,155; 1,250, 1,249 | 959, 1,008; 907, 934; 924, 919; 962, 963; 909, 900 |
+| 100 and 200 × 1 KB | 968, 1,008; 986, 979 | |
+| 10 × 15 KB | 8,190, 8,027; 6,247, 6,580; 6,596, 6,612 | 7,164, 7,013; 6,861, 6,457; 6,547, 6,297; 5,611, 5,867 |
+| 30 × 15 KB | | 4,126, 4,042 |
+
+Switched inside the main job's cluster on a quiet machine, the whole server took 1,119 and 1,079, then 1,101 and 1,135, and with the defaults 750 and 756.
+
+So it was removed, with its 32 to 128 MB of slabs. It was never tried over a real network card, which might favour it.
+
+## That was a mistake
+
+The main job then cost 1,150 to 1,240 ns a key, where it had cost 1,070. The trials above had one server on an otherwise idle machine, or lasted 4 s each, in which the machine drifts by more than the gain.
+
+The better instrument switches variants every 17 ms inside the real cluster, in all six servers at once, and each read thread adds up its own CPU time for each variant
+(`trials/reads/prefetch-instruction.patch` and `variants.py`). These are its ns a key, in one run each:
+
+| | Copied | Lent |
+|---|--:|--:|
+| `main-job` at 740,000, on a quiet 32-core virtual machine (AMD family 25) | 1,132 | 1,049 |
+| The same with prefetch instructions | 1,139 | 1,057 |
+| At 760,000, overloaded, with 11% stolen by the host | 1,149 | 1,107 |
+| `10x15KB` there | 7,221 | 6,560 |
+| One server on a shared machine (family 26), three runs | 995; 1,005; 786 | 971; 955; 769 |
+
+In the main job, the kernel's copy alone took 169 ns a key. Presumably its fresh pages were last read by a client's core far away. So lending is back.
+
+## Machine code for the copy
+
+Java has no prefetch instruction and no non-temporal store, but it can call a dozen bytes of machine code (that patch, and `ways-to-fill-the-ring.patch`). These are changes in the read thread's time.
+The column for lent replies on family 25 is from the overloaded run, but for its second figure.
+
+| | Family 25, copied | Family 25, lent | Family 26, lent |
+|---|--:|--:|--:|
+| Prefetch the entry four ahead | −1% | −2%, +1% | −6% |
+| Prefetch the ring for writing | | 0% | −2% |
+| Both | | −2% | −10% |
+| Non-temporal stores; with the entry four ahead | | +1%; −4% | +1%; −8% |
+| Prefetch each entry as the look-up finds it | +1% | | |
+| `memcpy`; `rep movsb` | | −2%; +2% | −2%; +1% |
+| Load one byte of each page of the ring first | | 0% | −1% |
+| A ring of 8 MB; of 128 MB | | 0%; 0% | 0%; −1% |
+
+None was kept. The guess was a tenth on any processor, and only the newer one gave it. That is too little for machine code of one architecture inside a Java server.
+Prefetch instructions in place of the look-up's loads gained nothing on either, and cost 2% or more with values of 256 B.

@@ -71,6 +71,17 @@ probably since a server that stalls loses its favour after a millisecond, where 
 no reads back.
 
 **Valkey's client** was given the second rule too. At 550,000 its p99 went from 1.0 ms to 12.7, or to 5.3 with three times as much allowed in flight. So it keeps the old rule.
-With the chosen rule, all its trials were void: at 560,000 it had 17 ms and 1,501 ns, against 114 ms and 1,602, and at 620,000 both were overloaded. It may gain a little, so that trial should be repeated.
+With the chosen rule, all its trials were void: at 560,000 it had 17 ms and 1,501 ns, against 114 ms and 1,602, and at 620,000 both were overloaded.
+The trial was repeated on a quiet host (`trials/reads/valkey-stays.patch`), for 5 s each. Every form of the rule lengthened Valkey's tail, and saved at most 5% of its CPU, at 79% busy. Its driver stays as it is.
+
+| Valkey's driver favours a server with | p99 in ms and ns a key, at 520,000 | At 570,000 |
+|---|---|---|
+| **None** | **1.1; 1,445** | **1.1; 1,371** |
+| 0 to 4 calls, as Tarn's | 2.2; 1,466 | 2.1; 1,330 |
+| 0 or 1 | 1.5; 1,503 | 1.2; 1,325 |
+| 0 to 2, and twice as much in flight | | 1.6; 1,299 |
+| 0 to 4, and four times as much | 3.3; 1,427 | 2.9; 1,352 |
+
+Through a reload at 520,000, Tarn's rule failed with 16 ms. The trial without it was void.
 
 This helps only clients that send a slice thousands of gets a second. In a region of 1,500 servers, few do.

@@ -71,5 +71,8 @@ The old code is `trials/reads/vector-api.patch`.
 ## Where it stands
 
 On a quiet 32-core virtual machine, in single short trials, Tarn answered 750,000 keys a second at 1,200 ns. But p99 was 5.3 to 7.3 ms from 400,000 on, so it held only 300,000, where Valkey held 100,000.
-The stream's checks of 15 KB records take about 6 ms in each 100. With a sleep after each 0.7 ms of them (`trials/reads/stream-gives-way.patch`), p99 at 600,000 on shared cores was 4.6, 3.7 and 5.9 ms,
-against 15, 6.9 and 6.8. Four of those trials were void, and its cost to the stream is not measured, so it is not in yet.
+The stream's checks of 15 KB records take about 6 ms in each 100. With a sleep after each 0.7 ms of them (`ShortTurns`), p99 at 600,000 on shared cores was 4.6, 3.7 and 5.9 ms,
+against 15, 6.9 and 6.8. Four of those trials were void, and its cost to the stream's peak is not measured.
+
+With those sleeps, one run on a quiet machine held 450,000 at 2.3 ms and 520,000 at 3.0 ms. Its variants took turns every 17 ms. A key cost the read thread 1,319 ns with every line of the excerpts loaded
+ahead, **1,283 with only their ends**, and 1,239 with [prefetch instructions](lent-replies.md#machine-code-for-the-copy) besides. On the shared machine those were 1,211, 1,191 and 1,101.
