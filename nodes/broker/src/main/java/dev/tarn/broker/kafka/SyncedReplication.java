@@ -222,6 +222,7 @@ public final class SyncedReplication extends ReplicaManager {
                                 why -> results.put(partition, refusal(why)), () -> fitting.put(partition, records)));
         fitting.forEach((partition, records) -> {
             rules.willAppend(partition.topicPartition(), records);
+            fetches.willMove(partition.topicPartition());
             // So that the partitions don't wait for theirs in turn.
             var _ = guarded(partition.topicPartition()).map(GuardedPartition::writeEpoch);
         });

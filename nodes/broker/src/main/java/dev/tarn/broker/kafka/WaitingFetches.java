@@ -115,6 +115,14 @@ final class WaitingFetches extends DelayedOperationPurgatory<DelayedOperation> {
         return 0;
     }
 
+    /** A request's partitions are announced in turn. The answer that the first sets off must not pass over the others. */
+    void willMove(TopicPartition partition) {
+        Watch watch = watches.get(partition);
+        if (watch != null) {
+            watch.move();
+        }
+    }
+
     void moved(TopicPartition partition) {
         Watch watch = watches.get(partition);
         if (watch != null) {

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -70,6 +71,18 @@ class WaitingFetchesTest {
     void aMoveJustAfterTheFirstReadIsNeitherMissedNorRememberedAsQuiet() {
         afterFirstRead = () -> append(3);
         assertThat(fetch(1, FOR_EVER_MS).getNow(null).get(3).highWatermark()).isOne();
+    }
+
+    @Test
+    void oneRequestsAppendsLeaveInOneAnswer() {
+        var answer = fetch(1, FOR_EVER_MS);
+        waiting.willMove(new TopicPartition("topic", 3));
+        waiting.willMove(new TopicPartition("topic", 4));
+        assertThat(answer).isNotDone();
+        ends[4]++;
+        append(3);
+        assertThat(answer.getNow(null).subList(3, 5))
+                .allMatch(read -> read.info().records.sizeInBytes() == 1);
     }
 
     @Test
