@@ -14,13 +14,14 @@ about a fifth of the writes. So one client can save about 70 MB/s, or 4,600 writ
 
 | Option | Result |
 |---|---|
-| `room()` allows what the log saved in the last second, within the queue's limits (chosen) | 4,374 a second with none refused, in one run that also had the next row. In the unit test it doubles what is in flight |
-| A heavy stream moves to four connections of its own (`trials/stream-spread.patch`) | No gain shown, since the limit is a partition's and not a connection's. **It raised a light stream's save p50 to 244 and 258 ms**, from about 145, once a backlog had set it off. The patch has a later trigger that needs three heavy seconds and is undone, which was never run |
+| `room()` allows what the log saved in the last second, within the queue's limits (chosen) | 3,504 a second with none refused, in one run on a quiet 32-core virtual machine. In the unit test it doubles what is in flight |
+| A heavy stream moves to four connections of its own (`trials/stream-spread.patch`) | 4,374 a second, in one run on the shared machine, where the busiest partition was the limit. It applies only with one or two log nodes in a region, and each change of connections must keep the writes' order. The patch has a later trigger that needs three heavy seconds and is undone, which was never run |
 | `room()` always allows 64 MiB | Not built. On a link of under 4 MB/s those writes would time out, with their outcome unknown |
 | Block the caller of `writeAsync` | Not built. It is called on event loops, and the manual promises a refusal |
 | Larger batches, or several in flight | Not built. A request must cross the link in 2 s, and a broker takes one request of a connection at a time |
 
-The wrong guess was the connection. With one, a writer and the far follower probably fall into step, so that each append finds a fetch waiting. With four, most appends arrive while the fetch is away.
+The patch was dropped for a wrong reason. It was blamed for raising a light stream's save p50 from 145 to 250 ms, but [the cause lay in the fetches](log-windows.md#saves-beside-a-push). Both rates above
+still had that fault. So the patch may gain a quarter on a small log, which two single runs on different machines don't show.
 
 `bench bulk` now awaits room, and counts its rate until the last save.
 

@@ -112,3 +112,31 @@ These come from the earlier study. The stream is 454 of the log's 560 TB at full
   gaps, which followers and readers refuse. Repairs need identical copies, and additions need every record. An archive topic of compacted chunks
   would leave 90 to 130 TB, in about 2,500 lines, but cuts by time, write ids and the checks for losses all read the raw stream. It pays only if updates
   really are whole values of 15 KB. At 1 KB the stream takes 30 TB as it is.
+
+## Saves beside a push
+
+Their p99 was 0.44 to 1.05 s, against a target of 0.6. A trace of slow fetches, slow saves and each change of a lane's width showed these causes.
+
+- **Cold connections.** One large answer, after any hiccup, spread the streams over new connections. Their first answers took 0.5 to 0.8 s, and `LiveDelay` then halved the push. Streams now widen only after 1.5 s of answers of 2 MiB.
+- **Each change of any lane stopped every partition.** This was known by reading. Now only those that change their fetcher stop.
+- **A leader's wait of 100 ms for records counted as delay,** which left `LiveDelay` 50 ms of slack on an idle fetcher. It is now taken off.
+- **On one disk, syncs.** With all eight copies on it, a sync took 150 to 300 ms late in a push. Saves then took 1 s, and `LiveDelay` took a follower from 16 connections to 4, as it should. That run pushed 134 MB/s into 12 partitions
+  and 184 into 48. The earlier 52 MB/s, with saves of 1.2 s, was probably the same.
+
+`tarn bench bulk --only push`, in turn on a quiet 32-core virtual machine with files in memory. The three changes were not measured apart.
+
+| Code | Push, MB/s | Save p50 / p99 beside it, ms | p50 alone | Seconds that the cores waited for their host |
+|---|--:|--:|--:|--:|
+| Before | Cut off at 125 s | | 194 | 492, so void |
+| | 254 | 181 / 545 | 138 | 16 |
+| | 202 | 187 / 551 | 164 | 64 |
+| With the three changes | 139 | 339 / 1,073 | 256 | 485, so void |
+| | 254 | 328 / 546 | 277 | 51 |
+| | 255 | 317 / 542 | 277 | 10 |
+| Also 8 threads for the network and 8 for requests, in place of 2 and 4 | 262 | 305 / 457 | 277 | Not known |
+
+The push that didn't finish was one that its host starved. More threads were run once, and not adopted.
+
+**The changes doubled the median.** The first guess was the writer's connections, and the second that BBR paces one connection's bursts. `trials/bursts.py` refuted that: a round took 89 to 97 ms on one connection, and 84 to 86 on more.
+The cause was older, and a fetcher for each partition had hidden it. Kafka announces a request's partitions in turn. The first set off the fetch's answer, while `WaitingFetches` still remembered others as quiet, so those needed a second round trip.
+It now forgets them before the append. On four starved cores the median fell from 399 to 228 ms, in one run each.
