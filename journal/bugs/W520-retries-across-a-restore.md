@@ -1,4 +1,4 @@
-# W520: a write that was retried across a backup and its restore counted twice
+# W520: a write that was retried across a backup and its restore counted twice (partly open)
 
 **Found by** an independent tester (a model). An addition was sent, backed up, retried after 5 minutes, restored, and retried 5 minutes later. No release had it.
 
@@ -7,7 +7,7 @@
 **Choice.** A restore knows the ids of all writes that it keeps from the 12 minutes before its start, for as long as repeats renew them. Later pushes keep that part of the stream until the discarded ids are forgotten.
 This also needs no clock in a stored repeat.
 
-**What remains.** A backup holds no ids. So a write from before those 12 minutes that is in the backup, and has been retried without a pause of 10 minutes ever since, counts once more after the restore. The guide states that limit.
+**What remains.** A backup holds no ids. So a write from before those 12 minutes that is in the backup, and has been retried without a pause of 10 minutes ever since, counts once more after the restore. `ExportedEventsTest` has a case of it that is expected to fail.
 
 | Option that would narrow it | Why not |
 |---|---|

@@ -7,6 +7,8 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
@@ -69,6 +71,26 @@ class CheckpointsTest {
             for (int key = 1; key < 60; key++) {
                 assertThat(quiet.read(key, ReadOptions.DEFAULT)).isEqualTo(1_000 + key);
             }
+        });
+    }
+
+    /** H471. */
+    @Test
+    void aCheckpointByAServerThatHasNotHeardOfAPatchStaysBehindItsTime() {
+        Quiet.play(quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            quiet.put(0, 77);
+            long held = patch(quiet, AsOf.NOW, 1).target().pushId();
+            quiet.runFor(5_000);
+            BeginPush checkpoint = BeginPush.newBuilder()
+                    .setPushId(quiet.admin().newId())
+                    .setCheckpointOf(1)
+                    .setTimeMs(World.EPOCH_MS + quiet.world.scheduler.nowMs())
+                    .build();
+            Dataset begun = quiet.await(quiet.admin().beginPush(Rows.DATASET, checkpoint));
+
+            assertThat(States.push(begun, checkpoint.getPushId()).orElseThrow().getAsOfMs())
+                    .isLessThan(States.push(begun, held).orElseThrow().getAsOfMs());
         });
     }
 

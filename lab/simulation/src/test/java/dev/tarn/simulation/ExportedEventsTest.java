@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.Version;
@@ -15,7 +16,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 /** An export is pushed back over a later push. Then comes an event that it lacks, and that the later push had. */
@@ -103,27 +103,47 @@ class ExportedEventsTest {
     @Test
     void aBackupWithoutPositionsKeepsTheIdsFromBeforeItsTime() {
         Quiet.play(quiet -> {
-            LongConsumer put = key -> quiet.await(quiet.client
-                            .tarn()
-                            .records(Rows.DATASET)
-                            .writeAsync(
-                                    List.of(RecordWrite.put(key, Rows.fields(9)).withId("once"))))
-                    .requireSaved();
-            put.accept(1);
+            putWithId(quiet, 1);
             quiet.runFor(2_000);
             long timeMs = quiet.await(Cut.logTime(quiet.client.tarn(), quiet.dataset()))
                     .toEpochMilli();
             Exported.Builder backup = Exported.newBuilder().setAsOfMs(timeMs);
             backup.getWritesBuilder().setDatasetId(quiet.dataset().getId()).setBeforeMs(timeMs);
             quiet.runFor(2_000);
-            put.accept(2);
+            putWithId(quiet, 2);
             quiet.push(AsOf.restoring(backup.build()), 5);
-            put.accept(1);
-            put.accept(2);
+            putWithId(quiet, 1);
+            putWithId(quiet, 2);
             quiet.runFor(2_000);
 
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(5);
             assertThat(quiet.read(2, ReadOptions.DEFAULT)).isEqualTo(9);
         });
+    }
+
+    @Test
+    @KnownBug(value = "W520", failsWith = "a write that the backup has")
+    void aBackupsWriteStaysARepeatHoweverLongItIsRetried() {
+        Quiet.play(quiet -> {
+            putWithId(quiet, 1);
+            Exported.Builder backup = Exported.newBuilder().setAsOfMs(0).addEnds(quiet.logEnd());
+            backup.getWritesBuilder().setDatasetId(quiet.dataset().getId());
+            quiet.runFor(400_000);
+            putWithId(quiet, 1);
+            quiet.runFor(400_000);
+            quiet.push(AsOf.restoring(backup.build()), 5);
+            putWithId(quiet, 1);
+            quiet.runFor(2_000);
+
+            assertThat(quiet.read(1, ReadOptions.DEFAULT))
+                    .as("a write that the backup has")
+                    .isEqualTo(5);
+        });
+    }
+
+    private static void putWithId(Quiet quiet, long key) {
+        RecordWrite put = RecordWrite.put(key, Rows.fields(9)).withId("once");
+        quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(put)))
+                .requireSaved();
     }
 }

@@ -83,6 +83,11 @@ public final class Checkpoints {
                 .toList();
     }
 
+    /** The same for its time. Its server may not have heard of a patch yet. */
+    static long behindPatches(DatasetOrBuilder dataset, long asOfMs) {
+        return running(dataset).mapToLong(patch -> patch.getAsOfMs() - 1).reduce(asOfMs, Math::min);
+    }
+
     /** Whether a running checkpoint would outdate a patch that begins so. */
     static boolean passes(DatasetOrBuilder dataset, List<Long> cut, long asOfMs) {
         return running(dataset)

@@ -88,6 +88,9 @@ final class PushRules {
                 Push.newBuilder().setLabel(begin.getPatch() || begin.hasCheckpointOf() ? before.getLabel() : label);
         if (begin.hasCheckpointOf()) {
             checkCheckpoint(dataset, before, begin.getCheckpointOf());
+            if (States.inFormat(state, 4)) {
+                asOfMs = Math.max(before.getAsOfMs(), Checkpoints.behindPatches(dataset, asOfMs));
+            }
             Pins.checkCheckpoint(state, dataset, cut);
             push.setCheckpointOf(begin.getCheckpointOf())
                     .setSnapshot(States.inFormat(state, 3))

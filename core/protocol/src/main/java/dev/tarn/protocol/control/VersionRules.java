@@ -154,6 +154,7 @@ public final class VersionRules {
         List<Long> ids = dataset.getPushesList().stream().map(Push::getId).toList();
         for (Push push : List.copyOf(dataset.getPushesList())) {
             if (!States.running(push)
+                    || served.getPatchesList().contains(push.getId())
                     || (States.inFormat(state, 4) && !PushKind.of(push).makesVersion())) {
                 continue;
             }
@@ -162,8 +163,8 @@ public final class VersionRules {
                     ? served.getPatches(served.getPatchesCount() - 1)
                     : served.getPushId();
             boolean beganEarlier = !ids.contains(top) ? !push.getPatch() : ids.indexOf(push.getId()) < ids.indexOf(top);
-            boolean onTrial = served.getPatchesList().contains(push.getId());
-            Optional<String> misfit = push.getPatch() && !onTrial ? Patches.misfit(push, served) : Optional.empty();
+
+            Optional<String> misfit = push.getPatch() ? Patches.misfit(push, served) : Optional.empty();
             boolean older =
                     push.getAsOfMs() < version.getAsOfMs() || (push.getAsOfMs() == version.getAsOfMs() && beganEarlier);
             if (misfit.isEmpty() && States.inFormat(state, 4) && isNewerByCut(push, version)) {
