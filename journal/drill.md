@@ -117,6 +117,46 @@ At second 280 whole generators stalled for 100 to 250 ms.
 
 It has one question, which stand-ins on one machine can't settle: after the client's change in `e2cf5c13`, is the window of the loss within 1.25 times the floor?
 
+It is not. On commit `cf5961e6` and fresh machines it was 1.6 times the floor beside it, against 2.4 before. One run of each can't show that the change made that difference. No read or write failed.
+The clients also reported less lag, mostly 2 to 3 s in place of 3 to 4 s, which fits the fix of H480.
+
+| From second | Phase | p50 | p99 | The floor beside it: p50 | p99 | The floor before it | Save p99 |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| 0 | steady | 3.94 | 30.85 | 3.79 | 29.57 | 16.38 | 446 |
+| 10 | steady | 3.38 | 24.06 | 3.18 | 24.32 | 16.38 | 414 |
+| 20 | steady | 3.26 | 22.40 | 3.07 | 21.89 | 16.38 | 426 |
+| 30 | rollout | 3.38 | 20.35 | 3.22 | 20.74 | 16.38 | 627 |
+| 40 | rollout | 3.41 | 24.96 | 3.20 | 24.70 | 16.38 | 459 |
+| 50 | rollout | 3.30 | 24.83 | 3.02 | 24.06 | 16.38 | 408 |
+| 60 | rollout | 3.23 | 21.38 | 3.01 | 20.61 | 16.38 | 426 |
+| 70 | rollout | 3.22 | 27.26 | 3.09 | 30.59 | 16.38 | 414 |
+| 80 | rollout | 3.31 | 21.89 | 3.17 | 31.23 | 16.38 | 412 |
+| 90 | rollout | 3.34 | 19.84 | 3.23 | 24.45 | 16.38 | 412 |
+| 100 | rollout | 3.33 | 19.46 | 3.20 | 26.88 | 16.38 | 410 |
+| 110 | rollout | 3.36 | 22.78 | 3.30 | 34.82 | 16.38 | 422 |
+| 120 | pause | 3.38 | 26.37 | 3.28 | 32.51 | 16.38 | 434 |
+| 130 | pause | 3.28 | 24.32 | 3.15 | 31.10 | 16.38 | 434 |
+| 140 | pause | 3.25 | 24.19 | 3.09 | 29.82 | 16.38 | 432 |
+| 150 | pause | 3.23 | 19.07 | 3.14 | 26.88 | 16.38 | 459 |
+| 160 | drain | 3.60 | 27.52 | 3.55 | 44.03 | 16.90 | 492 |
+| 170 | drain | 3.42 | 23.42 | 3.42 | 39.68 | 16.90 | 424 |
+| 180 | drain | 3.31 | 20.48 | 3.31 | 30.98 | 16.90 | 432 |
+| 190 | drain | 3.47 | 22.91 | 3.60 | 38.40 | 16.90 | 418 |
+| 200 | drain | 3.42 | 21.89 | 3.46 | 39.68 | 16.90 | 426 |
+| 210 | drain | 3.41 | 21.50 | 3.44 | 43.26 | 16.90 | 424 |
+| 220 | drain | 3.55 | 24.32 | 3.58 | 35.58 | 16.90 | 416 |
+| 230 | drain | 3.47 | 24.06 | 3.50 | 27.65 | 16.90 | 432 |
+| 240 | drain | 3.38 | 19.20 | 3.38 | 20.10 | 16.90 | 436 |
+| 250 | drain | 3.31 | 18.43 | 3.28 | 20.48 | 16.90 | 451 |
+| 260 | restored | 3.23 | 42.50 | 3.09 | 18.56 | 16.38 | 436 |
+| 270 | restored | 3.15 | 21.38 | 3.04 | 25.60 | 16.38 | 451 |
+| 280 | loss | 3.82 | 55.30 | 3.60 | 35.07 | 16.90 | 4227 |
+| 290 | loss | 3.55 | 24.32 | 3.33 | 26.75 | 16.90 | 291 |
+| 300 | loss | 3.49 | 23.94 | 3.34 | 29.18 | 16.90 | 285 |
+| 310 | loss | 3.39 | 21.25 | 3.28 | 24.45 | 16.90 | 295 |
+| 320 | loss | 3.34 | 18.82 | 3.23 | 19.71 | 16.90 | 285 |
+| 330 | loss | 3.31 | 20.22 | 3.17 | 21.50 | 16.90 | 287 |
+
 ## Power loss
 
 [The manual](../docs/performance.md#power-loss) has the run. Of 4.6 million writes, 4,008,190 were saved and 153,275 refused. Of the 438,535 with an unknown outcome, 11,951 were there, in all regions alike.
