@@ -170,7 +170,8 @@ public final class Rehearsal {
                 read(caller, address, round % ROUNDS_PER_BACKLOG == 1);
             }
             overloaded = true;
-            send(caller, address, REQUESTS_PER_OVERLOAD).forEach(CompletableFuture::join);
+            // From the caller's network thread, so that all leave in one write however busy the machine is.
+            send(caller, address, 1).getFirst().thenApply(_ -> send(caller, address, REQUESTS_PER_OVERLOAD)).join().forEach(CompletableFuture::join);
             overloaded = false;
             read(caller, address, false);
         }
