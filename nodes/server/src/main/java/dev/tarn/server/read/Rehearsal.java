@@ -171,7 +171,11 @@ public final class Rehearsal {
             }
             overloaded = true;
             // From the caller's network thread, so that all leave in one write however busy the machine is.
-            send(caller, address, 1).getFirst().thenApply(_ -> send(caller, address, REQUESTS_PER_OVERLOAD)).join().forEach(CompletableFuture::join);
+            send(caller, address, 1)
+                    .getFirst()
+                    .thenApply(_ -> send(caller, address, REQUESTS_PER_OVERLOAD))
+                    .join()
+                    .forEach(CompletableFuture::join);
             overloaded = false;
             read(caller, address, false);
         }
