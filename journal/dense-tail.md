@@ -136,3 +136,38 @@ The 21.6 ms is not explained.
 
 The log's pause after four partitions was no fault of the turns. Those four waited for their streams, which the busy source sent slowly
 ([H330](bugs/H330-spare-work-starves.md)). Admitting more at once would not help, since the streams decide when the whole rebuild ends.
+
+## The default run, with a [warmed swap](warm-swap.md)
+
+`tarn bench dense` at `61ce69f1`, once, on 28 cores of a shared virtual machine. docs/performance.md has its figures. The p99 of each window through the push, in ms:
+
+**15.4**, 2.1, **5.8**, **11.8**, 2.4, 4.1, 3.8, 3.1, 2.4, 2.1, **5.1**, 2.5, 2.1, 2.0, 2.2, 2.4, 2.7, 4.2
+
+That is worse than the earlier run at this size, and the cause is not known. The swap and the retirement, in the last two windows, held. Collections took 126 ms in all, and the host stole next to nothing in the four
+bad windows. A test suite ended just before the first, and four other cores were lent to overload tests, whose clusters may have written to the same disk. The disk's writes did vary from 100 to 270 MB/s. A regression is not ruled out.
+While the two peers ran, a test with its files in memory used other cores. memcached failed 79 requests.
+
+Two more runs of `--gigabytes 3 --steps rebuild` on the quiet machine didn't bring the 21.6 ms back: their worst windows had 3.7 and 4.8 ms. Both rebuilds **missed** 400 MB/s, with 370. The source's budget starts at 32 MB/s and grows by
+a quarter each half second, so by arithmetic it takes 4 of those 14 s to reach 200. A faster start was not tried, since the tail has no room for an overshoot, and at 16 GB the rebuild ran at 732 MB/s.
+
+With everything on four shared cores (`--cores 2`), one run each, both pushes went badly:
+
+| | p99 of each window, ms | |
+|---|---|---|
+| 1.6 GB of 15 KB rows | **2,819 requests failed** in the first; then 87, 64, 13, 10 | A profiler was reporting on the same cores at about that time, and other work shared the disk. Not explained, and not run again |
+| 0.4 GB of 100-byte rows | 11.1, 7.1, 2.5 | 59% of the keys came from the disk, against 35%. The benchmark's memory leaves no room for the second index, which is larger than the cache |
+
+A profile beside updates found nothing large to cut. The kernel had 54% of the server's time, and the network thread's copies 8%.
+
+### Freezes, memory and restarts, again
+
+One run each, on shared cores.
+
+| | Longest wait for a safepoint | Longest pause | |
+|---|--:|--:|---|
+| A cache of 10 GB grows after a push of 11.5 GB, and is read beside a stream | 3.4 ms | 39 ms, in the unpaced push | The reads put at most 6 GB into it |
+| One partition takes 50 million keys at 400,000 a second, with its files in memory | 4.4 ms | 29 ms | Lag at most 1.2 s |
+| It takes 25 million unpaced, at 690,000 a second | 6.5 ms | 35 ms | A `verify` at once counted 22.9 million, as the replica was behind |
+| The same in memory, with a wait before the `verify` | 3.3 ms | 28 ms | All 25 million. **Lag reached 8.6 s** |
+| 22 million keys, and a `verify` under a limit of 2,048 MiB | 5.4 ms | 59 ms | 1,881 MiB before it, and 1,898 in it |
+| A restart during a push of 4.5 GB | 0.2 ms | 26 ms | It served after 3.2 s, and had read 86 MB |

@@ -31,9 +31,13 @@ with 2 million keys. Its 20,000 reads after the swap stand for 400,000 at 40 mil
 
 A third was chosen since the disk also takes the push's writes before the swap, and a push may be held for hours.
 
+On a real server (`tarn bench dense --cores 2 --gigabytes 1 --steps swap`, one run on shared cores), the misses of each half second went from 41 to 44 in 100 through the push, and were 52 after the swap. The old build was not run in turn, so
+the gain rests on the model.
+
 ## What it costs, and leaves
 
 - The four more misses above, until the swap.
 - 400 to 570 ns for each pushed key of 2 KB in that model, on shared cores, copies included. A dataset that fits in memory pays nothing, and a hit in the cache does no more work than before.
+- With rows of 100 bytes, the threads that do it took up to 0.7 µs for each pushed key. That about doubles a server's CPU for such a push.
 - A rollback and a restart still start cold. So does the part of a push that arrived before a restart.
 - A mapped dataset whose next version doesn't fit has no cached keys to go by.
