@@ -144,7 +144,8 @@ The log's pause after four partitions was no fault of the turns. Those four wait
 **15.4**, 2.1, **5.8**, **11.8**, 2.4, 4.1, 3.8, 3.1, 2.4, 2.1, **5.1**, 2.5, 2.1, 2.0, 2.2, 2.4, 2.7, 4.2
 
 That is worse than the earlier run at this size, and the cause is not known. The swap and the retirement, in the last two windows, held. Collections took 126 ms in all, and the host stole next to nothing in the four
-bad windows. A test suite ended just before the first, and four other cores were lent to overload tests, whose clusters may have written to the same disk. The disk's writes did vary from 100 to 270 MB/s. A regression is not ruled out.
+bad windows. A test suite ended just before the first, and four other cores were lent to overload tests, whose clusters may have written to the same disk. The disk's writes did vary from 100 to 270 MB/s. A regression is not ruled out: the warming is new, holds the
+cache's locks, and starts in the first window with code that is not compiled yet. Runs of `f08b34a8` and its parent in turn would settle that.
 While the two peers ran, a test with its files in memory used other cores. memcached failed 79 requests.
 
 Two more runs of `--gigabytes 3 --steps rebuild` on the quiet machine didn't bring the 21.6 ms back: their worst windows had 3.7 and 4.8 ms. Both rebuilds **missed** 400 MB/s, with 370. The source's budget starts at 32 MB/s and grows by
