@@ -50,7 +50,7 @@ An export therefore names the number under which its group's pushes were first s
 | Their backup | 3.5 s | 8.9 s |
 | Their restore | 4.0 s | 12.5 s |
 
-A restore used to do all its work on one thread, while a push uses every core. Each part of a backup is now read by a thread of its own, which hands runs of keys to all cores. The table has that form.
+A restore used to do all its work on one thread, while a push uses every core. Each part of a backup is now read by a thread of its own, which hands runs of keys to all cores. The table has that form. The single thread was not timed, so the gain is not known.
 
 ## Losses without padding
 

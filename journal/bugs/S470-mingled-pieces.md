@@ -7,4 +7,4 @@ whichever key had begun last. So one key lost items, and another gained them, wi
 
 **Options.** The export could write each key's pieces together, but backups of 0.3.0 would still have them mingled. **Chosen:** the restore keeps the last key of each recent partition open (`WholeKeys`), and refuses a piece that fits none.
 
-**Tests.** `BackupIT.largeKeysOfSeveralPartitionsKeepTheirOwnPieces` and `WholeKeysTest`.
+**Tests.** `BackupIT.largeKeysOfSeveralPartitionsKeepTheirOwnPieces` and `WholeKeysTest`. Only the second was run without the fix, and it failed.

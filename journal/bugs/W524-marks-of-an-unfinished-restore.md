@@ -10,4 +10,4 @@
 | `tarn restore --leave-feeds`, which woke the feeds | It is refused until the first restore is finished, or the feeds are forgotten |
 | `tarn write --feed` with another input, whose new epoch ended the wait | It is refused as the same input is. Only `--replay-from` still ends the wait, since it says where to go on |
 
-**Test.** `BackupIT.feedsThatAFailedRestoreSetBackCountNothingTwice`.
+**Test.** `BackupIT.feedsThatAFailedRestoreSetBackCountNothingTwice`. It has not been run without the fix.
