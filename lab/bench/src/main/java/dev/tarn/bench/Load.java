@@ -29,6 +29,9 @@ public final class Load {
     public static final int WINDOW_SECONDS = 10;
 
     /** A little over 1%, since the number of reads in a window is random. */
+    /** A step that divides the rate by more than this ends an overload. */
+    private static final int RELIEF = 5;
+
     private static final long RELIEF_GRACE_NANOS = 200_000_000;
 
     private static final double HOPELESS_SHARE = 0.011;
@@ -203,7 +206,7 @@ public final class Load {
         Step current = new Step(-workload.warmupSeconds(), 1);
         for (Step next : Iterables.concat(workload.readSteps(), List.of(new Step(workload.seconds(), 0)))) {
             // A generator that has fallen behind would otherwise carry an overload on for seconds past its end.
-            boolean relief = next.times() > 0 && next.times() < current.times();
+            boolean relief = next.times() > 0 && RELIEF * next.times() < current.times();
             long lastNanos = nanosAt(next.atSecond()) + RELIEF_GRACE_NANOS;
             atRate(
                     firstRate * current.times(),
