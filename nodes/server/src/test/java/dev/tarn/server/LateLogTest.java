@@ -3,6 +3,8 @@ package dev.tarn.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.known.KnownBug;
+import dev.tarn.server.feed.Timing;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -50,7 +52,16 @@ class LateLogTest {
         assertThat(following()).isZero();
     }
 
-    private void assertFollowingFor(long ms) {
+    @Test
+@KnownBug(value = "H482", failsWith = "strained without copying")
+    void aLagThatNoCopyCausesHoldsBackNoRebuild() {
+rig.loop.runFor(4_000);
+
+assertThat(rig.server("b").replica().getLagMs()).isGreaterThan(Timing.STALE_MS);
+assertThat(rig.server("b").report().getStrained()).as("strained without copying").isFalse();
+}
+
+private void assertFollowingFor(long ms) {
         for (int step = 0; step < ms / 100; step++) {
             rig.loop.runFor(100);
             assertThat(following()).isEqualTo(5);

@@ -1,0 +1,17 @@
+# H482: any lag holds a server to one rebuild at a time
+
+Open. `LateLogTest` has the test.
+
+## Problem
+
+A server reports strain whenever a replica lags by 2.5 to 10 s, and the controller then gives it one rebuild in place of four. That spares it nothing while its copies are at the budget's floor,
+since the budget counts bytes. Small replicas then each wait for a round through the controller.
+
+## How it was known
+
+In [the drill](../crowded-drill.md), 32 servers had to take 34 replicas each, and took one every 2 s while lags reached 5 s. Their reports weren't recorded, so this cause is inferred from the code.
+Those servers also shared one core, and plans had just been spaced out.
+
+## Options
+
+`trials/feed/strain-needs-copies.patch` counts lag as strain only while copies run above the floor. The test passes with it.

@@ -1,0 +1,75 @@
+# Fitting the drill of 3 × 200 servers on one machine
+
+## The problem
+
+[The drill](drill.md) had failed three times by filling 32 cores. The blame had gone to lone writes, each of which makes a round of fetches and polls in every region.
+
+## Where the cores went
+
+`trials/feed/lone.py 24 520 30` runs 72 servers with 520 partitions, here on four shared cores. Each column is one run. CPU times varied by half between runs, so only wake-ups can be compared.
+
+| CPU in ms, and wake-ups | Before (45e3b38b) | With the changes below, but for H480 and the scrub | With those too |
+|---|--:|--:|--:|
+| An idle second of the servers | 609; 2,913 | 486; 2,287 | 403; 1,609 |
+| An idle second of three log nodes | 829; 1,941 | 740; 1,951 | 699; 1,847 |
+| A lone write, beyond idling | 12; 49 | 12; 42 | 25; 50 |
+| A partition of a push, beyond idling | 47; 49 | 47; 56 | 43; 55 |
+
+So 330 writes a second are 4 to 8 cores, and **no change made a write or a push measurably cheaper**. The larger part was idling: the full cluster took 13.4 cores with no client at all.
+The rest of the damage came from loops that added load once the log was late. No method stood out in any profile. A wake-up cost 220 to 380 µs, whatever it did.
+
+## What was changed
+
+| Change | What it gains by itself |
+|---|---|
+| Proofs go on while logs are created, and a late log is noticed with four partitions ([H481](bugs/H481-a-push-sets-off-a-stampede.md)) | Shown only in tests |
+| Cursors stay with their copy ([H480](bugs/H480-cursors-go-back-to-their-leader.md)) | An idle reader wakes 0.8 times a second in place of 4.2 |
+| With under eight cores, calls arrive on the loop that answers them, and a connection's timer ends with its last call | About 8 of an idle server's 40 wake-ups a second |
+| The scrub rests for 5 s a replica between rounds | Its thread woke 3.6 times a second, and now 0.1 |
+| After a lone record, the next fetch waits for one more and doesn't gather | Not measured apart |
+| A question for metadata waits for a free connection, and a push's readers back off while they are refused | Not measured apart |
+| A client no longer finds every partition's replicas after each plan, and plans are up to 300 ms apart | Not measured apart |
+| A local cluster keeps each shared process of servers on one core | See below |
+
+A wake-up is dear because it finds the caches cold: about 50 JVMs take turns on each core. These figures are cores, of one idle cluster whose processes were moved while it ran.
+
+| Each process may use | Servers | Log nodes |
+|---|--:|--:|
+| Any core, before and after | 7.1 and 7.0 | 5.7 and 6.0 |
+| One core | 4.3 | 4.2 |
+| Two, shared with others | 6.5 | 5.7 |
+| Four, shared with others | 5.3 | 5.9 |
+
+That helps only a crowded machine. Huge pages gained nothing again: 1,552 ms for an idle second, against 1,395 without.
+
+## The drill's runs
+
+All had the whole plan, with its 330 writes a second.
+
+| Build | Other programs' cores | Outcome |
+|---|--:|---|
+| Without H480 and fixed cores, under a profiler | 10 | **Void.** The generators missed their start, which was 2 s ahead. It is now 10 s for 100 clients |
+| The same, without the profiler | 4 to 12 | **Stopped** after 50 s. It was overloaded before its rollout, and reads had begun to fail |
+| 689de9a2, which also fixed log nodes to cores | 5 | **Stopped** after 55 s, and failing. It was steady on 20 cores. In the rollout three log nodes lost their lead for saving nothing, and a push found no cut. One had only a quarter of its core |
+| The same, with the log nodes set free as they started | 0 to 4 | **All eight promises kept, and no read or write failed. One demand failed:** 1,202 of 2,158 rebuilds ended during the drain ([H482](bugs/H482-lag-holds-back-rebuilds.md)). The rollout took 34 s |
+
+The question whether 9185c271 made things worse than 6de9b7bb was not answered. A cluster that idles so near its limit falls over with a few cores of other load, which would explain that run too.
+
+## An idle server with a JVM of its own
+
+Six servers ran on two shared cores, with 12 partitions (`PIN=15,16 REST=17-18 cost.py 1 6 p12 w1000,1024,12 i510 i40 i40 i40 i40`). Compilers are left out.
+
+| Its age | Before (45e3b38b) | Now |
+|---|--:|--:|
+| Under a minute | 1.55%, 33 wake-ups a second | 1.56%, 28 |
+| Three minutes | 1.17%, 33 | 1.14%, 27 |
+| Nine to twelve minutes, four spans of a second run | Not run | 0.75 to 0.81%, 25 |
+
+So age meets the target of 1%, and these changes did nothing for it. Code that runs once a second stays in the interpreter for minutes. Lower thresholds for the compiler were not tried,
+since they would change how the read path is compiled.
+
+## What is left
+
+- Polls and proofs still name every partition. At 30 replicas a server, handling them was under a tenth of its idle CPU.
+- A log node's followers fetch ten times a second while idle, and each fetch visits all their partitions. That is about half of an idle node.
+- The log nodes took 10 cores under the drill's load, the servers 8 and the generators 4. The rollout still fills the machine.
