@@ -51,10 +51,10 @@ The floor and the layout come first, on 3 × 30 servers. The third question need
 `many-machines.toml` reads 100 values of one prefix, which is one message. The last such run saturated its machines' network at about 20,000 messages or 150 MB a second.
 With ten servers to a machine, and a region and a zone lost, this plan comes to 600 gets and 60 MB a second.
 
-## The last run
+## The third failure on one machine
 
 The change in 9185c271 has not been shown to help. The one run after it, with shortened phases and 60 writes a second, was overloaded before its rollout, and 1,714 reads failed.
-That commit may be the cause, so it should first be compared with 6de9b7bb on a quiet machine.
+[Fitting the drill on one machine](crowded-drill.md) has what came of that.
 
 ## The pilot: 3 × 30 servers on 34 machines
 

@@ -74,6 +74,6 @@ Its wake-ups fell from 40 to 32 a second. **That still misses 1%.** Servers that
 
 ## What is left
 
-- A log node proves nothing while it creates a push's logs, since one thread applies all of Kafka's metadata. With 1,000 logs on full cores that took up to 10 s, in which answers overstated their lag.
+- Proofs stopped while a push's logs were created, until [H481](bugs/H481-a-push-sets-off-a-stampede.md) was fixed. The cure for cursors above didn't work on servers until [H480](bugs/H480-cursors-go-back-to-their-leader.md) was.
 - A dataset with a time to live still gets a heartbeat for each partition from each region every second, so its servers keep producers. It was not run with thousands of partitions.
 - Polls and proofs still name every partition each second.

@@ -2,8 +2,8 @@ package dev.tarn.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.proto.DatasetSpec;
 import dev.tarn.known.KnownBug;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.server.feed.Timing;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
@@ -53,15 +53,17 @@ class LateLogTest {
     }
 
     @Test
-@KnownBug(value = "H482", failsWith = "strained without copying")
+    @KnownBug(value = "H482", failsWith = "strained without copying")
     void aLagThatNoCopyCausesHoldsBackNoRebuild() {
-rig.loop.runFor(4_000);
+        rig.loop.runFor(4_000);
 
-assertThat(rig.server("b").replica().getLagMs()).isGreaterThan(Timing.STALE_MS);
-assertThat(rig.server("b").report().getStrained()).as("strained without copying").isFalse();
-}
+        assertThat(rig.server("b").replica().getLagMs()).isGreaterThan(Timing.STALE_MS);
+        assertThat(rig.server("b").report().getStrained())
+                .as("strained without copying")
+                .isFalse();
+    }
 
-private void assertFollowingFor(long ms) {
+    private void assertFollowingFor(long ms) {
         for (int step = 0; step < ms / 100; step++) {
             rig.loop.runFor(100);
             assertThat(following()).isEqualTo(5);
