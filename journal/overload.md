@@ -215,3 +215,13 @@ In `sick-server`, without the rehearsal, it took 21 to 25 ms.
 
 There four JVMs on one core had a p99 of 5.8 ms even without overload, so the misses are more likely the machine's than the
 code's. Goodput can pass 100% because the more reads queue, the more share a message.
+
+## Reads that fail after an overload's end
+
+One run of `overload --short` failed 54 reads from 5 s after the overload, as a benchmark had failed 138 from 2 s after. A second run, which passed, counted reads as they entered the client. The generator was saturated,
+and went on at the full rate for 1.1 s past the end. Refusals stopped a second after it did. It may fall behind by its patience, which in the scenario is the whole margin of 5 s.
+That this was the cause in the failed runs is inferred, and was not seen.
+
+The generator now counts a read as failed if it is still unsent 0.2 s after a step that cuts the rate more than fivefold. One run since has passed.
+
+Both short scenarios fail if other processes take half or more of the core that their four slowed servers share. The quiet readers alone then ask for more than an even share.

@@ -99,3 +99,29 @@ These are `tarn bench clients restarts --regions 1 --peak 22900` on half of a qu
 | The ramp and the acts, two runs | 0 and 65 | 10.6 and 11.4 |
 
 So those two **showed no gain by themselves**. In the second run the slow seconds were again those of the stops, while `kill -9` at the same rate gave 2.3 ms. That led to the last option.
+
+The failed reads had [another cause](bugs/H460-hiccup-taken-for-overload.md).
+
+## A class archive
+
+When all servers restart, a server loads 8,000 classes in the 5 s until it serves, at an even pace. A class log showed no wait worth the name.
+
+| Option | Why, or why not |
+|---|---|
+| `-XX:+AutoCreateSharedArchive` | Not built. It writes at a clean exit, so a server that has only ever been killed has none, and it needs a folder that it can write |
+| A server makes the archive after its first start | Not built. That is a second JVM within a container's limits, beside the first reads |
+| Ship an archive | It fits only one build of the JDK and one class path |
+| An ahead-of-time cache | It had [gained no more](local-cluster.md) than an archive |
+| **An installation makes one, and the launcher reads it if it is there** | The script that whole test runs already used. So those gain nothing |
+
+From its first class, a server on a busy machine took 2.3 s with the archive to reach the point that had taken 5.0. That includes reading only the `server` command's options, which the log put at 0.4 s.
+
+| `tarn bench clients blackout --regions 1`: seconds in which reads failed | Before | Without the archive | With it |
+|---|---|---|---|
+| Five cores of a busy machine, 500 reads a second | 5.3, 7.3 | | 4.8 |
+| The same cores, 1,500 a second | | | 4.5 |
+| Four runs side by side on a quiet 32-core virtual machine, 1,500 a second | 6.9 | 8.7 | 6.2, 9.3 |
+
+So the start is quicker, but **the quiet machine showed no gain, and the target of 5 s is missed**. Its runs with the archive made 0.7 and 1.7 repeated calls a read, against 0.1 before and 0.3 without.
+An untested guess: a server that listens before the controller has marked it down gets every read and its retries, and refusing them at the reads' rank starves its own start. A client's retries after
+"This server doesn't know the dataset" are not even budgeted. The local runs' generator had one core, and may not have pressed as hard. A regression is not ruled out.

@@ -24,7 +24,7 @@ The wait is at most 250 ms. A tenfold load has more gets than usual, so its firs
 The reads that still fail have waited for three quarters of their 100 ms.
 
 **The rehearsal** now ends each act with an overload, made by pausing before each get. The first attempt lasted 140 ms, and a real server's log showed that `Shedder.admit` was still thrown away:
-the new rule had taken the rehearsal for a hiccup. It now lasts 350 ms.
+the new rule had taken the rehearsal for a hiccup. It now lasts 350 ms, which no real server's log has checked.
 
 ## A wrong guess: crowding
 
@@ -41,5 +41,17 @@ These are reads over 5 ms, of 100,000.
 [The others](../trials/crowding-after-a-hiccup.patch) are kept. The ramp and the early leaving had no part in the bursts.
 
 **Tests.** `aBriefSlowdownOfTheTwoServersThatAreLeftIsNotTakenForAnOverload` and `afterAHiccupClientsDontAllCrowdOnTheOneOtherServer` in `ManyClientsTest`, and `RehearsalTest`. All failed before.
+
+## On real processes
+
+`tarn bench clients restarts --regions 1 --peak 22900` ran three at a time on a quiet 32-core virtual machine, with 10 cores each, in two rounds that mixed old and new.
+
+| | Failed reads | Worst p99, ms |
+|---|---|---|
+| Before (45e3b38b) | 0, 45 and 544 | 8.3, 47 and 59 |
+| After (e2cf5c13) | 0, 9 and 159 | 8.6, 23 and 45 |
+
+The ranges overlap, so **no gain is shown there, and both targets are still missed**. The host withheld little CPU, and neither version had a burst of thousands. Of the 159, 101 ended with a server's refusal, and all came in
+one second, about 8 s after a stop. What slows the remaining servers then was not traced. The new code has not run alone on the machine.
 
 **Left.** A client's own compiled code is thrown away when its process first meets a closed connection or a refusal. A generator with one busy core then stood for 200 ms, and 76 reads timed out.
