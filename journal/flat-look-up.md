@@ -103,3 +103,18 @@ A key cost the server 1,150 to 1,220 ns in the trials that weren't void, and 2,0
 
 On another such machine, [an earlier build](replica-choice.md#staying-with-a-replica) held 820 through a push at 1,070 ns, and Valkey held 550 without a reload at 1,410. That build still lent replies. Valkey was cheaper
 there too, but these runs can't tell the machine from the later changes.
+
+## With lending again
+
+[Three later runs](../docs/performance.md#against-valkey) held 803, 850 and 801, where Valkey held up to 571. That is 1.4 to 1.6 times Valkey, so 1.5 is still not reached in every run.
+At 849, a key cost 1,089 ns: 968 on the read thread, 32 in the compilers, 26 in the server's loop, 39 for the push and compaction, and 19 for the stream and calls. The bare sender takes 790 to 805.
+
+The only profile with lent replies is of an overloaded trial, with a tenth stolen by the host. These are its shares of the read thread:
+
+| Copying values | Loading ahead | Kernel TCP | Waking, copying and pinning in the kernel | Parsing and admission | Look-up | Netty and Tarn's network code | The rest |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 26% | 10% | 19% | 16% | 10% | 8% | 5% | 5% |
+
+So of the 300 ns above the bare sender, 120 are the other threads, and the rest is about what parsing, admission and the look-up take. No method of those has over 3%. At the bare sender's cost, and 93% busy, a server would hold just twice Valkey's best.
+
+A server's first trial is still its dearest. One at 80 to 90% of its peak doesn't ride out a host that steals a few percent, and Valkey doesn't either.
