@@ -28,11 +28,12 @@ import java.util.stream.Stream;
 public final class Load {
     public static final int WINDOW_SECONDS = 10;
 
-    /** A little over 1%, since the number of reads in a window is random. */
     /** A step that divides the rate by more than this ends an overload. */
     private static final int RELIEF = 5;
 
     private static final long RELIEF_GRACE_NANOS = 200_000_000;
+
+    /** A little over 1%, since the number of reads in a window is random. */
 
     private static final double HOPELESS_SHARE = 0.011;
 
