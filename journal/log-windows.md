@@ -135,8 +135,21 @@ Their p99 was 0.44 to 1.05 s, against a target of 0.6. A trace of slow fetches, 
 | | 255 | 317 / 542 | 277 | 10 |
 | Also 8 threads for the network and 8 for requests, in place of 2 and 4 | 262 | 305 / 457 | 277 | Not known |
 
-The push that didn't finish was one that its host starved. More threads were run once, and not adopted.
+The earlier push that didn't finish was probably starved by its host, as the first here was. More threads were run once, and not adopted.
 
 **The changes doubled the median.** The first guess was the writer's connections, and the second that BBR paces one connection's bursts. `trials/bursts.py` refuted that: a round took 89 to 97 ms on one connection, and 84 to 86 on more.
 The cause was older, and a fetcher for each partition had hidden it. Kafka announces a request's partitions in turn. The first set off the fetch's answer, while `WaitingFetches` still remembered others as quiet, so those needed a second round trip.
 It now forgets them before the append. On four starved cores the median fell from 399 to 228 ms, in one run each.
+
+With that cure, again in turn on the quiet machine:
+
+| Code | Push, MB/s | Save p50 / p99 beside it, ms | Alone | Seconds that the cores waited for their host |
+|---|--:|--:|--:|--:|
+| Before all four changes | Cut off at 85 s | | 146 / 254 | 93 |
+| | 243 | 185 / 356 | 142 / 249 | 30 |
+| | 251 | 202 / 460 | 158 / 272 | 37 |
+| After | 164 | 201 / 1,315 | 141 / 195 | 98 |
+| | 248 | 173 / 425 | 144 / 193 | 15 |
+| | 256 | 175 / 340 | 144 / 196 | 12 |
+
+Without a push, p99 fell by about a quarter. Beside one no gain in p99 is shown, and the lower median may be the host's doing.
