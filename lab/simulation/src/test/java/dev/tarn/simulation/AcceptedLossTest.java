@@ -1,5 +1,9 @@
 package dev.tarn.simulation;
 
+import dev.tarn.log.MarkRecords;
+import dev.tarn.protocol.MarkTable;
+import dev.tarn.proto.Mark;
+import dev.tarn.known.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,6 +111,36 @@ class AcceptedLossTest {
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
             assertThat(quiet.read(2, ReadOptions.DEFAULT)).isEqualTo(2_000);
         });
+    }
+
+    @Test
+    void noErasedKeyShowsBeforeTheLedgerIsAppliedAgain() {
+        Quiet.play(DatasetSpec.newBuilder().setRetireMs(1_000), quiet -> {
+            quiet.put(2, 20);
+            quiet.await(quiet.admin().erasures(Rows.DATASET).erase(List.of(1L), new Session()));
+            quiet.runFor(12_000);
+            quiet.push(AsOf.NOW, 1_000);
+            quiet.runFor(90_000);
+            long trim = quiet.dataset().getTrim(0);
+            assertThat(trim).isPositive();
+            quiet.world.log.stall(Topic.ledger(quiet.dataset().getId()));
+            loseAndAccept(quiet, trim);
+            quiet.put(1, 11);
+            quiet.runFor(2_000);
+
+            assertThat(quiet.world.line("east", 0))
+                    .map(server -> quiet.ask(server, 1).stamp())
+                    .doesNotContain(11L);
+        });
+    }
+
+    @Test
+    @KnownBug(value = "W551", failsWith = "a repeat from before the trim")
+    void aFeedsRepeatDoesNotCountOnceTheNoteOfItsMarksIsLost() {
+        Mark write = Mark.newBuilder().addPrevious(6).addPosition(7).build();
+        assertThat(new MarkTable().add(MarkRecords.lost(100)).admit(write))
+                .as("a repeat from before the trim")
+                .isFalse();
     }
 
     @Test

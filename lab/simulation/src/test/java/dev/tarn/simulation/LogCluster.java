@@ -130,6 +130,10 @@ final class LogCluster {
         step.run();
     }
 
+    void stall(Topic topic) {
+        records.stall(topic, 0);
+    }
+
     /** Of partition 0. It is outside the promises, and so in no random schedule. */
     void truncate(Topic topic, long end) {
         records.truncate(topic, 0, end);

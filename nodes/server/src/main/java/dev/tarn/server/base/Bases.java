@@ -227,10 +227,12 @@ public final class Bases {
     /** The kept versions whose bases are whole here, and whose deltas are ready. */
     public List<HeldVersion> heldVersions(HostedDeltas deltas) {
         int partition = replica.streamPartition();
+        // Until the ledger has been copied into the stream again, no position is sure to have every erasure.
+        boolean mending = ErasureRules.awaitsMending(replica.dataset());
         return States.readableVersions(replica.dataset()).stream()
                 .flatMap(version -> version.hasFormer() ? Stream.of(version, version.getFormer()) : Stream.of(version))
                 .flatMap(version -> ready(version, deltas)
-                        .map(layers -> new HeldVersion(version.getNumber(), layers, version.getMinPosition(partition)))
+                        .map(layers -> new HeldVersion(version.getNumber(), layers, mending ? Long.MAX_VALUE : version.getMinPosition(partition)))
                         .stream())
                 .toList();
     }
