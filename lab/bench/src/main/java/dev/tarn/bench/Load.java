@@ -34,7 +34,6 @@ public final class Load {
     private static final long RELIEF_GRACE_NANOS = 200_000_000;
 
     /** A little over 1%, since the number of reads in a window is random. */
-
     private static final double HOPELESS_SHARE = 0.011;
 
     private static final double WRITES_PER_THREAD = 50_000;

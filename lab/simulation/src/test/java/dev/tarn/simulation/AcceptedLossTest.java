@@ -1,9 +1,5 @@
 package dev.tarn.simulation;
 
-import dev.tarn.log.MarkRecords;
-import dev.tarn.protocol.MarkTable;
-import dev.tarn.proto.Mark;
-import dev.tarn.known.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,10 +8,14 @@ import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
+import dev.tarn.known.KnownBug;
+import dev.tarn.log.MarkRecords;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Mark;
 import dev.tarn.proto.SetSettings;
+import dev.tarn.protocol.MarkTable;
 import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Keys;
 import java.time.Duration;

@@ -232,7 +232,10 @@ public final class Bases {
         return States.readableVersions(replica.dataset()).stream()
                 .flatMap(version -> version.hasFormer() ? Stream.of(version, version.getFormer()) : Stream.of(version))
                 .flatMap(version -> ready(version, deltas)
-                        .map(layers -> new HeldVersion(version.getNumber(), layers, mending ? Long.MAX_VALUE : version.getMinPosition(partition)))
+                        .map(layers -> new HeldVersion(
+                                version.getNumber(),
+                                layers,
+                                mending ? Long.MAX_VALUE : version.getMinPosition(partition)))
                         .stream())
                 .toList();
     }
