@@ -1,5 +1,6 @@
 package dev.tarn.bench.control;
 
+import dev.tarn.protocol.control.StateSources;
 import static dev.tarn.bench.control.Plane.REGION;
 
 import com.google.common.base.Stopwatch;
@@ -288,12 +289,15 @@ public final class ControlBench implements AutoCloseable {
     /** Its connections stay open, as when its power fails. */
     private void loseRegion() {
         String lost = plane.config().regions().get(1);
-        await(
+        // A small region may have no list of witnesses, and all its servers listen already.
+if (servers > StateSources.relayCount(servers)) {
+await(
                 "the witnesses",
                 () -> plane.config().regions().stream()
                         .allMatch(
                                 region -> WitnessRules.of(plane.state(), region).getAlone()));
         fleet.openWitnesses(plane.state());
+}
         Duration longest = RegionLoss.longestSave(plane.config(), log, lost, () -> {
             plane.pause(lost);
             fleet.servers().stream()
