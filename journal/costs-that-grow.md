@@ -12,7 +12,7 @@ extrapolated to 3 × 1,500 servers, 30 log nodes a region and 7,500 partitions.
 | An idle log node's CPU | Its copies, and the servers that read them | 0.24 cores for 38 servers; 0.32 for 1,500 stream partitions and two pushes | About 0.3 cores, for 250 of each |
 | A log node's descriptors | The same | About 1.1 for each copy of a partition. With 600 servers it had up to 3,600 in all | 830 for files and up to 750 for readers. While the log is late, readers also ask leaders in other regions, which can add two for each of the 4,500 servers |
 | Beginning a push | Servers times partitions, since Kafka describes the whole topic to each reader | With 7,500 partitions on 3 × 36 servers, creating the dataset took 10 s, and a push of 100,000 rows 17 to 20 s | Each log node makes 250 logs, and describes the topic to about 50 servers |
-| The active controller's CPU | The region's servers and replicas | [0.21 cores](../docs/performance.md#the-control-plane) for 1,500 stand-in servers | The same |
+| The active controller's CPU | The region's servers and replicas | [0.26 cores](../docs/performance.md#the-control-plane) for 1,500 stand-in servers | The same |
 | A lone write | Nothing; writes that come together share it | [12 to 25 ms](crowded-drill.md) of CPU in all, on three log nodes and nine servers | The same |
 | The control state | Servers and partitions | [3 MB](../docs/performance.md#the-control-plane) at full size | Each server and client holds all of it. A server saves it at most every 20 s |
 | A client's connections | The servers of the datasets that it reads | [2.8 s](../docs/performance.md#the-java-client) to connect to 1,500 stand-in servers | 1,500 sockets, and up to 4,500 while it reads abroad |

@@ -68,6 +68,14 @@ Six servers ran on two shared cores, with 12 partitions (`PIN=15,16 REST=17-18 c
 So age meets the target of 1%, and these changes did nothing for it. Code that runs once a second stays in the interpreter for minutes. Lower thresholds for the compiler were not tried,
 since they would change how the read path is compiled.
 
+## The control benchmark
+
+[The manual](../docs/performance.md#the-control-plane) has the one whole run. Two others were cut short. The first met every target that it reached. The second had eight cores: 82 servers were wrongly
+taken for dead at the start, a release took up to 1.2 s, new leaders 3.3 s, and a plan 1.5 s.
+
+Release 0.2.0, on 22 shared cores, was quicker in places, and the cause was not looked for. A release took 0.10 to 0.15 s, new leaders 1.8 to 2.2 s, and a plan 0.75 s. Its controller idled on 0.21 cores,
+and a change cost a server 12 ms. A client's cost for a change, then 6 ms, is now lost in the noise.
+
 ## What is left
 
 - Polls and proofs still name every partition. At 30 replicas a server, handling them was under a tenth of its idle CPU.
