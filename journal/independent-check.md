@@ -5,7 +5,7 @@ and judged the records with checkers that share no code with the product's own.
 
 **The check failed.** Both runs with an accepted loss of the log gave wrong answers after the acceptance. In both, `tarn ingest` counted messages twice, and the sums
 stayed wrong. No run showed a wrong answer or a lost write without such a loss. Two other runs broke promises that depend on timing, in five calls altogether.
-Nothing was rerun, and no fix of these bugs has been checked.
+Nothing was rerun on that code. [A shorter check](#after-the-fix-of-w552) followed the fix of W552, and failed too.
 
 The commit is **d45a1767**. The drill and `crowd-overload` ran on **114be33a**, whose main code differs only in the benchmarks' load generator.
 
@@ -119,3 +119,17 @@ It missed a lost message, since that was planted in a value which W553 had made 
 - F1 ended with an exception in `features.py`, which couldn't tell which controller to pause. Its record up to then was judged, and the script was mended before F2.
 - Two small trials of the scripts ran on 56ae7e89, on two cores that they shared with a test suite. Neither showed a wrong value. In the first, 121 write calls failed. In the second, commands timed out, and
   `ingest` stopped after a backup without marks, as the manual says it does. The script now waits for the feed before its first backup.
+
+## After the fix of W552
+
+Two short runs with new seeds checked **cd6c4309**, on 12 cores each. Both ended with final scans, before and after all servers were wiped.
+
+| Command | Result |
+|---|---|
+| `features.py calm --seed 55107 --minutes .8 --rate .5 --loss` | **Broken**: 3 wrong values in 72,827 answers |
+| `features.py calm --seed 55108 --minutes 1.5 --rate .5 --faults pause_log,empty_server,restart_all` | Held, in 57,847 answers |
+
+After the acceptance, one key read three times as the full push's row, though a patch owned it. That key's erasure was among the lost records, so this is W554 again.
+
+W552 didn't show in 8,735 values of erased keys. That is weak evidence, since only one of the two earlier runs had shown it. W551 and W553 didn't show either, though they have not been fixed.
+The option `--restore-last` was added to aim at W553, and has never been run.
