@@ -52,6 +52,7 @@ All had the whole plan, with its 330 writes a second.
 | The same, without the profiler | 4 to 12 | **Stopped** after 50 s. It was overloaded before its rollout, and reads had begun to fail |
 | 689de9a2, which also fixed log nodes to cores | 5 | **Stopped** after 55 s, and failing. It was steady on 20 cores. In the rollout three log nodes lost their lead for saving nothing, and a push found no cut. One had only a quarter of its core |
 | The same, with the log nodes set free as they started | 0 to 4 | **All eight promises kept, and no read or write failed. One demand failed:** 1,202 of 2,158 rebuilds ended during the drain ([H482](bugs/H482-lag-holds-back-rebuilds.md)). The rollout took 34 s |
+| e182379c with H482's patch | Not recorded | **Stopped** at its time limit, after its last fault and before its promises were checked. No read of the loaded dataset failed. The rollout took 55 s, with lags up to 19 s, and 1,068 rebuilds ended in time |
 
 The question whether 9185c271 made things worse than 6de9b7bb was not answered. A cluster that idles so near its limit falls over with a few cores of other load, which would explain that run too.
 

@@ -14,4 +14,5 @@ Those servers also shared one core, and plans had just been spaced out.
 
 ## Options
 
-`trials/feed/strain-needs-copies.patch` counts lag as strain only while copies run above the floor. The test passes with it.
+`trials/feed/strain-needs-copies.patch` counts lag as strain only while copies run above the floor. The test passes with it, but the drill then ended 1,068 rebuilds in time, against 1,202 without.
+**So this is not what slows the drill.** The targets' one core and the spacing of plans are the suspects that remain.

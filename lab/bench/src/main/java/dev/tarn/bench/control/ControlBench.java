@@ -1,6 +1,5 @@
 package dev.tarn.bench.control;
 
-import dev.tarn.protocol.control.StateSources;
 import static dev.tarn.bench.control.Plane.REGION;
 
 import com.google.common.base.Stopwatch;
@@ -20,6 +19,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.Servers;
+import dev.tarn.protocol.control.StateSources;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WitnessRules;
 import java.lang.management.ManagementFactory;
@@ -290,14 +290,14 @@ public final class ControlBench implements AutoCloseable {
     private void loseRegion() {
         String lost = plane.config().regions().get(1);
         // A small region may have no list of witnesses, and all its servers listen already.
-if (servers > StateSources.relayCount(servers)) {
-await(
-                "the witnesses",
-                () -> plane.config().regions().stream()
-                        .allMatch(
-                                region -> WitnessRules.of(plane.state(), region).getAlone()));
-        fleet.openWitnesses(plane.state());
-}
+        if (servers > StateSources.relayCount(servers)) {
+            await(
+                    "the witnesses",
+                    () -> plane.config().regions().stream()
+                            .allMatch(region ->
+                                    WitnessRules.of(plane.state(), region).getAlone()));
+            fleet.openWitnesses(plane.state());
+        }
         Duration longest = RegionLoss.longestSave(plane.config(), log, lost, () -> {
             plane.pause(lost);
             fleet.servers().stream()
