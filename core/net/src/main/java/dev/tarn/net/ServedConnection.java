@@ -4,6 +4,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.runtime.CallHandler;
 import io.netty.buffer.ByteBuf;
@@ -50,6 +51,7 @@ final class ServedConnection extends Frames.Reader {
     private LoopQueue queue;
     private long arrivalNanos;
     private boolean greeted;
+    private boolean isOldProgram;
     private boolean reading;
     private @Nullable Future<?> stallTimer;
 
@@ -90,6 +92,7 @@ final class ServedConnection extends Frames.Reader {
         if (!greeted) {
             Frames.checkHello(type, body, clusterId);
             greeted = true;
+            isOldProgram = OldPrograms.isOne(id);
             setStalled(context, false);
             return;
         }
@@ -102,6 +105,12 @@ final class ServedConnection extends Frames.Reader {
         Exchange exchange = new Exchange(context, id);
         try {
             checkUnsent(context, MAX_UNSENT_BYTES);
+            // The answer to its polls is what stops its writes, which go straight to the log.
+            if (isOldProgram
+                    && (type != Frames.CALL
+                            || !Frames.parse(Call.parser(), body).hasSyncState())) {
+                throw OldPrograms.refusal();
+            }
             switch (type) {
                 case Frames.GET -> {
                     move.onGet();

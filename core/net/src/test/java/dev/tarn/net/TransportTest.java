@@ -22,6 +22,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -187,6 +188,30 @@ class TransportTest {
     void refusesAnotherCluster() {
         try (NettyTransport stranger = new NettyTransport(new ClusterConfig("two", List.of()), 1)) {
             assertThat(failureOf(ask(stranger, 1, 30_000))).hasMessageContaining("another cluster");
+        }
+    }
+
+    /** W666, W667 and S636. A hello of release 0.3.0 has the id 0. */
+    @Test
+    void refusesAProgramWhoseHelloNamesNoFormat() throws IOException {
+        ByteBuf out = Unpooled.buffer();
+        Frames.writeHello(out, CLUSTER.id());
+        out.setInt(Frames.HEADER_BYTES - Integer.BYTES, 0);
+        Frames.writeCall(
+                out,
+                1,
+                Call.newBuilder()
+                        .setFetchStream(FetchStream.getDefaultInstance())
+                        .build());
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream().write(ByteBufUtil.getBytes(out));
+            int length = ByteBuffer.wrap(socket.getInputStream().readNBytes(Frames.HEADER_BYTES))
+                    .getInt();
+            assertThat(Reply.parseFrom(socket.getInputStream().readNBytes(length))
+                            .getFailure()
+                            .getMessage())
+                    .contains("from before release 0.4.0");
         }
     }
 

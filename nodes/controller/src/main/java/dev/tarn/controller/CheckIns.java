@@ -31,12 +31,12 @@ final class CheckIns {
                 .or(() -> node.hasServer() ? refusal(state, node.getServer()) : Optional.empty());
     }
 
-    /** A gateway is a client, and may stay on the last release. Check-ins name their format from 4 on. */
+    /** A gateway is a client, and may stay on the last release. */
     private static Optional<String> refusalOfRelease(ClusterState state, CheckIn node) {
         boolean stores = node.hasServer()
                 || state.getMembers().getLogNodesList().stream()
                         .anyMatch(member -> member.getName().equals(node.getNode()));
-        return stores && States.format(state) > Math.max(3, node.getKnownFormat())
+        return stores && States.format(state) > node.getKnownFormat()
                 ? Optional.of("The cluster is in format " + States.format(state) + ". Upgrade " + node.getNode())
                 : Optional.empty();
     }

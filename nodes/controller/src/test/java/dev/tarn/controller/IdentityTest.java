@@ -95,7 +95,7 @@ class IdentityTest {
     @Test
     void aLogInFormatOneGetsItsIdentityOnceEveryServerKnowsTheNewestFormat() {
         FakeCluster cluster = new FakeCluster(before -> {
-            before.oldServers.put("west-s3", 3);
+            before.oldServers.put("west-s3", 4);
             before.join(before.admin.create(Topic.CONTROL, 1));
             before.join(before.admin.create(STREAM, 2));
             before.join(before.admin.append(

@@ -35,9 +35,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Release 0.3.0 names format 3 in its calls, 0.2.0 names none, and 0.1.0 gives no position at all. */
+/** Release 0.4.0 names format 4 in its calls, 0.3.0 format 3, 0.2.0 names none, and 0.1.0 gives no position at all. */
 class OldProgramsTest {
-    private static final String REFUSAL = "before release 0.3.0";
+    private static final String REFUSAL = "before release 0.4.0";
 
     private FakeCluster cluster;
 
@@ -49,10 +49,10 @@ class OldProgramsTest {
         cluster.loop.runFor(1_000);
     }
 
-    /** One server stays on 0.3.0. */
+    /** One server stays on 0.4.0. */
     private void startIn(int format) {
         cluster = new FakeCluster(before -> {
-            before.oldServers.put("west-s3", 3);
+            before.oldServers.put("west-s3", 4);
             Found found = Found.newBuilder()
                     .setLogId(before.join(before.admin.create(Topic.CONTROL, 1)))
                     .setMembers(Members.newBuilder().addAllServingRegions(List.of("central", "east", "west")))
@@ -76,10 +76,10 @@ class OldProgramsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"east-c0", "east-s0"})
-    void aClientOfTheSecondReleaseGetsTheErrorThatStopsItsWrites(String node) {
+    void anOldClientGetsTheErrorThatStopsItsWrites(String node) {
         startWithADataset();
         assertThatThrownBy(
-                        () -> poll(node, SyncState.newBuilder().setNextOffset(1).setPosition(knowing(0))))
+                        () -> poll(node, SyncState.newBuilder().setNextOffset(1).setPosition(knowing(3))))
                 .satisfies(failure ->
                         assertThat(TarnException.from(failure).code()).isEqualTo(ErrorCode.CONFLICT))
                 .hasMessageContaining(REFUSAL);
@@ -89,11 +89,11 @@ class OldProgramsTest {
     void itsCommandsWriteNothing() {
         startWithADataset();
         Quota quota = Quota.newBuilder().setKeysPerSecond(5).build();
-        assertThatThrownBy(() -> cluster.run(command().setSetQuota(quota).setSeen(knowing(0))))
+        assertThatThrownBy(() -> cluster.run(command().setSetQuota(quota).setSeen(knowing(3))))
                 .hasMessageContaining(REFUSAL);
         cluster.loop.runFor(1_000);
         assertThat(cluster.dataset().getQuota()).isNotEqualTo(quota);
-        cluster.run(command().setSetQuota(quota).setSeen(knowing(3)));
+        cluster.run(command().setSetQuota(quota).setSeen(knowing(4)));
         assertThat(cluster.dataset().getQuota()).isEqualTo(quota);
     }
 
@@ -119,8 +119,8 @@ class OldProgramsTest {
     @Test
     void noStateIsTakenFromAnOldNode() {
         startWithADataset();
-        StateUpdate old = poll("east-c0", SyncState.newBuilder().setPosition(knowing(4))).toBuilder()
-                .setPosition(knowing(0))
+        StateUpdate old = poll("east-c0", SyncState.newBuilder().setPosition(knowing(5))).toBuilder()
+                .setPosition(knowing(3))
                 .build();
         Transport oldNode = Reflection.newProxy(
                 Transport.class,
@@ -130,7 +130,7 @@ class OldProgramsTest {
         client.start();
         cluster.loop.runFor(2_000);
         assertThat(client.state().getNextOffset()).isZero();
-        assertThat(client.lastFailure().orElseThrow()).hasMessageContaining("Upgrade the cluster to 0.3.0 first");
+        assertThat(client.lastFailure().orElseThrow()).hasMessageContaining("Upgrade the cluster to 0.4.0 first");
     }
 
     @Test
@@ -144,32 +144,33 @@ class OldProgramsTest {
 
     @Test
     void aServerOfTheLastReleaseKeepsTheClusterInItsFormat() throws IOException {
-        startIn(3);
-        assertThat(States.format(cluster.state())).isEqualTo(3);
+        startIn(4);
+        assertThat(States.format(cluster.state())).isEqualTo(4);
         assertThat(Servers.named(cluster.state(), "west-s3").getUp()).isTrue();
-        assertThat(refusalOfAServerThatNamesNoFormat()).doesNotContain("Upgrade");
-        LogPosition old = knowing(3);
+        assertThat(refusalOfAServerOfTheLastRelease()).doesNotContain("Upgrade");
+        LogPosition old = knowing(4);
 
         cluster.oldServers.clear();
         cluster.loop.runUntil(
                 5_000,
-                () -> States.inFormat(cluster.servers.get("east-s0").follower.state(), 4));
+                () -> States.inFormat(cluster.servers.get("east-s0").follower.state(), 5));
         StateUpdate update = poll(
                 "east-c0",
                 SyncState.newBuilder().setNextOffset(old.getNextOffset()).setPosition(old));
         assertThat(update.getRecordsList()).isEmpty();
         assertThat(update.hasFreshMs()).isTrue();
-        assertThat(States.format(ClusterState.parseFrom(update.getSnapshot()))).isEqualTo(4);
-        assertThat(refusalOfAServerThatNamesNoFormat()).contains("Upgrade west-s3");
+        assertThat(States.format(ClusterState.parseFrom(update.getSnapshot()))).isEqualTo(5);
+        assertThat(refusalOfAServerOfTheLastRelease()).contains("Upgrade west-s3");
 
-        cluster.oldServers.put("west-s3", 3);
+        cluster.oldServers.put("west-s3", 4);
         cluster.loop.runUntil(
                 30_000, () -> !Servers.named(cluster.state(), "west-s3").getUp());
     }
 
-    private String refusalOfAServerThatNamesNoFormat() {
+    private String refusalOfAServerOfTheLastRelease() {
         CheckIn checkIn = CheckIn.newBuilder()
                 .setNode("west-s3")
+                .setKnownFormat(4)
                 .setMembers(cluster.state().getMembers())
                 .setServer(Servers.named(cluster.state(), "west-s3"))
                 .build();
@@ -178,13 +179,13 @@ class OldProgramsTest {
 
     @Test
     void itsControllersCanReadAllThatGoesIntoTheLogUntilThen() {
-        startIn(3);
+        startIn(4);
         assertThat(Snapshots.records(cluster.state()))
                 .extracting(ControlRecord::getFormat)
-                .containsOnly(3);
+                .containsOnly(4);
         assertThat(Snapshots.resumption(cluster.state()))
                 .extracting(ControlRecord::getFormat)
-                .containsOnly(3);
-        assertThat(ControlFold.padding(cluster.state()).getFormat()).isEqualTo(3);
+                .containsOnly(4);
+        assertThat(ControlFold.padding(cluster.state()).getFormat()).isEqualTo(4);
     }
 }

@@ -64,22 +64,6 @@ class SharedPollTest {
     }
 
     @Test
-    void aLeaderOfTheLastReleaseIsPolledForEachPartitionUntilItIsUpgraded() {
-        double fromLog = follower.logBytes();
-        leader.knowsNoSharedPolls = true;
-        rig.loop.runFor(3_000);
-        putEverywhere(1_000);
-        assertThat(follower.logBytes()).isEqualTo(fromLog);
-
-        leader.stop();
-        rig.loop.runFor(3_000);
-        leader.knowsNoSharedPolls = false;
-        leader.start();
-        rig.loop.runFor(8_000);
-        assertFreshOnFewPolls();
-    }
-
-    @Test
     void aPartitionThatTheLeaderRefusesTakesNoOtherAlong() {
         PollStreams.Builder poll = PollStreams.newBuilder().setWaitMs(700);
         poll.addStreamsBuilder().setDatasetId(Rig.DATASET).setLossesAccepted(1);

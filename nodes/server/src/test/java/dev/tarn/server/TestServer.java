@@ -55,9 +55,6 @@ final class TestServer implements Transport {
     /** Gets come without their trailer, as from a client of 0.1.0. */
     boolean askedByFirstRelease;
 
-    /** It refuses shared polls, as release 0.3.0 does. */
-    boolean knowsNoSharedPolls;
-
     int pollsReceived;
     int probesReceived;
     boolean paused;
@@ -278,9 +275,7 @@ final class TestServer implements Transport {
         if (process == null) {
             return CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "Connection refused"));
         }
-        if (call.hasPollStreams() && knowsNoSharedPolls) {
-            return receive(Call.getDefaultInstance());
-        }
+
         pollsReceived += call.hasPollStreams() || call.hasFetchStream() ? 1 : 0;
         return cutOff
                 ? new CompletableFuture<>()

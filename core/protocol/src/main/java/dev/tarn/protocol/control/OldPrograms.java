@@ -1,139 +1,58 @@
 package dev.tarn.protocol.control;
 
-import dev.tarn.proto.ClusterState;
-import dev.tarn.proto.Dataset;
-import dev.tarn.proto.DatasetOrBuilder;
-import dev.tarn.proto.LogFault;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.LogPosition;
-import dev.tarn.proto.Push;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
-import dev.tarn.proto.Version;
-import dev.tarn.proto.VersionOrBuilder;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses clients and nodes from before release 0.3.0. Their hellos and batches look like that release's, so they are known
- * by the control format that their calls name. See journal/old-programs.md.
+ * Refuses clients and nodes from before release 0.4.0, and those calls of 0.4.0 that would go wrong. A program is known by the
+ * control format that its hellos and calls name. See journal/old-programs.md.
  */
 public final class OldPrograms {
-    private static final int OLDEST_FORMAT = 3;
+    private static final int OLDEST_FORMAT = 4;
 
     /** Past every real state, so that a client never leaves the one that has it. */
     private static final long LAST_OFFSET = Long.MAX_VALUE / 2;
 
     private OldPrograms() {}
 
-    /** What the dataset has that a client of 0.3.0 would misread, if anything. */
-    public static @Nullable String newerFeature(DatasetOrBuilder dataset) {
-        if (dataset.getGenerationsCount() > 0) {
-            return "had a loss accepted";
-        }
-        if (dataset.getSpec().getDoublings() > 0) {
-            return "partitions that were added later";
-        }
-        return dataset.getGroup().isEmpty() ? null : "a group";
-    }
-
-    /** The same for an embedded reader of 0.3.0, which folds the stream itself. */
-    public static @Nullable String newerFeatureOfFeed(Dataset dataset) {
-        if (!dataset.getSpec().getOrderBy().isEmpty()) {
-            // It knows neither a tombstone's bound nor a resealed push.
-            return "an order column";
-        }
-        if (States.readableVersions(dataset).stream().anyMatch(version -> isRestored(dataset, version))) {
-            return "a restored backup";
-        }
-        return States.readableVersions(dataset).stream().anyMatch(OldPrograms::isLayered)
-                ? "patches, labels or a group"
-                : newerFeature(dataset);
-    }
-
-    /** Refuses a program of 0.3.0, unless the feature is null. Clients try no other replica after an INVALID. */
-    public static void refuse(DatasetOrBuilder dataset, @Nullable String feature) {
-        if (feature != null) {
-            throw new TarnException(
-                    ErrorCode.INVALID,
-                    "Dataset " + dataset.getSpec().getName() + " has " + feature
-                            + ", which a program of release 0.3.0 would misread. Upgrade it");
-        }
-    }
-
     /**
-     * The state for a program of 0.3.0. An embedded reader needs no feed to take a patched version for the push beneath it. But
-     * it answers for no version whose push it lacks, so such versions name one that no server has.
+     * Refuses a command that a program of release 0.4.0 has sent.
+     *
+     * @param deed what it must not do, as in "restore a backup"
      */
-    static ClusterState asSeenByLastRelease(ClusterState state) {
-        ClusterState.Builder seen = state.toBuilder();
-        state.getDatasetsMap().forEach((name, dataset) -> {
-            Dataset.Builder changed = dataset.toBuilder();
-            changed.getVersionsBuilderList().forEach(version -> keepFromEmbedded(changed, version));
-            if (dataset.hasCanary()) {
-                keepFromEmbedded(changed, changed.getCanaryBuilder());
-            }
-            if (dataset.getGenerationsCount() > 0) {
-                // Its writers take offsets for positions, and this keeps them out.
-                changed.getLogFaultBuilder()
-                        .setKind(LogFault.Kind.STREAM_LOST)
-                        .setMessage(
-                                "it has accepted a loss, which a program of release 0.3.0 would misread. Upgrade that");
-            }
-            seen.putDatasets(name, changed.build());
-        });
-        return seen.build();
-    }
-
-    private static void keepFromEmbedded(Dataset.Builder dataset, Version.Builder version) {
-        if (isLayered(version) || isRestored(dataset, version) || newerFeature(dataset) != null) {
-            long twin = ~version.getPushId();
-            // Exports still need what the push says about its rows.
-            States.push(dataset, version.getPushId())
-                    .filter(unused -> States.push(dataset, twin).isEmpty())
-                    .ifPresent(push -> dataset.addPushes(0, neverWhole(push).setId(twin)));
-            version.setPushId(twin);
+    public static void refuseLastRelease(Command command, String deed) {
+        if (command.hasSeen() && command.getSeen().getKnownFormat() < ControlFold.FORMAT) {
+            throw Rejections.invalid("A program of release 0.4.0 can no longer " + deed + ". Upgrade it");
         }
     }
 
-    /** A reader would take an empty partition for loaded without asking any server. */
-    private static Push.Builder neverWhole(Push push) {
-        Push.Builder changed = push.toBuilder();
-        changed.getManifestBuilder()
-                .getPartitionsBuilderList()
-                .forEach(partition -> partition.setEndOffset(Math.max(1, partition.getEndOffset())));
-        return changed;
-    }
-
-    private static boolean isRestored(DatasetOrBuilder dataset, VersionOrBuilder version) {
-        return States.push(dataset, version.getPushId())
-                .filter(push -> push.getRestoredDeltas() != 0 || push.getDiscardsCount() > 0)
-                .isPresent();
-    }
-
-    private static boolean isLayered(VersionOrBuilder version) {
-        return version.getPatchesCount() > 0 || !version.getLabel().isEmpty() || version.getGroupNumber() != 0;
-    }
-
-    /** Whether the holder of that position is such a program. */
+    /** Whether the holder of that position is from before 0.4.0. */
     public static boolean isOne(LogPosition holder) {
-        return holder.getKnownFormat() < OLDEST_FORMAT;
+        return isOne(holder.getKnownFormat());
     }
 
-    /** It is a CONFLICT, since a client of 0.2.0 whose polls get that refuses its own writes, with this message. */
+    public static boolean isOne(int knownFormat) {
+        return knownFormat < OLDEST_FORMAT;
+    }
+
+    /** It is a CONFLICT, since an old client whose polls get that refuses its own writes, with this message. */
     public static TarnException refusal() {
         return new TarnException(
                 ErrorCode.CONFLICT,
-                "This program is from before release 0.3.0, and the cluster no longer serves it. Upgrade it");
+                "This program is from before release 0.4.0, and the cluster no longer serves it. Upgrade it");
     }
 
     /** For a program that finds the cluster older than itself. */
     public static TarnException oldNode(String node) {
         return new TarnException(
                 ErrorCode.INVALID,
-                node + " is from before release 0.3.0, which this release can't work with. Upgrade the cluster to"
-                        + " 0.3.0 first, or stop all of its nodes and start them on this release");
+                node + " is from before release 0.4.0, which this release can't work with. Upgrade the cluster to"
+                        + " 0.4.0 first, or stop all of its nodes and start them on this release");
     }
 
     /**

@@ -347,8 +347,7 @@ public final class StateFeed {
 
     private Snapshot snapshotForLastRelease() {
         if (lastReleasesSnapshot == null || lastReleasesSnapshot.nextOffset() < changedOffset) {
-            lastReleasesSnapshot =
-                    new Snapshot(Snapshots.encode(OldPrograms.asSeenByLastRelease(state)), state.getNextOffset());
+            lastReleasesSnapshot = new Snapshot(Snapshots.encode(state), state.getNextOffset());
         }
         return lastReleasesSnapshot;
     }

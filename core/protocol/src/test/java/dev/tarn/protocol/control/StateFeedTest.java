@@ -90,7 +90,7 @@ class StateFeedTest {
         feed.reset(ControlFold.EMPTY.toBuilder()
                 .setNextOffset(20)
                 .setLogId(1)
-                .setRaisedFormat(4)
+                .setRaisedFormat(5)
                 .putRegions("east", Region.newBuilder().setTerm(1).build())
                 .putDatasets(
                         "d",
@@ -104,7 +104,7 @@ class StateFeedTest {
                 .setMoveHorizon(MoveHorizon.newBuilder().setDataset("d").addSteps(7));
         feed.append(20, ControlFold.record(move.build()));
 
-        CompletableFuture<Reply> reply = feed.answer(poll(3).setNextOffset(20).build());
+        CompletableFuture<Reply> reply = feed.answer(poll(4).setNextOffset(20).build());
         endOfWait.run();
         assertThat(Snapshots.decode(reply.join().getStateUpdate().getSnapshot()).getDatasetsMap())
                 .hasEntrySatisfying(

@@ -15,8 +15,6 @@ import dev.tarn.proto.StreamFeed;
 import dev.tarn.proto.WriteCheckpoint;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.OldPrograms;
-import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.host.Halt;
@@ -64,11 +62,9 @@ public final class FeedServer {
         return new SharedPoll(this, resources.loop(), poll, arrivedMs, replyBytes).run();
     }
 
-    /** For probes, copies, embedded readers, and followers of release 0.3.0. */
+    /** For probes, copies and embedded readers. */
     public CompletableFuture<Reply> answer(FetchStream fetch, long arrivedMs) {
-        if (!fetch.hasLossesAccepted()) {
-            throw OldPrograms.refusal();
-        }
+
         if (fetch.getProbe()) {
             return CompletableFuture.completedFuture(reply(probe(fetch, arrivedMs)));
         }
@@ -109,7 +105,7 @@ public final class FeedServer {
             return StreamFeed.newBuilder().setIncomplete(true).setLost(LossWitnesses.testimony(asked, halt));
         }
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
-        refuseOldReader(replica, fetch);
+
         StreamFeed.Builder feed = fetch.getLossesAccepted() == replica.lossesAccepted()
                 ? standing(replica, arrivedMs)
                 : StreamFeed.newBuilder().setIncomplete(true);
@@ -121,7 +117,7 @@ public final class FeedServer {
     /** Throws unless this server has a replica whose stream the caller may take. */
     HostedReplica feeder(FetchStream fetch) {
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
-        refuseOldReader(replica, fetch);
+
         checkOffset(fetch.getFrom());
         if (fetch.getLossesAccepted() != replica.lossesAccepted()) {
             throw lacks("the stream as it is after the same accepted losses");
@@ -132,13 +128,6 @@ public final class FeedServer {
     int liveBytes(FetchStream fetch) {
         int liveChunk = resources.sizes().liveChunk();
         return fetch.getMaxBytes() > 0 ? Math.min(fetch.getMaxBytes(), liveChunk) : liveChunk;
-    }
-
-    private static void refuseOldReader(HostedReplica replica, FetchStream fetch) {
-        if (fetch.getRecordFormat() < 4
-                && States.inFormat(replica.host().state().get(), 4)) {
-            OldPrograms.refuse(replica.dataset(), OldPrograms.newerFeatureOfFeed(replica.dataset()));
-        }
     }
 
     private CompletableFuture<Reply> copy(

@@ -46,9 +46,6 @@ public final class LeaderLinks {
         void answered(StreamFeed feed, long sentMs, Runnable doneWithBytes);
 
         void refused(TarnException failure);
-
-        /** The leader takes no shared poll. */
-        void pollAlone();
     }
 
     public LeaderLinks(Loop loop, Transport transport, LogEnds ends) {
@@ -94,19 +91,13 @@ public final class LeaderLinks {
         /** Of the chunks in the last reply, or -1 before the first. */
         private int lastBytes = -1;
 
-        /** It runs release 0.3.0. An upgrade ends its polls, and with them this link. */
-        private boolean leaderIsOld;
-
         private Link(String address) {
             this.address = address;
         }
 
         /** Puts the follower into the next poll. */
         void poll(Follower follower) {
-            if (leaderIsOld) {
-                follower.pollAlone();
-                return;
-            }
+
             ready.add(follower);
             if (ready.size() >= Math.min(members.size(), MOST_STREAMS)) {
                 send();
@@ -183,12 +174,7 @@ public final class LeaderLinks {
         }
 
         private void failed(List<Follower> asking, TarnException failure) {
-            if (failure.code() == ErrorCode.INVALID) {
-                leaderIsOld = true;
-                asking.forEach(Follower::pollAlone);
-            } else {
-                asking.forEach(follower -> follower.refused(failure));
-            }
+            asking.forEach(follower -> follower.refused(failure));
         }
     }
 }

@@ -259,10 +259,5 @@ public final class PeerReader {
         public void refused(TarnException failure) {
             activity.guard(() -> failed(failure));
         }
-
-        @Override
-        public void pollAlone() {
-            activity.guard(() -> fetchAlone(false));
-        }
     }
 }

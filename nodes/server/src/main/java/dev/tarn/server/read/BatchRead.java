@@ -7,7 +7,6 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.OldPrograms;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
@@ -101,13 +100,6 @@ final class BatchRead {
             throw new TarnException(ErrorCode.NOT_FOUND, "This server doesn't know the dataset's newest schema yet");
         }
         dataset = found;
-        if (isFromLastRelease() && !looksLikeHandover()) {
-            OldPrograms.refuse(found.dataset(), OldPrograms.newerFeature(found.dataset()));
-        }
-    }
-
-    private boolean isFromLastRelease() {
-        return request.priority() == Priority.NONE;
     }
 
     /** Throws if the read is shed. */
@@ -315,9 +307,9 @@ final class BatchRead {
         try {
             int start = out.writerIndex();
             out.writerIndex(start + ReplyCodec.HEADER_BYTES);
-            // Release 0.3.0 takes no position with an entry, and no client decompresses a value that has one.
+            // No client decompresses a value that has a position.
             boolean asStored = request.asStored()
-                    && !(checkpointed && (isFromLastRelease() || partitions.isCompressed()))
+                    && !(checkpointed && partitions.isCompressed())
                     && view == null
                     && valueBytes <= MAX_STORED_BYTES;
             int storedBytes = asStored ? copyEntries(out, valueBytes) : 0;

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.GetService.Exchange;
@@ -167,7 +168,7 @@ class ReplySlabsTest {
 
         Caller(boolean offersReceipts) throws IOException {
             socket.setSoTimeout(60_000);
-            begin(Integer.BYTES + CLUSTER.id().length(), HELLO, 0);
+            begin(Integer.BYTES + CLUSTER.id().length(), HELLO, ControlFold.FORMAT);
             out.writeInt(1);
             out.write(CLUSTER.id().getBytes(US_ASCII));
             if (offersReceipts) {
