@@ -2,6 +2,7 @@ package dev.tarn.push;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PushedDeletes;
@@ -46,7 +47,8 @@ public final class DeleteFlag {
         if (sawRow && !check.isKnown()) {
             throw new TarnException(
                     ErrorCode.INVALID,
-                    "No row has the column of --delete-if. If the patch deletes nothing, add --confirm");
+                    "No row has the column of --delete-if. If the patch deletes nothing, add "
+                            + Check.DELETE_FLAG.flag());
         }
     }
 

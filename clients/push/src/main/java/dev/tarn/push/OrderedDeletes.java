@@ -6,6 +6,8 @@ import dev.tarn.proto.LogFault;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.SealPush;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.DeleteSeals;
@@ -50,7 +52,10 @@ final class OrderedDeletes {
             return CompletableFuture.completedFuture(seal);
         }
         OrderedDeletes deletes = new OrderedDeletes(
-                client, dataset, States.push(dataset, seal.getPushId()).orElseThrow(), seal.getConfirmed());
+                client,
+                dataset,
+                States.push(dataset, seal.getPushId()).orElseThrow(),
+                Confirmed.of(seal).has(Check.LOST_DELETES));
         List<CompletableFuture<RowPage>> parts = new ArrayList<>();
         for (int i = 0; i < Partitions.count(dataset); i++) {
             int partition = i;
@@ -119,7 +124,8 @@ final class OrderedDeletes {
                     cause.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : cause.code(),
                     "The push can't take over the dataset's ordered deletes. " + cause.getMessage()
                             + (mayBeLost(cause, now)
-                                    ? ". The log has lost part of the served version. If the servers have too, add --confirm, or in Spark the option confirm, to push without those deletes"
+                                    ? ". The log has lost part of the served version. If the servers have too, add "
+                                            + Check.LOST_DELETES.flagOrSparkOption() + " to push without those deletes"
                                     : ""),
                     cause);
         }

@@ -6,6 +6,8 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -52,14 +54,14 @@ public final class PushColumns {
     }
 
     /** Refuses an input that lacks a served column, unless that is confirmed. The map gives each input's name. */
-    public void check(Map<Schema, String> inputs, boolean confirmed) {
+    public void check(Map<Schema, String> inputs, Confirmed confirmed) {
         inputs.forEach((input, name) -> {
             List<String> served = add(input);
-            if (!served.isEmpty() && !confirmed) {
+            if (!served.isEmpty() && !confirmed.has(Check.MISSING_COLUMN)) {
                 throw refusal(name, served, added(input));
             }
         });
-        if (!confirmed && known.currentId() != 0) {
+        if (!confirmed.has(Check.STREAMED_COLUMN) && known.currentId() != 0) {
             checkStream(inputs.keySet().stream()
                     .flatMap(input -> lacking(known.newestValue(), input).stream())
                     .toList());
@@ -71,14 +73,14 @@ public final class PushColumns {
      *
      * @param withinNulls the fields of records that were null in every row. They stay served, or not, as they were
      */
-    public void checkJson(List<String> inNoRow, List<String> withinNulls, boolean confirmed) {
+    public void checkJson(List<String> inNoRow, List<String> withinNulls, Confirmed confirmed) {
         lacked.addAll(inNoRow);
         lacked.addAll(Sets.difference(Set.copyOf(withinNulls), Set.copyOf(served(withinNulls, false))));
         List<String> served = served(inNoRow, false);
-        if (!served.isEmpty() && !confirmed) {
+        if (!served.isEmpty() && !confirmed.has(Check.MISSING_COLUMN)) {
             throw refusal("Every row of JSON", served, List.of());
         }
-        if (!confirmed) {
+        if (!confirmed.has(Check.STREAMED_COLUMN)) {
             checkStream(inNoRow);
         }
     }
@@ -95,7 +97,7 @@ public final class PushColumns {
                 ErrorCode.INVALID,
                 input + " lacks " + show(served) + ", which the dataset serves"
                         + (added.isEmpty() ? "." : ", and has the new " + show(added) + ". Is a name misspelt?")
-                        + " To serve nulls or defaults there, add --confirm, or in Spark the option confirm");
+                        + " To serve nulls or defaults there, add " + Check.MISSING_COLUMN.flagOrSparkOption());
     }
 
     /** Returns the paths of the served columns that the input lacks. Only its names count, not its types. */

@@ -13,6 +13,8 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
@@ -23,6 +25,7 @@ import dev.tarn.protocol.control.JobRuns;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +46,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PushJob {
     /** What {@link #seal} asks for beyond serving the push. */
-    public enum Option {
+    public record Option(boolean hold, Confirmed confirmed) {
         /** Load the push, but don't serve it until it is released. */
-        HOLD,
-        /** Accept an empty push, a key count far from the current version's, or a missing column. */
-        CONFIRM
+        public static final Option HOLD = new Option(true, Confirmed.NONE);
+
+        /** Lift every check. A job that runs unattended should name its checks with {@link #confirm}. */
+        public static final Option CONFIRM = new Option(false, Confirmed.ALL);
+
+        public static Option confirm(Check... checks) {
+            return new Option(false, Confirmed.of(checks));
+        }
+
+        /** The one option that asks for all that these do. */
+        public static Option of(Option... options) {
+            return new Option(
+                    Arrays.stream(options).anyMatch(Option::hold),
+                    Arrays.stream(options).map(Option::confirmed).reduce(Confirmed.NONE, Confirmed::and));
+        }
     }
 
     private static final long MAX_WINDOW_BYTES = 256 << 20;
@@ -230,17 +245,15 @@ public final class PushJob {
      * @param inputs their schemas, each with a name for messages
      */
     public PushColumns checkColumns(SchemaPlan plan, Map<Schema, String> inputs, Option... options) {
-        if (!target.patch() && !List.of(options).contains(Option.HOLD)) {
+        Option asked = Option.of(options);
+        if (!target.patch() && !asked.hold) {
             Groups.requireAlone(
                     dataset, "Push it with --hold, or in Spark the option hold, and then run `tarn activate GROUP`");
         }
-        if (!List.of(options).contains(Option.CONFIRM)) {
-            States.requireLabelKept(
-                    dataset, States.push(dataset, target.pushId()).orElseThrow());
-        }
+        States.requireLabelKept(dataset, States.push(dataset, target.pushId()).orElseThrow(), asked.confirmed);
         PushColumns checked = new PushColumns(
                 dataset, plan.dataset(), new StreamedColumns(client, dataset, target.pushId())::requireEmpty);
-        checked.check(inputs, List.of(options).contains(Option.CONFIRM));
+        checked.check(inputs, asked.confirmed);
         columns = checked;
         return checked;
     }
@@ -259,22 +272,26 @@ public final class PushJob {
     public void checkKeyCount(Collection<TaskResult> results, Option... options) {
         Manifest manifest = TaskResult.manifest(target, results);
         expected.check(States.keys(manifest) + TaskResult.erasedRows(results));
-        if (!isConfirmed(results, options)) {
-            States.checkKeyCount(
-                    States.requireDataset(admin.state(), name(), target.datasetId()), target.patch(), manifest);
-            TarnClient.await(checkStreamedKeys(manifest));
-        }
+        Confirmed confirmed = confirmed(results, options);
+        States.checkKeyCount(
+                States.requireDataset(admin.state(), name(), target.datasetId()), target.patch(), manifest, confirmed);
+        TarnClient.await(checkStreamedKeys(manifest, confirmed));
     }
 
-    /** A patch is only ever refused for being empty, which is no mistake if its keys are erased. */
-    private boolean isConfirmed(Collection<TaskResult> results, Option... options) {
-        return List.of(options).contains(Option.CONFIRM) || (target.patch() && TaskResult.erasedRows(results) > 0);
+    /** An empty patch is no mistake if its keys are erased. */
+    private Confirmed confirmed(Collection<TaskResult> results, Option... options) {
+        Confirmed asked = Option.of(options).confirmed;
+        return target.patch() && TaskResult.erasedRows(results) > 0 ? asked.and(Check.EMPTY) : asked;
     }
 
     /** The fold knows the size of a pushed version, but not that of one that was only streamed. */
-    private CompletableFuture<Void> checkStreamedKeys(Manifest manifest) {
+    private CompletableFuture<Void> checkStreamedKeys(Manifest manifest, Confirmed confirmed) {
         Push push = States.push(dataset, target.pushId()).orElse(Push.getDefaultInstance());
-        if (push.getPatch() || !push.getOverStream() || !States.neverPushed(dataset, States.currentVersion(dataset))) {
+        if (confirmed.has(Check.KEY_COUNT)
+                || States.keys(manifest) == 0
+                || push.getPatch()
+                || !push.getOverStream()
+                || !States.neverPushed(dataset, States.currentVersion(dataset))) {
             return CompletableFuture.completedFuture(null);
         }
         return admin.streamedKeys(List.of(dataset))
@@ -288,19 +305,18 @@ public final class PushJob {
                 .setDoubtfulKeys(doubtfulKeys)
                 .build();
         PushColumns checked = columns;
-        SealPush seal = SealPush.newBuilder()
+        Confirmed confirmed = confirmed(results, options);
+        SealPush seal = confirmed
+                .addTo(SealPush.newBuilder())
                 .setPushId(target.pushId())
                 .setManifest(checked == null ? manifest : checked.describe(manifest))
                 .setAddedKeys(keysWithoutRows)
-                .setHold(List.of(options).contains(Option.HOLD))
-                .setConfirmed(isConfirmed(results, options))
+                .setHold(Option.of(options).hold)
                 .build();
         CompletableFuture<Void> counted = CompletableFuture.completedFuture(
                         States.keys(manifest) + TaskResult.erasedRows(results))
                 .thenAccept(expected::check)
-                .thenCompose(unused -> seal.getConfirmed()
-                        ? CompletableFuture.completedFuture(null)
-                        : checkStreamedKeys(seal.getManifest()));
+                .thenCompose(unused -> checkStreamedKeys(seal.getManifest(), confirmed));
         return counted.thenCompose(unused -> deltas == null ? carryDeletes(seal) : pastAHeartbeat(seal))
                 .thenCompose(whole -> admin.sealPush(name(), whole))
                 .handle((updated, failure) -> failure == null

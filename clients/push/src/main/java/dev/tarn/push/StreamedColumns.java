@@ -4,6 +4,7 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -81,7 +82,7 @@ record StreamedColumns(TarnClient client, Dataset dataset, long pushId) {
                 "The push lacks " + PushColumns.show(paths)
                         + ", and so would erase what streamed writes from before its"
                         + " as-of time " + how
-                        + ". Give the input the values to keep. To erase them, add --confirm, or in"
-                        + " Spark the option confirm; or give the input a column of nulls");
+                        + ". Give the input the values to keep. To erase them, add "
+                        + Check.STREAMED_COLUMN.flagOrSparkOption() + ", or give the input a column of nulls");
     }
 }

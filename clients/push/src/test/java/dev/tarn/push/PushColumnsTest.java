@@ -8,6 +8,8 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.records.AvroTypes;
 import java.util.Collections;
 import java.util.List;
@@ -98,7 +100,7 @@ class PushColumnsTest {
 
     private void pushJson(List<String> inNoRow, List<String> withinNulls) {
         PushColumns columns = new PushColumns(dataset, dataset, paths -> {});
-        columns.checkJson(inNoRow, withinNulls, false);
+        columns.checkJson(inNoRow, withinNulls, Confirmed.NONE);
         serve(columns.describe(Manifest.getDefaultInstance()));
     }
 
@@ -106,7 +108,7 @@ class PushColumnsTest {
         Map<Schema, String> inputs = Map.of(input, "night");
         Dataset planned = new SchemaPlan(dataset, inputs).dataset();
         PushColumns columns = new PushColumns(dataset, planned, paths -> {});
-        columns.check(inputs, confirmed);
+        columns.check(inputs, confirmed ? Confirmed.of(Check.MISSING_COLUMN, Check.STREAMED_COLUMN) : Confirmed.NONE);
         dataset = planned;
         serve(columns.describe(Manifest.getDefaultInstance()));
     }

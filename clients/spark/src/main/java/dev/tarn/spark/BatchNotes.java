@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.tarn.proto.SavedWrites;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.feed.FeedEpoch;
@@ -142,7 +143,8 @@ final class BatchNotes {
                     ErrorCode.CONFLICT,
                     "Two drivers have computed batch " + batch + " of " + checkpoint
                             + " at once, or its stored rows are gone. If the rows differ,"
-                            + " additions and appends could count twice. To accept that, run once with the option confirm");
+                            + " additions and appends could count twice. To accept that, run once with "
+                            + Check.REPEATED_BATCH.sparkOption());
         }
         return own.rows.isEmpty() ? null : rowsFolder(own.rows.first());
     }
@@ -222,7 +224,7 @@ final class BatchNotes {
                     ErrorCode.CONFLICT,
                     "The query of " + checkpoint + " has fed another dataset, as before a restore. "
                             + String.join(" ", doubts) + " Start a new checkpoint at the first rows that the dataset"
-                            + " lacks. Or accept that, and run once with the option confirm");
+                            + " lacks. Or accept that, and run once with " + Check.EARLIER_DATASET.sparkOption());
         }
         if (moved) {
             // This dataset's log knows nothing of those attempts.
@@ -316,7 +318,7 @@ final class BatchNotes {
                     ErrorCode.CONFLICT,
                     "Spark's files in " + checkpoint + " were changed, and it has forgotten a batch that was written."
                             + " Additions and appends that it reads again would count twice. Put the files back, or"
-                            + " run once with the option confirm");
+                            + " run once with " + Check.REPEATED_BATCH.sparkOption());
         }
         for (Noted noted : dropped) {
             delete(noted);

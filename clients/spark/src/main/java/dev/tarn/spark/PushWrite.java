@@ -3,6 +3,7 @@ package dev.tarn.spark;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
@@ -79,13 +80,13 @@ record PushWrite(WriteOptions options) implements V1Write {
     }
 
     private void write(Dataset<Row> rows, Schema columns, TarnPush push) {
-        PushJob.Option[] sealOptions = options.toSeal();
+        PushJob.Option sealOptions = options.toSeal();
         String canary = options.canary();
         if (canary != null && !push.job.dataset().containsPlacements(canary)) {
             throw new TarnException(ErrorCode.INVALID, "No region named " + canary + " serves the dataset");
         }
         options.expectRows().ifPresent(push.job::expectRows);
-        boolean confirmed = List.of(sealOptions).contains(PushJob.Option.CONFIRM);
+        boolean shownOnly = !sealOptions.confirmed().has(Check.REMOVED_COLUMN);
         Map<Schema, String> inputs = Map.of(columns, "The data frame");
         String deleteIf = options.deleteIf();
         if (deleteIf != null) {
@@ -98,11 +99,11 @@ record PushWrite(WriteOptions options) implements V1Write {
         }
         SchemaPlan schemas = new SchemaPlan(push.job.dataset(), inputs);
         push.job.checkColumns(schemas, inputs, sealOptions);
-        if (!confirmed) {
+        if (shownOnly) {
             schemas.requireShown();
         }
         List<TaskResult> results =
-                run(rows, new RowEncoder(schemas.dataset(), !confirmed, deleteIf, rows.schema()), push);
+                run(rows, new RowEncoder(schemas.dataset(), shownOnly, deleteIf, rows.schema()), push);
         try {
             push.job.checkKeyCount(results, sealOptions);
             schemas.register(push.client.admin(), push.job);

@@ -1,6 +1,7 @@
 package dev.tarn.spark;
 
 import com.google.common.base.Splitter;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.write.WriteRules;
 import java.util.List;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -61,8 +62,8 @@ record SinkOptions(CaseInsensitiveStringMap given) {
         return flag(WriteOptions.NULL_ITEMS);
     }
 
-    boolean confirm() {
-        return flag("confirm");
+    Confirmed confirmed() {
+        return WriteOptions.confirmed(given);
     }
 
     private boolean flag(String option) {

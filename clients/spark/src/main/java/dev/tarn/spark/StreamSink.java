@@ -4,6 +4,8 @@ import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
@@ -44,7 +46,7 @@ final class StreamSink implements Sink {
     private final WriteRules rules;
     private final String checkpoint;
     private final boolean nullItems;
-    private final boolean confirmed;
+    private final Confirmed confirmed;
     private @Nullable Round round;
 
     StreamSink(SinkOptions options) {
@@ -52,7 +54,7 @@ final class StreamSink implements Sink {
         rules = options.rules();
         checkpoint = options.checkpoint();
         nullItems = options.nullItems();
-        confirmed = options.confirm();
+        confirmed = options.confirmed();
     }
 
     @Override
@@ -61,7 +63,8 @@ final class StreamSink implements Sink {
         try {
             String query = spark.sparkContext().getLocalProperty(QUERY_ID);
             Configuration hadoop = spark.sessionState().newHadoopConf();
-            BatchNotes notes = new BatchNotes(checkpoint, hadoop, query, batchId, confirmed || !rules.merges());
+            BatchNotes notes = new BatchNotes(
+                    checkpoint, hadoop, query, batchId, confirmed.has(Check.REPEATED_BATCH) || !rules.merges());
             if (notes.saved()) {
                 compute(batch);
                 return;
@@ -71,7 +74,7 @@ final class StreamSink implements Sink {
             String plan = notes.plan();
             String name = plan != null ? plan : query + "/" + batchId;
             dev.tarn.proto.Dataset dataset = patiently(target, client -> register(client, columns));
-            notes.feed(dataset.getId(), Restore.of(dataset), confirmed);
+            notes.feed(dataset.getId(), Restore.of(dataset), confirmed.has(Check.EARLIER_DATASET));
             StreamRows rows = new StreamRows(forTasks(dataset), rules, columns, name, plan == null);
             if (folder == null) {
                 JavaRDD<Row> entries = entries(batch, rows, notes.oldAttempts() != null);
@@ -97,13 +100,13 @@ final class StreamSink implements Sink {
         if (!begun) {
             IdRules.of(rows.dataset(), rules).requireSafe();
         } else if (rules.merges()
-                && !confirmed
+                && !confirmed.has(Check.UNFINISHED_BATCH)
                 && !batch.queryExecution().analyzed().deterministic()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "An earlier release stopped within a batch of " + checkpoint + ", and the query has an expression"
                             + " that isn't deterministic, such as uuid(). Additions and appends of that batch could"
-                            + " count twice. To accept that, run once with the option confirm");
+                            + " count twice. To accept that, run once with " + Check.UNFINISHED_BATCH.sparkOption());
         }
         return batch.queryExecution().toRdd().toJavaRDD().mapPartitions(task -> rows.entries(task, begun));
     }
@@ -137,7 +140,8 @@ final class StreamSink implements Sink {
             FeedEpoch opened = patiently(
                     target, client -> FeedEpoch.open(client.admin(), rows.dataset(), feedName, unchanged -> {}));
             Round noted = notes.round(opened, () -> ownRound(rows, opened));
-            sorted.foreachPartition(new StreamTask(target, rows, noted, batch, notes.oldAttempts(), confirmed));
+            sorted.foreachPartition(new StreamTask(
+                    target, rows, noted, batch, notes.oldAttempts(), confirmed.has(Check.UNFINISHED_BATCH)));
             feed = opened;
             // No write counts after one that the log has lost.
         } while (!feed.holdsIn(patiently(target, client -> FeedEpoch.current(client.admin(), rows.dataset()))));

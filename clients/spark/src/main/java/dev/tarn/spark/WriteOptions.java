@@ -1,9 +1,9 @@
 package dev.tarn.spark;
 
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -92,10 +92,11 @@ record WriteOptions(CaseInsensitiveStringMap given) {
         return given.get(CANARY);
     }
 
-    PushJob.Option[] toSeal() {
-        return Arrays.stream(PushJob.Option.values())
-                .filter(option ->
-                        given.getBoolean(option.name(), false) || (option == PushJob.Option.HOLD && canary() != null))
-                .toArray(PushJob.Option[]::new);
+    PushJob.Option toSeal() {
+        return new PushJob.Option(given.getBoolean("hold", false) || canary() != null, confirmed(given));
+    }
+
+    static Confirmed confirmed(CaseInsensitiveStringMap given) {
+        return Confirmed.parse(given.getOrDefault("confirm", "false"));
     }
 }

@@ -3,6 +3,7 @@ package dev.tarn.records;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.Serializable;
@@ -84,7 +85,8 @@ final class Misfit extends TarnException {
     static Misfit removed(String path) {
         return new Misfit(
                         "was removed from the dataset's schema, so reads would not show it. Leave it out, bring it back"
-                                + " with `tarn dataset schema`, or confirm the push")
+                                + " with `tarn dataset schema`, or add " + Check.REMOVED_COLUMN.flagOrSparkOption()
+                                + " to the push")
                 .in(path);
     }
 

@@ -11,6 +11,8 @@ import com.google.common.hash.Hashing;
 import dev.tarn.input.Folders.Found;
 import dev.tarn.input.s3.S3Files;
 import dev.tarn.proto.Exported;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.FileInputStream;
@@ -185,8 +187,11 @@ public final class InputFiles implements AutoCloseable {
     }
 
     /** Refuses files of which one is missing or cut short, by their numbers or their job's summary. */
-    public void requireAllShards() {
-        Shards.requireAll(found);
+    public void requireAllShards(Confirmed confirmed) {
+        Shards.requireAll(found, confirmed);
+        if (confirmed.has(Check.MISSING_SHARD)) {
+            return;
+        }
         SetMultimap<Path, Path> below = LinkedHashMultimap.create();
         for (Path root : paths.stream().filter(Files::isDirectory).toList()) {
             for (Found file : found) {
@@ -226,11 +231,11 @@ public final class InputFiles implements AutoCloseable {
     }
 
     /** As {@link #requireAllShards}, but a file that is named by itself may be one of many that are loaded in turn. */
-    public void requireWholeParts() {
+    public void requireWholeParts(Confirmed confirmed) {
         if (paths.stream().anyMatch(Files::isDirectory)) {
-            requireAllShards();
+            requireAllShards(confirmed);
         } else {
-            Shards.requireEnds(found);
+            Shards.requireEnds(found, confirmed);
         }
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
@@ -71,6 +72,7 @@ final class Manifests {
 
     private static TarnException refuse(String lack) {
         return new TarnException(
-                ErrorCode.INVALID, lack + ". Copy the whole folder, or to load it as it is, add --confirm");
+                ErrorCode.INVALID,
+                lack + ". Copy the whole folder, or to load it as it is, add " + Check.MISSING_SHARD.flag());
     }
 }

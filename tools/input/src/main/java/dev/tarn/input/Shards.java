@@ -1,6 +1,8 @@
 package dev.tarn.input;
 
 import dev.tarn.input.s3.S3Files;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
@@ -37,9 +39,9 @@ final class Shards {
     private Shards() {}
 
     /** Refuses a series that lacks a file, or a file's end. */
-    static void requireAll(List<Folders.Found> files) {
-        requireNoHole(files);
-        requireEnds(files);
+    static void requireAll(List<Folders.Found> files, Confirmed confirmed) {
+        requireNoHole(files, confirmed);
+        requireEnds(files, confirmed);
     }
 
     static boolean isNumbered(Path file) {
@@ -47,7 +49,7 @@ final class Shards {
         return WITH_TOTAL.matcher(name).matches() || COUNTED.matcher(name).matches();
     }
 
-    private static void requireNoHole(List<Folders.Found> files) {
+    private static void requireNoHole(List<Folders.Found> files, Confirmed confirmed) {
         Map<Series, NavigableSet<Long>> found = new LinkedHashMap<>();
         Set<Series> fromZero = new HashSet<>();
         for (Folders.Found file : files) {
@@ -72,11 +74,11 @@ final class Shards {
                 fromZero.add(series);
             }
         }
-        found.forEach((series, numbers) -> check(series, numbers, fromZero.contains(series)));
+        found.forEach((series, numbers) -> check(series, numbers, fromZero.contains(series), confirmed));
     }
 
     /** A row that is cut within its last cell is still valid CSV. But one job ends all its parts alike, and Hadoop's end each line. */
-    static void requireEnds(List<Folders.Found> files) {
+    static void requireEnds(List<Folders.Found> files, Confirmed confirmed) {
         Map<Boolean, Path> byEnding = new HashMap<>();
         List<Optional<Boolean>> endings = S3Files.lookAtEach(files, Folders.Found::path, Shards::endsItsLine);
         for (int i = 0; i < files.size(); i++) {
@@ -84,11 +86,14 @@ final class Shards {
             endings.get(i).ifPresent(ending -> byEnding.putIfAbsent(ending, path));
         }
         Path open = byEnding.get(false);
-        if (open != null && (byEnding.size() > 1 || Files.exists(open.resolveSibling(JobMarkers.SUCCESS)))) {
+        if (open != null
+                && !confirmed.has(Check.CUT_SHARD)
+                && (byEnding.size() > 1 || Files.exists(open.resolveSibling(JobMarkers.SUCCESS)))) {
             throw new TarnException(
                     ErrorCode.INVALID,
                     open + " ends within a line, unlike " + (byEnding.size() > 1 ? byEnding.get(true) : "a job's parts")
-                            + ", so it seems cut short. Copy it again, or to load it as it is, add --confirm");
+                            + ", so it seems cut short. Copy it again, or to load it as it is, add "
+                            + Check.CUT_SHARD.flag());
         }
     }
 
@@ -117,7 +122,7 @@ final class Shards {
         return folder != null && String.valueOf(folder.getFileName()).contains("=");
     }
 
-    private static void check(Series series, NavigableSet<Long> numbers, boolean hasZero) {
+    private static void check(Series series, NavigableSet<Long> numbers, boolean hasZero, Confirmed confirmed) {
         boolean fromZero = hasZero || numbers.first() == 0 || (series.total > 0 && numbers.last() < series.total);
         long first = fromZero ? 0 : series.total > 0 ? 1 : numbers.first();
         long expected = series.total > 0 ? series.total : numbers.last() - first + 1;
@@ -131,9 +136,13 @@ final class Shards {
         Path folder = series.folder == null ? Path.of("") : series.folder;
         String hole = "%s* has %d of %d shards: number %d is missing"
                 .formatted(folder.resolve(series.prefix), numbers.size(), expected, missing);
-        String advice = series.total == 0 && Files.exists(folder.resolve(JobMarkers.SUCCESS))
-                ? ". Spark writes no file for an empty part. If that is why, add --confirm, or in a push name the files, as in part-*"
-                : ". To load without it, add --confirm";
-        throw new TarnException(ErrorCode.INVALID, hole + advice);
+        boolean mayBeSkipped = series.total == 0 && Files.exists(folder.resolve(JobMarkers.SUCCESS));
+        Check check = mayBeSkipped ? Check.SKIPPED_PART : Check.MISSING_SHARD;
+        if (!confirmed.has(check)) {
+            String advice = mayBeSkipped
+                    ? ". Spark writes no file for an empty part. If that is why, add "
+                    : ". To load without it, add ";
+            throw new TarnException(ErrorCode.INVALID, hole + advice + check.flag());
+        }
     }
 }

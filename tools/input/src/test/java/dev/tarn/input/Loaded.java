@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.input.InputOptions.Quotes;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.records.DatasetCodec;
@@ -35,7 +36,7 @@ record Loaded(Dataset dataset, Map<String, String> rows, List<String> warnings) 
         List<String> warnings = new ArrayList<>();
         InputOptions options = new InputOptions(quotes, nulls, new Warnings(warnings::add));
         try (InputFiles files = new InputFiles(paths, options).open(false)) {
-            files.requireAllShards();
+            files.requireAllShards(Confirmed.NONE);
             Input input = new Input(files, before);
             try {
                 return read(before, input, files, warnings);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
@@ -44,8 +45,9 @@ public final class CountedWrites {
                             > Limits.ID_WINDOW_MS / 2) {
                 throw new TarnException(
                         ErrorCode.CONFLICT,
-                        doubt + ". To write its " + changes.size() + " changes again, and perhaps count some twice, add"
-                                + " --confirm",
+                        doubt + ". To write its " + changes.size()
+                                + " changes again, and perhaps count some twice, add "
+                                + Check.UNFINISHED_BATCH.flagOrSparkOption(),
                         e);
             }
             LOG.warn("{}. Writing it again", doubt);

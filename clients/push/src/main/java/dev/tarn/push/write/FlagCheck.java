@@ -1,6 +1,7 @@
 package dev.tarn.push.write;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.Check;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Names;
 import dev.tarn.records.Row;
@@ -82,7 +83,8 @@ public final class FlagCheck {
             Set<String> others = new TreeSet<>(wereTrue);
             others.removeAll(notBoolean);
             throw new OptionNeeded("neither the dataset nor any row so far has the column '" + column
-                    + "' of --delete-if, while rows are true in " + others + ". If the name is right, add --confirm");
+                    + "' of --delete-if, while rows are true in " + others + ". If the name is right, add "
+                    + Check.DELETE_FLAG.flag());
         }
     }
 }

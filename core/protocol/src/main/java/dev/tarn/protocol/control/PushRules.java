@@ -11,6 +11,8 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -286,10 +288,9 @@ final class PushRules {
             // What it has restored would lie over such writes, though it is older.
             States.requireNotStreamed(dataset);
         }
-        if (!seal.getConfirmed()) {
-            States.requireLabelKept(dataset, push);
-            checkKeyCount(dataset, push.getPatch(), States.keys(seal.getManifest()));
-        }
+        Confirmed confirmed = Confirmed.of(seal);
+        States.requireLabelKept(dataset, push, confirmed);
+        checkKeyCount(dataset, push.getPatch(), States.keys(seal.getManifest()), confirmed);
         // It has positions already if it carries erasures.
         List<Long> minPosition = !positioned
                 ? push.getMinPositionList()
@@ -309,9 +310,12 @@ final class PushRules {
         replace(dataset, DeleteRules.sealed(state, dataset, sealed, seal));
     }
 
-    static void checkKeyCount(DatasetOrBuilder dataset, boolean patch, long keys) {
+    static void checkKeyCount(DatasetOrBuilder dataset, boolean patch, long keys, Confirmed confirmed) {
+        if (confirmed.has(keys == 0 ? Check.EMPTY : Check.KEY_COUNT)) {
+            return;
+        }
         if (keys == 0) {
-            throw Rejections.conflict("The push is empty. If that is intended, confirm it (--confirm)");
+            throw Rejections.conflict("The push is empty. If that is intended, add " + Check.EMPTY.flagOrSparkOption());
         }
         Version current = States.currentVersion(dataset);
         long before = States.push(dataset, current.getPushId())
@@ -320,7 +324,7 @@ final class PushRules {
         boolean farOff = 2 * keys < before || keys > 4 * before;
         if (!patch && before > 0 && Math.max(keys, before) >= FEW_KEYS && farOff) {
             throw Rejections.conflict("The push has " + keys + " keys, but version " + current.getNumber() + " has "
-                    + before + ". If that is intended, confirm it (--confirm)");
+                    + before + ". If that is intended, add " + Check.KEY_COUNT.flagOrSparkOption());
         }
     }
 
@@ -328,7 +332,8 @@ final class PushRules {
         if (streamed >= FEW_KEYS && 2 * keys < streamed) {
             throw Rejections.conflict(
                     "The push has " + keys + " keys, but " + dataset.getSpec().getName() + " has " + streamed
-                            + " streamed ones, and it replaces all from before its as-of time. If that is intended, confirm it (--confirm)");
+                            + " streamed ones, and it replaces all from before its as-of time. If that is intended, add "
+                            + Check.KEY_COUNT.flagOrSparkOption());
         }
     }
 

@@ -15,6 +15,8 @@ import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -196,18 +198,18 @@ public final class States {
         PushRules.checkStreamedKeys(dataset, keys(manifest), streamedKeys);
     }
 
-    /** Refuses a manifest as the fold would refuse its seal, unless that is confirmed. */
-    public static void checkKeyCount(Dataset dataset, boolean patch, Manifest manifest) {
-        PushRules.checkKeyCount(dataset, patch, keys(manifest));
+    /** Refuses a manifest as the controller would refuse its seal. */
+    public static void checkKeyCount(Dataset dataset, boolean patch, Manifest manifest, Confirmed confirmed) {
+        PushRules.checkKeyCount(dataset, patch, keys(manifest), confirmed);
     }
 
     /** Refuses a push without a label over a version with one, since every labelled write would stop counting. */
-    public static void requireLabelKept(DatasetOrBuilder dataset, Push push) {
+    public static void requireLabelKept(DatasetOrBuilder dataset, Push push, Confirmed confirmed) {
         String served = currentVersion(dataset).getLabel();
-        if (push.getLabel().isEmpty() && !served.isEmpty()) {
-            throw Rejections.conflict(
-                    "Dataset " + dataset.getSpec().getName() + " serves the label '" + served
-                            + "', and the push has none, so no write with a label would count. Give --label, or if that is intended, --confirm");
+        if (push.getLabel().isEmpty() && !served.isEmpty() && !confirmed.has(Check.NO_LABEL)) {
+            throw Rejections.conflict("Dataset " + dataset.getSpec().getName() + " serves the label '" + served
+                    + "', and the push has none, so no write with a label would count. Give --label, or if that is intended, "
+                    + Check.NO_LABEL.flagOrSparkOption());
         }
     }
 

@@ -348,7 +348,7 @@ class ControlFoldTest {
         finish(1);
         run(begin(2, 200, 20));
         for (long keys : List.of(0L, 499L, 4001L)) {
-            assertThatThrownBy(() -> run(seal(2, keys))).hasMessageContaining("confirm it");
+            assertThatThrownBy(() -> run(seal(2, keys))).hasMessageContaining("--confirm=");
         }
         Command.Builder seal = seal(2, 0);
         seal.getSealPushBuilder().setConfirmed(true).setHold(true);

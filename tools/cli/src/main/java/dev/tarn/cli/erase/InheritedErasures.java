@@ -7,6 +7,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Exported;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -43,7 +44,7 @@ public final class InheritedErasures {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The exported dataset has erased keys, and this cluster doesn't know which. First run `tarn erase "
-                            + name + " --ledger FILE` with its saved ledger, or add --confirm");
+                            + name + " --ledger FILE` with its saved ledger, or add " + Check.MISSING_ERASURES.flag());
         }
         long added = 0;
         for (Map.Entry<Long, DatasetSpec> ledger : ledgers.entrySet()) {

@@ -4,6 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
+import dev.tarn.cli.ConfirmFlag;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.StateAge;
 import dev.tarn.cli.Subcommand;
@@ -19,6 +20,7 @@ import dev.tarn.proto.Exported;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Role;
@@ -44,6 +46,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -83,8 +86,8 @@ public final class ExportCommand extends Subcommand {
     @Nullable
     String part;
 
-    @Option(names = "--confirm", description = "End well though an Avro file lacks what a restore would need.")
-    boolean confirm;
+    @Mixin
+    ConfirmFlag confirm;
 
     @Override
     protected void run() throws IOException {
@@ -117,9 +120,9 @@ public final class ExportCommand extends Subcommand {
             long deletes = new BatchScan(client, dataset, out).run(push);
             long rows = out.finish(age);
             print(Output.object().put("rows", rows), saved(rows) + ".");
-            if (push.getPatch() && deletes > 0 && !confirm) {
+            if (push.getPatch() && deletes > 0 && !confirm.checks().has(Check.PARTIAL_EXPORT)) {
                 note("The patch also has " + Output.count(deletes, "delete")
-                        + ", which no export holds. To accept the file, add --confirm");
+                        + ", which no export holds. To accept the file, add " + Check.PARTIAL_EXPORT.flag());
                 markFailed();
             }
         }
@@ -278,9 +281,10 @@ public final class ExportCommand extends Subcommand {
             note(
                     "The log doesn't confirm that no write is missing, so the export has what the furthest replicas hold.");
         }
-        if (!scan.gaps().isEmpty() && !confirm) {
+        if (!scan.gaps().isEmpty() && !confirm.checks().has(Check.PARTIAL_EXPORT)) {
             note("A restore from this file would not bring back " + String.join("; nor ", scan.gaps())
-                    + ". A file that ends in .backup keeps everything. To accept this one, add --confirm");
+                    + ". A file that ends in .backup keeps everything. To accept this one, add "
+                    + Check.PARTIAL_EXPORT.flag());
             markFailed();
         }
     }

@@ -10,6 +10,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Push;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -53,6 +54,6 @@ final class ExportedAdditions {
                 "An addition or append was saved at " + Instant.ofEpochMilli(savedMs)
                         + ", after the push's as-of time. The export may have it too, so it could count twice. Push a new"
                         + " .backup or .avro export of this dataset, which names its writes. If you know that this export"
-                        + " has none from after the as-of time, add --confirm");
+                        + " has none from after the as-of time, add " + Check.EXPORTED_ADDITIONS.flag());
     }
 }

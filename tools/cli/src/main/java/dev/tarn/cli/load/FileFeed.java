@@ -6,6 +6,8 @@ import dev.tarn.client.Admin;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
@@ -45,7 +47,7 @@ final class FileFeed {
      */
     record Identity(long key, long detail, boolean isRun) {}
 
-    FileFeed(Admin admin, Dataset dataset, WriteRules rules, String name, Identity input, boolean confirmed) {
+    FileFeed(Admin admin, Dataset dataset, WriteRules rules, String name, Identity input, Confirmed confirmed) {
         this.admin = admin;
         this.dataset = dataset;
         epoch = FeedEpoch.open(admin, dataset, name, feed -> isRerun = !begin(feed, input, confirmed));
@@ -80,27 +82,27 @@ final class FileFeed {
     }
 
     /** Returns whether the input is a new one, whose rows will all count. Throws if that is in doubt. */
-    static boolean begin(Feed.Builder feed, Identity input, boolean confirmed) {
+    static boolean begin(Feed.Builder feed, Identity input, Confirmed confirmed) {
         List<Long> inputs = List.copyOf(feed.getInputsList());
         boolean isLast = !inputs.isEmpty() && inputs.getLast() == input.key;
         // A retry may fetch its files anew.
         if (isLast && (feed.getInputDetail() == input.detail || (feed.getUnfinished() && !input.isRun))) {
             return false;
         }
-        if (!confirmed && inputs.contains(input.key)) {
+        if (!confirmed.has(Check.REPEATED_INPUT) && inputs.contains(input.key)) {
             throw refusal(
                     feed,
                     "has had this input before"
                             + (input.isRun
                                     ? ", by its run's name"
                                     : ", by its bytes. Name each input with --run if new ones can be equal")
-                            + ". To count its rows again, add --confirm");
+                            + ". To count its rows again, add " + Check.REPEATED_INPUT.flag());
         }
-        if (!confirmed && feed.getUnfinished()) {
+        if (!confirmed.has(Check.UNFINISHED_INPUT) && feed.getUnfinished()) {
             throw refusal(
                     feed,
                     "has not finished its last input, and this one differs. Run that command again. To go on without the rest"
-                            + " of it, though rows that are in both count twice, add --confirm");
+                            + " of it, though rows that are in both count twice, add " + Check.UNFINISHED_INPUT.flag());
         }
         FeedEpoch.nextEpoch(feed)
                 .clearInputs()

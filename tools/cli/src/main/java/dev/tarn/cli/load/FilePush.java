@@ -12,6 +12,8 @@ import dev.tarn.input.InputFiles;
 import dev.tarn.input.Place;
 import dev.tarn.input.Receiver;
 import dev.tarn.proto.Exported;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.AsOf;
@@ -151,8 +153,8 @@ public final class FilePush {
         PushColumns columns = job.checkColumns(schemas, withoutFlag(input, input.declaredColumns()), options);
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
         FilledColumns unserved = unservedIn(files, codec);
-        boolean confirmed = List.of(options).contains(PushJob.Option.CONFIRM);
-        if (!confirmed) {
+        Confirmed confirmed = PushJob.Option.of(options).confirmed();
+        if (!confirmed.has(Check.REMOVED_COLUMN)) {
             schemas.requireShown();
             codec = codec.newestOnly();
         }
@@ -166,11 +168,15 @@ public final class FilePush {
         List<TaskResult> results = write(input, files.bytes(), codec, value);
         files.requireUnchanged();
         columns.leaveUnserved(unserved.empty());
-        if (flag != null && !confirmed) {
+        if (flag != null && !confirmed.has(Check.DELETE_FLAG)) {
             flag.requireSeen();
         }
         columns.checkJson(
-                input.notInJson(), input.withinJsonNulls(), confirmed || (flag != null && flag.sawOnlyDeletes()));
+                input.notInJson(),
+                input.withinJsonNulls(),
+                flag != null && flag.sawOnlyDeletes()
+                        ? confirmed.and(Check.MISSING_COLUMN, Check.STREAMED_COLUMN)
+                        : confirmed);
         job.checkKeyCount(results, options);
         schemas.register(admin, job);
         sealing = true;
@@ -198,8 +204,9 @@ public final class FilePush {
         expected.check(rows.keys());
         columns.leaveUnserved(unserved.empty());
         // The file is known to be whole, and may rightly have no row.
-        PushJob.Option[] sealWith =
-                rows.replacesNothing() ? ObjectArrays.concat(options, PushJob.Option.CONFIRM) : options;
+        PushJob.Option[] sealWith = rows.replacesNothing()
+                ? ObjectArrays.concat(options, PushJob.Option.confirm(Check.EMPTY, Check.KEY_COUNT))
+                : options;
         job.checkKeyCount(results, sealWith);
         rows.erasures().applyTo(client, job.dataset().getSpec().getName());
         sealing = true;

@@ -8,6 +8,8 @@ import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
 import dev.tarn.input.Receiver;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.push.SchemaPlan;
@@ -48,7 +50,6 @@ public final class FileWrite {
      * Returns once all rows are saved. A failure says which were.
      *
      * @param feed null for writes without marks
-     * @param confirmed whether to go on where the log can't tell what an earlier run has sent
      */
     static Result run(
             TarnClient client,
@@ -56,7 +57,7 @@ public final class FileWrite {
             InputFiles files,
             WriteRules rules,
             FileFeed.@Nullable Name feed,
-            boolean confirmed) {
+            Confirmed confirmed) {
         Dataset dataset = await(client.admin().describe(name));
         try (WriteSequence sequence = client.raw(name).sequence()) {
             return run(client, dataset, sequence, files, rules, feed, confirmed);
@@ -70,7 +71,7 @@ public final class FileWrite {
             InputFiles files,
             WriteRules rules,
             FileFeed.@Nullable Name feedName,
-            boolean confirmed) {
+            Confirmed confirmed) {
         FileWrite write;
         FileFeed feed = null;
         try {
@@ -94,7 +95,9 @@ public final class FileWrite {
                     write.send(
                             window,
                             rules.id() != null && rules.merges() && dataset.getTakesIds()
-                                    ? new Rerun(new LoggedIds(client, dataset, confirmed), MOST_IDS)::admit
+                                    ? new Rerun(
+                                            new LoggedIds(client, dataset, confirmed.has(Check.UNCHECKED_IDS)),
+                                            MOST_IDS)::admit
                                     : UnaryOperator.identity()),
                     false);
         }
@@ -104,12 +107,12 @@ public final class FileWrite {
     }
 
     private static FileWrite prepare(
-            Dataset dataset, InputFiles files, WriteRules rules, IdRules ids, boolean confirmed) {
+            Dataset dataset, InputFiles files, WriteRules rules, IdRules ids, Confirmed confirmed) {
         boolean needsInference =
                 PushSchemas.newestShown(dataset) == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
         ids.requireSafe();
         Input input = new Input(files.open(!needsInference), dataset);
-        FlagCheck flag = new FlagCheck(dataset, rules, confirmed);
+        FlagCheck flag = new FlagCheck(dataset, rules, confirmed.has(Check.DELETE_FLAG));
         if (!flag.isKnown() && files.canBeReadAgain()) {
             FlagCheck.requireDeclared(rules.deleteIf(), input.declaredColumns());
         }

@@ -3,6 +3,7 @@ package dev.tarn.cli.load;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.cli.ConfirmFlag;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.cli.TextFile;
@@ -103,11 +104,8 @@ public final class IngestCommand extends Subcommand {
             description = "How a message's key names a row. Default: as the messages with key columns show.")
     Ingest.@Nullable KeyFormat keys;
 
-    @Option(
-            names = "--confirm",
-            description = "Go on though deletes may be missed, messages may count twice or out of order, or the dataset"
-                    + " was restored.")
-    boolean confirm;
+    @Mixin
+    ConfirmFlag confirm;
 
     @Mixin
     WriteFlags writes;
@@ -150,7 +148,7 @@ public final class IngestCommand extends Subcommand {
                 ignoreUnknown,
                 once,
                 fromBeginning,
-                confirm);
+                confirm.checks());
         AtomicBoolean stop = new AtomicBoolean();
         CountDownLatch stopped = new CountDownLatch(1);
         // Stopping between batches spares the next run sending the last one again.

@@ -8,6 +8,7 @@ import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.net.ElapsedClock;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
@@ -80,7 +81,7 @@ final class LoggedIds implements Rerun.Stream {
                         e.code(),
                         "With --id, the log must show which rows an earlier run has sent, and it can't be read: "
                                 + e.getMessage() + ". To go on, though additions and appends that were sent over 10"
-                                + " minutes before their turn count twice, add --confirm",
+                                + " minutes before their turn count twice, add " + Check.UNCHECKED_IDS.flag(),
                         e);
             }
         }

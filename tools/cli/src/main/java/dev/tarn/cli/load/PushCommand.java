@@ -4,6 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
+import dev.tarn.cli.ConfirmFlag;
 import dev.tarn.cli.DurationConverter;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
@@ -13,6 +14,7 @@ import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Push;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Groups;
@@ -25,7 +27,6 @@ import dev.tarn.push.PushResult;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -105,11 +106,8 @@ public final class PushCommand extends Subcommand {
     @Nullable
     String canary;
 
-    @Option(
-            names = "--confirm",
-            description =
-                    "Accept an empty push, a key count far from the current version's, or a missing column or shard.")
-    boolean confirm;
+    @Mixin
+    ConfirmFlag confirm;
 
     @Option(
             names = "--id",
@@ -165,9 +163,7 @@ public final class PushCommand extends Subcommand {
 
     private InputFiles list() {
         InputFiles files = new InputFiles(paths, csv.options(this::note));
-        if (!confirm) {
-            files.requireAllShards();
-        }
+        files.requireAllShards(confirm.checks());
         return files;
     }
 
@@ -198,10 +194,10 @@ public final class PushCommand extends Subcommand {
         if (!files.opensAtOnce()) {
             push.abortingOnFailure(() -> inheritErasures(client, files));
         }
-        if (!confirm && !given.equals(AsOf.NOW)) {
+        if (!confirm.checks().has(Check.EXPORTED_ADDITIONS) && !given.equals(AsOf.NOW)) {
             push.checkAdditions(client, files);
         }
-        return push.run(files, sealOptions());
+        return push.run(files, new PushJob.Option(hold || canary != null, confirm.checks()));
     }
 
     private PushJob begin(TarnClient client, InputFiles files, AsOf given) throws IOException {
@@ -241,7 +237,7 @@ public final class PushCommand extends Subcommand {
                 name,
                 export,
                 files.open(false).backup().map(backup -> backup.definition().getSpec()),
-                confirm);
+                confirm.checks().has(Check.MISSING_ERASURES));
     }
 
     /** Empty if the export adds nothing to what was given, as a batch in JSON Lines doesn't. */
@@ -271,17 +267,6 @@ public final class PushCommand extends Subcommand {
             return AsOf.DEFAULT;
         }
         return DurationConverter.accepts(asOf) ? AsOf.age(new DurationConverter().convert(asOf)) : AsOf.parse(asOf);
-    }
-
-    private PushJob.Option[] sealOptions() {
-        List<PushJob.Option> options = new ArrayList<>();
-        if (hold || canary != null) {
-            options.add(PushJob.Option.HOLD);
-        }
-        if (confirm) {
-            options.add(PushJob.Option.CONFIRM);
-        }
-        return options.toArray(PushJob.Option[]::new);
     }
 
     private static ObjectNode document(PushResult result) {

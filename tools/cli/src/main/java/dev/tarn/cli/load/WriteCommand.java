@@ -1,6 +1,7 @@
 package dev.tarn.cli.load;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.ConfirmFlag;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
@@ -27,12 +28,8 @@ public final class WriteCommand extends Subcommand {
             description = "A file or folder in any format that push takes, or - for standard input.")
     Path path;
 
-    @Option(
-            names = "--confirm",
-            description =
-                    "Accept a shard that is missing or seems cut short, a --delete-if that no row has, an input that --feed"
-                            + " refuses, or --id without a look at the log.")
-    boolean confirm;
+    @Mixin
+    ConfirmFlag confirm;
 
     @Option(
             names = "--feed",
@@ -63,7 +60,7 @@ public final class WriteCommand extends Subcommand {
         try (InputFiles files = list();
                 TarnClient client = connect()) {
             FileWrite.Result done = FileWrite.run(
-                    client, name, files, rules, feed == null ? null : new FileFeed.Name(feed, runId), confirm);
+                    client, name, files, rules, feed == null ? null : new FileFeed.Name(feed, runId), confirm.checks());
             ObjectNode document = Output.object().put("rows", done.rows());
             String rows = Output.count(done.rows(), "row");
             print(
@@ -79,9 +76,7 @@ public final class WriteCommand extends Subcommand {
         InputOptions options = csv.options(this::note);
         try {
             InputFiles files = new InputFiles(List.of(path), options);
-            if (!confirm) {
-                files.requireWholeParts();
-            }
+            files.requireWholeParts(confirm.checks());
             return files;
         } catch (TarnException e) {
             throw WriteWindow.nothingSaved(e);

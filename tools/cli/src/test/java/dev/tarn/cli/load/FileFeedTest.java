@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Feed;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.write.WriteRules;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,7 +54,10 @@ class FileFeedTest {
 
     private boolean begins(Path file, String run, boolean confirmed) {
         try (InputFiles files = new InputFiles(List.of(file), csv.options(_ -> {}))) {
-            return FileFeed.begin(feed, new FileFeed.Name("f", run).of(files, WriteRules.WHOLE_ROWS), confirmed);
+            return FileFeed.begin(
+                    feed,
+                    new FileFeed.Name("f", run).of(files, WriteRules.WHOLE_ROWS),
+                    confirmed ? Confirmed.of(Check.REPEATED_INPUT, Check.UNFINISHED_INPUT) : Confirmed.NONE);
         }
     }
 

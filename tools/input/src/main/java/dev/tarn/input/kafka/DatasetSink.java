@@ -11,6 +11,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
@@ -73,7 +74,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         epoch = changeFeed(_ -> {});
         String deleteIf = options.rules().deleteIf();
         flagRecorded = deleteIf == null || deleteIf.equals(epoch.feed().getDeleteFlag());
-        flag = new FlagCheck(dataset, options.rules(), options.confirm() || flagRecorded);
+        flag = new FlagCheck(dataset, options.rules(), options.confirmed().has(Check.DELETE_FLAG) || flagRecorded);
         resender = new Resender(client, name());
         time = new LogTime(client, dataset);
         screen = new Screen(options, dataset, this, topic::forEachNear);
@@ -172,8 +173,13 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     @Override
     public Predicate<Change> counted(List<Change> changes, Note.Intent batch) {
         time.waitUntil(batch.untilMs() + BROKER_CLOCK_SLACK_MS);
-        return Resender.patiently(() ->
-                CountedWrites.find(client, dataset(), changes, batch.fromMs(), batch.untilMs(), options.confirm()));
+        return Resender.patiently(() -> CountedWrites.find(
+                client,
+                dataset(),
+                changes,
+                batch.fromMs(),
+                batch.untilMs(),
+                options.confirmed().has(Check.UNFINISHED_BATCH)));
     }
 
     /** Begins an epoch at these offsets, unless the current one began there. */
@@ -260,10 +266,11 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
                 ("Deletes may have been missed: messages are gone from %s, which is compacted and keeps tombstones"
                                 + " for %,d ms (delete.retention.ms), and this group was last caught up %,d ms ago")
                         .formatted(source, topic.tombstoneLifeMs(), ageMs);
-        if (!options.confirm()) {
+        if (!options.confirmed().has(Check.MISSED_DELETES)) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    doubt + ". Push a new batch, which drops the deleted keys, and then run once with --confirm");
+                    doubt + ". Push a new batch, which drops the deleted keys, and then run once with "
+                            + Check.MISSED_DELETES.flag());
         }
         LOG.warn(doubt);
         warnedOfHole = true;

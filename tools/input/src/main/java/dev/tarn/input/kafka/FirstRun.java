@@ -8,6 +8,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -132,7 +133,7 @@ final class FirstRun {
 
     /** Offsets that were set with Kafka's tools can lie before additions that a restored export has. */
     private void refuseRestoredMessages(Dataset now, Map<TopicPartition, OffsetAndMetadata> offsets) {
-        if (!options.rules().merges() || options.confirm()) {
+        if (!options.rules().merges() || options.confirmed().has(Check.RESTORED_MESSAGES)) {
             return;
         }
         Map<TopicPartition, OffsetAndMetadata> unfed = Maps.filterEntries(
@@ -154,7 +155,8 @@ final class FirstRun {
                                 + " export that " + name() + " was restored from, which ended at "
                                 + Instant.ofEpochMilli(endedMs) + ". Their additions and appends would count twice if"
                                 + " it has them. With Kafka's tools, set the group's offsets to the first messages"
-                                + " that it lacks. If they are there already, run once with --confirm");
+                                + " that it lacks. If they are there already, run once with "
+                                + Check.RESTORED_MESSAGES.flag());
             }
         });
     }

@@ -3,6 +3,7 @@ package dev.tarn.input.kafka;
 import dev.tarn.input.kafka.Note.Ends;
 import dev.tarn.input.kafka.Note.Origin;
 import dev.tarn.proto.SavedWrites;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Restore;
@@ -229,7 +230,8 @@ final class Group {
                     + " the rows lack, or to where they are if none came";
         } else if (!checks.confirmed) {
             cause = "an earlier dataset named " + ends.dataset() + ". This one was restored with all that the"
-                    + " group has saved. To go on from there, run once with --confirm. Otherwise set its offsets with Kafka's tools";
+                    + " group has saved. To go on from there, run once with " + Check.EARLIER_DATASET.flag()
+                    + ". Otherwise set its offsets with Kafka's tools";
         } else {
             return new Note(null, note.caughtUpMs(), null, null);
         }

@@ -1,5 +1,7 @@
 package dev.tarn.input.kafka;
 
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
@@ -33,7 +35,7 @@ final class Growth {
     }
 
     private final String topic;
-    private final boolean confirmed;
+    private final Confirmed confirmed;
     /** The switches that the group has yet to reach, each with an offset for every partition that the topic then had. */
     private final Queue<List<Long>> switches;
     /** In each slot the lowest hash of a key, so that the same keys stay however many there are. */
@@ -50,8 +52,7 @@ final class Growth {
     /** How far the group may have written when this member got its partitions. */
     private final Map<TopicPartition, Long> written = new HashMap<>();
 
-    /** @param confirmed whether to go on though keys may be out of order */
-    Growth(String topic, List<Ingest.Switch> grownAt, boolean confirmed) {
+    Growth(String topic, List<Ingest.Switch> grownAt, Confirmed confirmed) {
         this.topic = topic;
         this.confirmed = confirmed;
         switches = new ArrayDeque<>(grownAt.stream().map(Ingest.Switch::offsets).toList());
@@ -149,13 +150,14 @@ final class Growth {
                             + " message could overwrite a newer one, and the feed has stopped before its next batch."
                             + " To go on, add " + OFFSETS);
         }
-        if (!confirmed && written.entrySet().stream().anyMatch(end -> end.getValue() > waitsFrom(end.getKey()))) {
+        if (!confirmed.has(Check.PASSED_GROWTH)
+                && written.entrySet().stream().anyMatch(end -> end.getValue() > waitsFrom(end.getKey()))) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The group has already written messages from after the offsets of --grown-at, and earlier ones"
                             + " could overwrite those. With Kafka's tools, move it back to these offsets where it is"
                             + " past them. If rows add or append, push a new batch instead, and move the group on to"
-                            + " where that ends. To go on as it is, add --confirm");
+                            + " where that ends. To go on as it is, add " + Check.PASSED_GROWTH.flag());
         }
     }
 
@@ -164,7 +166,7 @@ final class Growth {
      * if any of its messages needs order, whichever is read first.
      */
     void requireOnePartition(byte[] key, int partition, boolean needsOrder) {
-        if (confirmed) {
+        if (confirmed.has(Check.MOVED_KEYS)) {
             return;
         }
         long hash = KeyHash.of(key);
@@ -175,7 +177,7 @@ final class Growth {
                     + ", as after a topic has gained"
                     + " partitions, so older messages can overwrite newer ones. With Kafka's tools, move the group back"
                     + " to before that growth, and add " + OFFSETS
-                    + ". If the order doesn't matter, add --confirm --grown-at "
+                    + ". If the order doesn't matter, add " + Check.MOVED_KEYS.flag() + " --grown-at "
                     + String.join(",", Collections.nCopies(partitions, "0")));
         }
     }

@@ -7,6 +7,8 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
@@ -59,8 +61,6 @@ public final class Ingest {
      * @param ignoreUnknown whether to leave out the fields that the dataset lacks, rather than stop at them
      * @param once whether to stop after the messages that are there at the start
      * @param fromBeginning whether a group without offsets may replay the topic over what the dataset has
-     * @param confirm whether to go on where a delete may have been missed, messages may count twice or out of order,
-     *     or the offsets are those of an earlier dataset of this name
      */
     public record Options(
             String topic,
@@ -75,7 +75,7 @@ public final class Ingest {
             boolean ignoreUnknown,
             boolean once,
             boolean fromBeginning,
-            boolean confirm) {}
+            Confirmed confirmed) {}
 
     /** Messages read, of which some were skipped, and writes saved.  */
     public record Counts(long messages, long skipped, long writes) {}
@@ -141,7 +141,7 @@ public final class Ingest {
         if (!rounds.needsNoOffsets()) {
             first.check();
         }
-        Growth growth = new Growth(options.topic, options.grownAt, options.confirm);
+        Growth growth = new Growth(options.topic, options.grownAt, options.confirmed);
         growth.requireWithin(ends);
         TopicFeed feed = newFeed(topic, consumer, sink, first, growth, rounds);
         try {
@@ -203,8 +203,11 @@ public final class Ingest {
             Growth growth,
             Rounds rounds) {
         Note.Ends ends = new Note.Ends(dataset.getSpec().getName(), dataset.getId(), topic.id());
-        Group.Checks checks =
-                new Group.Checks(topic::currentPartitions, first::admits, options.confirm, Restore.of(dataset));
+        Group.Checks checks = new Group.Checks(
+                topic::currentPartitions,
+                first::admits,
+                options.confirmed.has(Check.EARLIER_DATASET),
+                Restore.of(dataset));
         return new TopicFeed(
                 consumer,
                 new Group(consumer, options.topic, ends, growth, rounds, checks),

@@ -3,6 +3,7 @@ package dev.tarn.input.kafka;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
@@ -112,13 +113,13 @@ final class Screen {
         if (message.value() == null
                 && ordered
                 && options.rules().mode() == WriteRules.Mode.MERGE
-                && !options.confirm()) {
+                && !options.confirmed().has(Check.MERGED_TOMBSTONES)) {
             throw refusal(
                     message,
                     new OptionNeeded("a tombstone has no value in the order column, so after a later push the fields"
                             + " that are merged after it could be ignored as late"),
                     ". Send deletes as rows with that column, for --delete-if, or send whole rows. To accept that"
-                            + " loss, add --confirm");
+                            + " loss, add " + Check.MERGED_TOMBSTONES.flag());
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.SavedWrites;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.write.Restore;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +76,7 @@ class GroupTest {
                             consumer,
                             "t",
                             new Note.Ends("d", 2, "id"),
-                            new Growth("t", List.of(), false),
+                            new Growth("t", List.of(), Confirmed.NONE),
                             new Rounds(new TopicFeedTest.World(0, true, true), false),
                             checks)
                     .starts(Set.of(SOURCE))

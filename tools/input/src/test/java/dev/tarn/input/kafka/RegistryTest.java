@@ -12,6 +12,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.WriteRules;
@@ -177,7 +178,7 @@ class RegistryTest implements Screen.Schemas {
                 ignoreUnknown,
                 false,
                 false,
-                false);
+                Confirmed.NONE);
         return new Screen(options, dataset, this, (_, _) -> {});
     }
 

@@ -8,6 +8,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.WriteRules;
@@ -43,7 +44,7 @@ class ScreenTest implements Screen.Schemas {
             false,
             false,
             false,
-            false);
+            Confirmed.NONE);
 
     private final Screen screen = new Screen(SKIP_BAD, OLD, this, (_, _) -> {});
     private int catchUps;
@@ -262,7 +263,7 @@ class ScreenTest implements Screen.Schemas {
                 .build();
         WriteRules merge = WriteRules.of(true, false, false, List.of(), List.of(), 0, null, null, null);
         var merging = new Ingest.Options(
-                "t", Map.of(), List.of(), null, null, merge, List.of(), null, true, true, false, false, false);
+                "t", Map.of(), List.of(), null, null, merge, List.of(), null, true, true, false, false, Confirmed.NONE);
         var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
         assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}).decode(tombstone))
                 .hasMessageContaining("merged after it");
@@ -327,7 +328,7 @@ class ScreenTest implements Screen.Schemas {
                         ignoreUnknown,
                         false,
                         false,
-                        false),
+                        Confirmed.NONE),
                 dataset,
                 new Screen.Schemas() {
                     @Override

@@ -13,6 +13,8 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.SavedWrites;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
@@ -266,7 +268,8 @@ class TopicFeedTest {
             @Override
             void mayCrash() {}
         };
-        assertThatThrownBy(world::run).hasMessageContainingAll("also in partition", "--confirm --grown-at 0,0");
+        assertThatThrownBy(world::run)
+                .hasMessageContainingAll("also in partition", "--confirm=moved-keys --grown-at 0,0");
         assertThatThrownBy(world::run).hasMessageContaining("--grown-at");
         world.confirmed = true;
         world.grownAt = List.of(new Ingest.Switch(List.of(0L, 0L)));
@@ -588,7 +591,8 @@ class TopicFeedTest {
         }
 
         Group group(Member member) {
-            growth = new Growth("t", grownAt, confirmed);
+            growth = new Growth(
+                    "t", grownAt, confirmed ? Confirmed.of(Check.MOVED_KEYS, Check.PASSED_GROWTH) : Confirmed.NONE);
             Restore none = new Restore(SavedWrites.getDefaultInstance(), false);
             return new Group(
                     member,
