@@ -129,8 +129,9 @@ final class Pusher {
             world.history.add(new Event.PushSealed(job.target().pushId()));
         }
         onStage.accept(Stage.SEALING);
-        PushJob.Option[] options =
-                kind == Kind.HELD || kind == Kind.CANARY ? PushJob.Option.values() : new PushJob.Option[0];
+        PushJob.Option[] options = kind == Kind.HELD || kind == Kind.CANARY
+                ? new PushJob.Option[] {PushJob.Option.HOLD, PushJob.Option.CONFIRM}
+                : new PushJob.Option[0];
         return job.seal(results, options)
                 .thenCompose(_ -> {
                     onStage.accept(Stage.LOADING);
