@@ -115,18 +115,18 @@ final class NodeRows {
         if (disk.getDamagedCount() > 0) {
             return State.DAMAGED;
         }
-        if (log.supervision().containsSlow(name)) {
-            return State.SLOW;
-        }
         LogVitals vitals = report.getVitals();
         if (vitals.getQuorumSilent()) {
             return State.NO_QUORUM;
         }
-        if (vitals.getCopiesBehind() > 0) {
-            return State.OUT_OF_SYNC;
+        // This is the cause of the next two, if they come with it.
+        if (LogRows.isNearlyFull(vitals)) {
+            return State.NEARLY_FULL;
         }
-        State state = state(report, state(report.getClock()));
-        return state == State.UP && LogRows.isNearlyFull(vitals) ? State.NEARLY_FULL : state;
+        if (log.supervision().containsSlow(name)) {
+            return State.SLOW;
+        }
+        return vitals.getCopiesBehind() > 0 ? State.OUT_OF_SYNC : state(report, state(report.getClock()));
     }
 
     private static State state(@Nullable NodeReport report, State ifReady) {

@@ -2,12 +2,14 @@ package dev.tarn.broker.supervisor;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.tarn.log.BrokerDisk;
 import dev.tarn.proto.LogVitals;
 import dev.tarn.proto.RegionLink;
 import dev.tarn.protocol.config.NodeConfig;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -104,6 +106,15 @@ record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
                 .filter(node -> !node.getValue().getShortOfSegments())
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /**
+     * Those that are running out of room while most regions aren't. Kafka drops a copy that can't follow only once a write
+     * has waited seconds for it, in each partition anew. If more regions are full, the controllers refuse writes instead.
+     */
+    Set<NodeConfig> fullAlone() {
+        Set<NodeConfig> full = Sets.difference(vitals.keySet(), Set.copyOf(withRoom()));
+        return 2 * full.stream().map(NodeConfig::region).distinct().count() < regions.size() ? full : Set.of();
     }
 
     /** Those whose records or own syncs have waited for seconds, or that can't know what they lead. */

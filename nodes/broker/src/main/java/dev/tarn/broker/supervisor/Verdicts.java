@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Decides, from one survey after another, who is slow and who should lead. It does no I/O, and is for one thread. */
@@ -25,6 +26,9 @@ final class Verdicts {
 
     /** A disk has less to do on the bench, so only its return shows whether it is mended. */
     private static final long DISK_HOLD_MS = 30_000;
+
+    private static final long FULL_SUSTAIN_MS = 1_000;
+    private static final long FULL_HOLD_MS = 10_000;
 
     /**
      * @param suspects the nodes that should sit out, and why
@@ -48,6 +52,7 @@ final class Verdicts {
     private final List<NodeConfig> nodes;
     private final List<NodeConfig> voters;
     private final Map<NodeConfig, Sign> slowDisks = new HashMap<>();
+    private final Map<NodeConfig, Sign> fullDisks = new HashMap<>();
     private final Map<String, Sign> slowRegions = new HashMap<>();
     private final Map<String, Sign> hubs = new HashMap<>();
     private final Map<List<String>, Sign> links = new HashMap<>();
@@ -61,6 +66,7 @@ final class Verdicts {
         this.voters = voters;
         for (NodeConfig node : nodes) {
             slowDisks.put(node, new Sign(DISK_SUSTAIN_MS, DISK_HOLD_MS, nowMs));
+            fullDisks.put(node, new Sign(FULL_SUSTAIN_MS, FULL_HOLD_MS, nowMs));
             slowRegions.put(node.region(), new Sign(LINK_SUSTAIN_MS, LINK_HOLD_MS, nowMs));
             hubs.put(node.region(), new Sign(LINK_SUSTAIN_MS, LINK_HOLD_MS, nowMs));
         }
@@ -78,6 +84,7 @@ final class Verdicts {
                 .filter(region -> requireNonNull(slowRegions.get(region)).observe(survey.isSlow(region), nowMs))
                 .toList();
         SetMultimap<NodeConfig, String> cutOff = cutOff(survey, nowMs);
+        Set<NodeConfig> full = survey.fullAlone();
         Map<NodeConfig, String> suspects = new LinkedHashMap<>();
         for (NodeConfig node : nodes) {
             if (cutOff.containsKey(node)
@@ -86,6 +93,9 @@ final class Verdicts {
             }
             if (requireNonNull(slowDisks.get(node)).observe(survey.hasSlowDisk(node), nowMs)) {
                 suspects.put(node, "its disk is slow");
+            }
+            if (requireNonNull(fullDisks.get(node)).observe(full.contains(node), nowMs)) {
+                suspects.put(node, "it is nearly out of room");
             }
             if (slow.contains(node.region())) {
                 suspects.put(node, "its region's links are slow");

@@ -10,6 +10,7 @@ import dev.tarn.protocol.config.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ class SupervisorTest {
     private final long[] syncMs = {2, 2, 2, 2, 2, 2, 2, 2, 2};
     private final long[] megabytesPerSecond = new long[9];
     private final List<Verdict> all = new ArrayList<>();
+    private final Set<Integer> full = new HashSet<>();
     private int ownDelayMs;
     private long nowMs;
 
@@ -43,6 +45,8 @@ class SupervisorTest {
 
     private LogVitals vitals(int node) {
         LogVitals.Builder vitals = LogVitals.newBuilder()
+                .setTotalBytes(1000)
+                .setFreeBytes(full.contains(node) ? 10 : 500)
                 .setSyncMicros(1000 * syncMs[node])
                 .setBytesPerSecond(megabytesPerSecond[node] << 20);
         for (String to : node < voters.size() ? REGIONS : List.<String>of()) {
@@ -83,6 +87,15 @@ class SupervisorTest {
         setLinks("east", 50);
         assertThat(run(9_000).suspects()).hasSize(3);
         assertThat(run(2_000).suspects()).isEmpty();
+    }
+
+    /** H682. */
+    @Test
+    void aFullNodeSitsOutUnlessMostRegionsAreFull() {
+        full.addAll(List.of(2, 5));
+        assertThat(run(1_500).suspects()).containsOnlyKeys(nodes.get(2), nodes.get(5));
+        full.add(1);
+        assertThat(run(11_000).suspects()).isEmpty();
     }
 
     @Test
