@@ -11,10 +11,6 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.push.write.StreamScan;
 import dev.tarn.records.DatasetCodec;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
 
 /**
  * Keeps a push from emptying a column that only the stream has filled. It reads the writes that the push replaces, from the
@@ -23,7 +19,6 @@ import java.util.stream.IntStream;
  * @param dataset as it was when the push began
  */
 record StreamedColumns(TarnClient client, Dataset dataset, long pushId) {
-    private static final int PARTITIONS_AT_ONCE = 8;
 
     /** Blocks, and throws unless those writes are seen to leave these columns empty. */
     void requireEmpty(List<String> paths) {
@@ -31,17 +26,10 @@ record StreamedColumns(TarnClient client, Dataset dataset, long pushId) {
             return;
         }
         FilledColumns seen = new FilledColumns(DatasetCodec.of(dataset), paths);
-        ExecutorService readers = Executors.newFixedThreadPool(PARTITIONS_AT_ONCE);
         try {
-            List<CompletableFuture<Void>> reads = IntStream.range(
-                            0, dataset.getSpec().getPartitions())
-                    .mapToObj(partition -> CompletableFuture.runAsync(() -> read(partition, seen), readers))
-                    .toList();
-            reads.forEach(TarnClient::await);
+            StreamScan.forEachPartition(dataset, partition -> read(partition, seen));
         } catch (TarnException e) {
             throw refusal(paths, "may have filled. They can't be read: " + e.getMessage());
-        } finally {
-            readers.shutdownNow();
         }
         List<String> empty = seen.empty();
         List<String> filled =
@@ -52,9 +40,7 @@ record StreamedColumns(TarnClient client, Dataset dataset, long pushId) {
     }
 
     private void read(int partition, FilledColumns seen) {
-        long from = States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
-                .map(served -> served.getCut(partition))
-                .orElse(0L);
+        long from = StreamScan.servedCut(dataset, partition);
         Push push = States.push(dataset, pushId).orElseThrow();
         if (from >= push.getCut(partition) || !seen.anyEmpty()) {
             return;

@@ -48,11 +48,15 @@ record WriteOptions(CaseInsensitiveStringMap given) {
         if (given.containsKey(PUSH)) {
             return TarnPush.claim(given.get(PUSH));
         }
-        AsOf asOf = given.containsKey("asOf") ? AsOf.parse(given.get("asOf")) : AsOf.DEFAULT;
+
         return new TarnPush(
                 Target.of(given),
-                asOf,
+                asOf(),
                 new PushOptions(given.getBoolean("patch", false), given.getOrDefault("label", ""), run()));
+    }
+
+    AsOf asOf() {
+        return given.containsKey("asOf") ? AsOf.parse(given.get("asOf")) : AsOf.DEFAULT;
     }
 
     /** Empty for none. */

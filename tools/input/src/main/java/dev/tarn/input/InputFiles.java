@@ -21,6 +21,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -129,6 +130,17 @@ public final class InputFiles implements AutoCloseable {
                         file.path().toAbsolutePath().normalize().toString())
                 .putLong(file.modified().toMillis()));
         return all.hash().asLong();
+    }
+
+    /** By when all files were written. Empty with a pipe, whose rows may be newer. */
+    public Optional<Instant> written() {
+        return paths.stream().anyMatch(InputFiles::isPipe)
+                ? Optional.empty()
+                : found.stream()
+                        .map(file -> file.modified().toInstant())
+                        .max(Comparator.naturalOrder())
+                        // S3, and some file systems, keep only whole seconds.
+                        .map(time -> time.getNano() == 0 ? time.plusSeconds(1) : time);
     }
 
     public boolean canBeReadAgain() {

@@ -24,13 +24,18 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.records.StreamRecords;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 
 /** Reads a stretch of one partition of a dataset's stream log. It blocks, and needs the read right. */
 public final class StreamScan {
     private static final long LOG_TIMEOUT_S = 60;
+    private static final int PARTITIONS_AT_ONCE = 8;
     /** Append times can step back where a partition changes its leader. */
     private static final long CLOCK_SLACK_MS = 10_000;
 
@@ -86,6 +91,27 @@ public final class StreamScan {
                         });
             });
         }
+    }
+
+    /** Runs several at a time, and throws what the first that fails has thrown. */
+    public static void forEachPartition(Dataset dataset, IntConsumer reader) {
+        ExecutorService readers = Executors.newFixedThreadPool(PARTITIONS_AT_ONCE);
+        try {
+            List<CompletableFuture<Void>> reads = IntStream.range(
+                            0, dataset.getSpec().getPartitions())
+                    .mapToObj(partition -> CompletableFuture.runAsync(() -> reader.accept(partition), readers))
+                    .toList();
+            reads.forEach(TarnClient::await);
+        } finally {
+            readers.shutdownNow();
+        }
+    }
+
+    /** Where the writes begin that lie on top of the served push, be they in a checkpoint by now. */
+    public static long servedCut(Dataset dataset, int partition) {
+        return States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
+                .map(served -> served.getCut(partition))
+                .orElse(0L);
     }
 
     /** The reader returns whether it wants more. */

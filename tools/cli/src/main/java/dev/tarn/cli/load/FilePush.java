@@ -21,6 +21,7 @@ import dev.tarn.push.DeleteFlag;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.FilledColumns;
+import dev.tarn.push.HiddenWrites;
 import dev.tarn.push.PushColumns;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
@@ -66,6 +67,7 @@ public final class FilePush {
     private volatile boolean sealing;
     private boolean exact;
     private @Nullable String deleteIf;
+    private @Nullable HiddenWrites hidden;
 
     public FilePush(
             TarnClient client,
@@ -107,6 +109,24 @@ public final class FilePush {
             files.open(false).exported().ifPresent(export -> ExportedAdditions.refuse(client, job, export));
             return files;
         });
+    }
+
+    /** For a push as of now, which then stops if the files are older than writes that it would hide. */
+    void findHiddenWrites(InputFiles files, Confirmed confirmed) throws IOException {
+        hidden = abortingOnFailure(() ->
+                new HiddenWrites(client, job, files.written().filter(_ -> !confirmed.has(Check.HIDDEN_WRITES))));
+    }
+
+    /** A patch shows which writes it hides only once its keys are read. */
+    private void checkHiddenWrites() {
+        if (hidden != null) {
+            hidden.requireNoneAfterInput();
+            hidden.report().ifPresent(notes);
+        }
+    }
+
+    private byte[] keyOf(Row row, DatasetCodec codec) {
+        return hidden == null ? row.key(codec) : hidden.notePatched(row.key(codec));
     }
 
     public PushResult run(InputFiles files, PushJob.Option... options) throws IOException {
@@ -158,6 +178,9 @@ public final class FilePush {
             schemas.requireShown();
             codec = codec.newestOnly();
         }
+        if (hidden != null) {
+            hidden.requireNoneAfterInput();
+        }
         if (compress && job.target().dictionary() == null) {
             await(job.compress(sample(input, codec)));
         }
@@ -178,6 +201,7 @@ public final class FilePush {
                         ? confirmed.and(Check.MISSING_COLUMN, Check.STREAMED_COLUMN)
                         : confirmed);
         job.checkKeyCount(results, options);
+        checkHiddenWrites();
         schemas.register(admin, job);
         sealing = true;
         try {
@@ -208,6 +232,7 @@ public final class FilePush {
                 ? ObjectArrays.concat(options, PushJob.Option.confirm(Check.EMPTY, Check.KEY_COUNT))
                 : options;
         job.checkKeyCount(results, sealWith);
+        checkHiddenWrites();
         rows.erasures().applyTo(client, job.dataset().getSpec().getName());
         sealing = true;
         PushResult done = awaitDone(job.commit(results, sealWith));
@@ -243,11 +268,11 @@ public final class FilePush {
                     input,
                     bytes,
                     byThread.stream()
-                            .<Receiver<Row>>map(task -> (row, place) -> task.put(row.key(codec), value.apply(row)))
+                            .<Receiver<Row>>map(task -> (row, place) -> task.put(keyOf(row, codec), value.apply(row)))
                             .toList());
         } else {
             try (LatestRows latest = new LatestRows(codec, latestBy, bufferBytes / threads)) {
-                Receiver<Row> collect = (row, place) -> latest.add(row.key(codec), value.apply(row), place);
+                Receiver<Row> collect = (row, place) -> latest.add(keyOf(row, codec), value.apply(row), place);
                 read(input, bytes, Collections.nCopies(threads, collect));
                 latest.drainTo(byThread.stream()
                         .<BiConsumer<byte[], byte[]>>map(task -> task::put)

@@ -56,7 +56,8 @@ public final class PushCommand extends Subcommand {
             description =
                     "The time up to which the data is complete, in ISO-8601 or as an age such as 3h. Streamed writes since"
                             + " then win over it. The text of `tarn cut` is right only if the job's input has every"
-                            + " write from before the cut. `now` hides all earlier streamed writes.")
+                            + " write from before the cut. `now` hides all earlier streamed writes, and is refused if some"
+                            + " were saved after the files were written.")
     @Nullable
     String asOf;
 
@@ -194,7 +195,9 @@ public final class PushCommand extends Subcommand {
         if (!files.opensAtOnce()) {
             push.abortingOnFailure(() -> inheritErasures(client, files));
         }
-        if (!confirm.checks().has(Check.EXPORTED_ADDITIONS) && !given.equals(AsOf.NOW)) {
+        if (given.equals(AsOf.NOW)) {
+            push.findHiddenWrites(files, confirm.checks());
+        } else if (!confirm.checks().has(Check.EXPORTED_ADDITIONS)) {
             push.checkAdditions(client, files);
         }
         return push.run(files, new PushJob.Option(hold || canary != null, confirm.checks()));
