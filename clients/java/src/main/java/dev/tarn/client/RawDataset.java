@@ -135,9 +135,10 @@ public final class RawDataset {
     }
 
     /**
-     * The same on behalf of another, who may give up while the batch waits its turn.
+     * The same on behalf of another, who may give up before the batch is saved.
      *
-     * @param lastRefusal is asked once nothing else keeps the batch from the log. It must not block
+     * @param lastRefusal is asked once nothing else keeps the batch from the log, and again before each attempt to send it.
+     *     It must not block
      */
     public CompletableFuture<WriteResult> writeAsync(
             Function<Dataset, List<Write>> writes,

@@ -19,7 +19,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -54,8 +53,9 @@ final class Appender implements AutoCloseable {
     private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final TrafficClass lane;
-    private final Function<TopicIdentities, Producer<byte[], byte[]>> producers;
+    private final Function<ProducerHooks, Producer<byte[], byte[]>> producers;
     private final TopicIdentities identities = new TopicIdentities();
+    private final Attempts attempts = new Attempts();
     private final BlockingQueue<Append> arrivals = new LinkedBlockingQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final @Nullable Pacer pacer;
@@ -76,20 +76,18 @@ final class Appender implements AutoCloseable {
     private @Nullable Producer<byte[], byte[]> producer;
     private final StallWatch stalls;
     private final Deadlines deadlines;
-    private RetryCount retries = RetryCount.UNKNOWN;
-    private RetryCount.Mark retriesNow = RetryCount.NO_MARK;
     /** When the producer last took a record, or there was none to offer. */
     private long flowingNanos = System.nanoTime();
 
     private boolean busy;
 
-    Appender(TrafficClass lane, Function<TopicIdentities, Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
+    Appender(TrafficClass lane, Function<ProducerHooks, Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
         this(lane, producers, pacer, null, false);
     }
 
     Appender(
             TrafficClass lane,
-            Function<TopicIdentities, Producer<byte[], byte[]>> producers,
+            Function<ProducerHooks, Producer<byte[], byte[]>> producers,
             @Nullable Pacer pacer,
             @Nullable WriterClock clock,
             boolean halts) {
@@ -129,7 +127,6 @@ final class Appender implements AutoCloseable {
         try {
             while (!closed) {
                 lineUpArrivals();
-                retriesNow = retries.mark();
                 lines.values().forEach(this::send);
                 lines.values().removeIf(Queue::isEmpty);
                 deadlines.check();
@@ -247,9 +244,7 @@ final class Appender implements AutoCloseable {
         }
         try {
             if (producer == null) {
-                producer = producers.apply(identities);
-                retries = RetryCount.of(producer);
-                retriesNow = retries.mark();
+                producer = producers.apply(new ProducerHooks(identities, attempts));
             }
             Exception obstacle = identities.obstacle(producer, append.topic, append.identity);
             if (obstacle != null) {
@@ -257,7 +252,7 @@ final class Appender implements AutoCloseable {
             }
             append.producer = producer;
             append.refusal = null;
-            append.retriesBefore = retriesNow;
+            append.inDoubtBefore = attempts.inDoubt();
             producer.send(append.withDeadline(), append);
             return append.refusal;
         } catch (KafkaException | IllegalStateException broken) {
@@ -310,7 +305,7 @@ final class Appender implements AutoCloseable {
     }
 
     /** It is its own result, since the collector copies every object that lives until a save. */
-    private final class Append extends CompletableFuture<RecordMetadata> implements Callback {
+    private final class Append extends CompletableFuture<RecordMetadata> implements AttemptHook.Owned {
         final String topic;
         final int partition;
         final int valueBytes;
@@ -319,7 +314,7 @@ final class Appender implements AutoCloseable {
         final int index;
         final long arrivalNanos = System.nanoTime();
 
-        RetryCount.Mark retriesBefore = RetryCount.NO_MARK;
+        long inDoubtBefore;
 
         /** Until the producer has copied it. */
         byte[] value;
@@ -362,6 +357,11 @@ final class Appender implements AutoCloseable {
                 ends.ended(index, -1, failure);
             }
             return first;
+        }
+
+        @Override
+        public Log.@Nullable Ends caller() {
+            return ends;
         }
 
         long bytes() {
@@ -432,10 +432,11 @@ final class Appender implements AutoCloseable {
                 // This is the producer's own thread, so it sends nothing more before it closes.
                 Objects.requireNonNull(producer).close(Duration.ZERO);
             }
-            if (failure instanceof AuthorizationException && retriesBefore.noneSince()) {
+            boolean noneInDoubt = attempts.inDoubt() == inDoubtBefore;
+            if (failure instanceof AuthorizationException && noneInDoubt) {
                 // Had it been retried, an attempt from before the right was withdrawn might have been saved.
                 completeExceptionally(notSent(ErrorCode.FORBIDDEN, failure));
-            } else if (failure instanceof PolicyViolationException && retriesBefore.noneSince()) {
+            } else if (failure instanceof PolicyViolationException && noneInDoubt) {
                 boolean tooFast = String.valueOf(failure.getMessage()).startsWith(KafkaLayout.OVER_QUOTA);
                 completeExceptionally(notSent(tooFast ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE, failure));
             } else if (failure != null) {

@@ -64,11 +64,12 @@ public final class KafkaClients {
         return admin;
     }
 
-    Producer<byte[], byte[]> producer(TrafficClass lane, TopicIdentities identities) {
+    Producer<byte[], byte[]> producer(TrafficClass lane, ProducerHooks hooks) {
         Map<String, Object> settings = producerSettings(lane);
         settings.put(ProducerConfig.PARTITIONER_CLASS_CONFIG, TopicIdentities.Peek.class);
+        boolean stamps = lane == TrafficClass.LIVE && cluster.kafka() == null;
         KafkaProducer<byte[], byte[]> producer =
-                LogThreads.withOwnClassLoader(() -> SteadyProducers.create(settings, identities));
+                LogThreads.withOwnClassLoader(() -> SteadyProducers.create(settings, hooks, stamps));
         bootstraps.ifPresent(current -> current.guide(producer));
         return producer;
     }

@@ -53,6 +53,7 @@ public final class KafkaLayout {
     private static final String NAMES =
             "(?:control|stream-([0-9a-f]{16})|batch-([0-9a-f]{16})-([0-9a-f]{16})|ledger-(?<ledger>[0-9a-f]{16}))";
     private static final Pattern ANY_CLUSTERS = Pattern.compile("tarn-.*-" + NAMES);
+    private static final Pattern STREAM = Pattern.compile("tarn-.*-stream-[0-9a-f]{16}");
     private static final Pattern BATCH = Pattern.compile("tarn-.*-batch-[0-9a-f]{16}-[0-9a-f]{16}");
 
     private final ClusterConfig cluster;
@@ -148,6 +149,10 @@ public final class KafkaLayout {
     /** Of any cluster. */
     public static boolean isBatch(String name) {
         return BATCH.matcher(name).matches();
+    }
+
+    public static boolean isStream(String name) {
+        return STREAM.matcher(name).matches();
     }
 
     /** Whether log nodes guard it. Other programs' topics may be compacted, which would look like lost records. */

@@ -147,7 +147,7 @@ public final class KafkaLog implements Log {
                 new Producing(lane, bulk ? partition % bulkProducers : 0),
                 unused -> new Appender(
                         lane,
-                        identities -> clients.producer(lane, identities),
+                        hooks -> clients.producer(lane, hooks),
                         paced ? pacer : null,
                         lane == TrafficClass.LIVE ? clock : null,
                         halts));

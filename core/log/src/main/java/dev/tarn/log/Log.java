@@ -2,6 +2,7 @@ package dev.tarn.log;
 
 import dev.tarn.proto.Members;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,14 @@ public interface Log extends AutoCloseable {
     interface Ends {
         /** The offset counts only if there is no failure. */
         void ended(int index, long offset, @Nullable Throwable failure);
+
+        /**
+         * Asked before each attempt to send a record of the batch, and must not block. Once the batch is no longer wanted, it
+         * gives a record that changes nothing, to be sent in its place. An offset may then be that of either.
+         */
+        default Optional<byte[]> standIn() {
+            return Optional.empty();
+        }
 
         default void await(int index, CompletableFuture<Long> append) {
             append.whenComplete((offset, failure) -> ended(index, failure == null ? offset : -1, failure));

@@ -9,9 +9,11 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Generations;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A log whose streams go by {@linkplain Generations positions}. A cursor fails with UNAVAILABLE at a generation that the state lacks. */
 public final class PositionedLog implements Log {
@@ -38,12 +40,17 @@ public final class PositionedLog implements Log {
 
     @Override
     public void appendAll(Topic topic, int[] partitions, IntFunction<byte[]> values, Ends ends) {
-        log.appendAll(
-                topic,
-                partitions,
-                values,
-                (index, offset, failure) ->
-                        ends.ended(index, streams.position(topic, partitions[index], offset), failure));
+        log.appendAll(topic, partitions, values, new Ends() {
+            @Override
+            public void ended(int index, long offset, @Nullable Throwable failure) {
+                ends.ended(index, streams.position(topic, partitions[index], offset), failure);
+            }
+
+            @Override
+            public Optional<byte[]> standIn() {
+                return ends.standIn();
+            }
+        });
     }
 
     @Override

@@ -6,15 +6,18 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.internals.ProducerInterceptors;
 import org.apache.kafka.clients.producer.internals.ProducerMetadata;
+import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * Makes Kafka producers that don't follow the wall clock. One that does sends nothing after a step back, until the clock has
@@ -44,12 +47,30 @@ final class SteadyProducers {
         }
     }
 
+    /** @param stamps whether the brokers read {@link AttemptStamps} */
     @SuppressWarnings("unchecked")
-    static KafkaProducer<byte[], byte[]> create(Map<String, Object> settings, Serializer<byte[]> keys) {
+    static KafkaProducer<byte[], byte[]> create(Map<String, Object> settings, ProducerHooks hooks, boolean stamps) {
+        Serializer<byte[]> keys = hooks.identities();
         Map<String, Object> all = new HashMap<>(settings);
         all.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, keys.getClass());
         all.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
         ProducerConfig config = new ProducerConfig(all);
+        Time time = new SteadyTime();
+        ApiVersions versions = new ApiVersions();
+        ProducerMetadata metadata = PacedProducerMetadata.of(config, keys);
+        KafkaClient network = ClientUtils.createNetworkClient(
+                config,
+                config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG),
+                new Metrics(time),
+                "producer",
+                new LogContext("[Producer clientId=" + config.getString(ProducerConfig.CLIENT_ID_CONFIG) + "] "),
+                versions,
+                time,
+                config.getInt(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION),
+                metadata,
+                null,
+                null);
+        AttemptHook hook = new AttemptHook(network, hooks.attempts(), stamps);
         try {
             Constructor<?> withTime = KafkaProducer.class.getDeclaredConstructor(
                     ProducerConfig.class,
@@ -61,20 +82,20 @@ final class SteadyProducers {
                     ApiVersions.class,
                     Time.class);
             withTime.setAccessible(true);
-            return (KafkaProducer<byte[], byte[]>) withTime.newInstance(
-                    config,
-                    keys,
-                    new ByteArraySerializer(),
-                    PacedProducerMetadata.of(config, keys),
-                    null,
-                    null,
-                    new ApiVersions(),
-                    new SteadyTime());
+            KafkaProducer<byte[], byte[]> producer = (KafkaProducer<byte[], byte[]>) withTime.newInstance(
+                    config, keys, new ByteArraySerializer(), metadata, hook.client(), null, versions, time);
+            hook.serve(producer);
+            return producer;
         } catch (ReflectiveOperationException e) {
+            Utils.closeQuietly(network, "a producer's network client");
             if (e.getCause() != null) {
                 Throwables.throwIfUnchecked(e.getCause());
             }
-            throw new IllegalStateException("This version of kafka-clients is not the one that Tarn needs", e);
+            throw wrongKafka(e);
         }
+    }
+
+    static IllegalStateException wrongKafka(ReflectiveOperationException cause) {
+        return new IllegalStateException("This version of kafka-clients is not the one that Tarn needs", cause);
     }
 }

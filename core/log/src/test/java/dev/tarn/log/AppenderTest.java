@@ -18,9 +18,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.metrics.Sensor;
-import org.apache.kafka.common.metrics.stats.CumulativeSum;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,12 +31,15 @@ class AppenderTest {
 
     @Test
     void aDeniedRetryMayFollowAnAttemptThatWasSaved() throws InterruptedException {
-        try (Metrics metrics = new Metrics();
-                Appender appender = new Appender(TrafficClass.LIVE, unused -> producer, null)) {
-            Sensor retries = metrics.sensor("retries");
-            retries.add(metrics.metricName("record-retry-total", "producer-metrics"), new CumulativeSum());
-            metrics.metrics().forEach(producer::setMockMetrics);
-            assertThat(denied(appender, retries::record)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        CompletableFuture<Attempts> attempts = new CompletableFuture<>();
+        try (Appender appender = new Appender(
+                TrafficClass.LIVE,
+                hooks -> {
+                    attempts.complete(hooks.attempts());
+                    return producer;
+                },
+                null)) {
+            assertThat(denied(appender, () -> attempts.join().ended("1", null))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
             assertThat(denied(appender, () -> {})).isEqualTo(ErrorCode.FORBIDDEN);
         }
     }

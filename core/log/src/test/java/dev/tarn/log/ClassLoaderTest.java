@@ -21,7 +21,7 @@ class ClassLoaderTest {
         try {
             assertThat(LogThreads.daemon("test", () -> {}).getContextClassLoader())
                     .isEqualTo(LogThreads.class.getClassLoader());
-            clients.producer(TrafficClass.LIVE, new TopicIdentities()).close(Duration.ZERO);
+            clients.producer(TrafficClass.LIVE, new ProducerHooks()).close(Duration.ZERO);
             clients.admin().close(Duration.ZERO);
             clients.sampler().close();
             assertThat(caller.getContextClassLoader()).isEqualTo(ClassLoader.getPlatformClassLoader());

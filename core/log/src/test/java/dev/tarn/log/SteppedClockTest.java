@@ -70,7 +70,7 @@ class SteppedClockTest {
                 NodeConfig node = new NodeConfig(
                         "log", Role.LOG, "east", "a", "127.0.0.1", "127.0.0.1", broker.getLocalPort(), "unused");
                 Producer<byte[], byte[]> producer = new KafkaClients(new ClusterConfig("test", List.of(node)))
-                        .producer(TrafficClass.LIVE, new TopicIdentities());
+                        .producer(TrafficClass.LIVE, new ProducerHooks());
                 try {
                     broker.accept().close();
                     long startMs = System.currentTimeMillis();

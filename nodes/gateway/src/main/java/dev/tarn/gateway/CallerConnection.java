@@ -38,6 +38,8 @@ abstract class CallerConnection<R> {
     /** How long a connection that the gateway has ended stays open for the client to take the last reply. */
     private static final long LINGER_MS = 1000;
 
+    private static final long BACKLOG_CHECK_MS = 5;
+
     /** What the listeners tell each connection as the gateway stops. */
     enum Stopping {
         /** Clients that can be told to reconnect are, with their next reply. */
@@ -53,6 +55,7 @@ abstract class CallerConnection<R> {
     }
 
     final SocketChannel channel;
+    final CallerSocket peer;
     final GatewayResources resources;
     final ReplyRoom room;
 
@@ -76,7 +79,8 @@ abstract class CallerConnection<R> {
     private long partialBytes;
     private long waitingBytes;
 
-    CallerConnection(SocketChannel channel, GatewayResources resources) {
+    CallerConnection(SocketChannel channel, CallerSocket peer, GatewayResources resources) {
+        this.peer = peer;
         this.channel = channel;
         this.resources = resources;
         requestMemory = resources.requests.open(
@@ -93,6 +97,14 @@ abstract class CallerConnection<R> {
 
     /** Whether it has taken a part of something, such as a request's head, and must see the rest to answer. */
     abstract boolean isMidway();
+
+    /** Whether the request may change something, which it must not do for a caller that has gone. */
+    abstract boolean mayChange(R request);
+
+    /** Whether the caller may have sent more behind so many whole requests. */
+    boolean mayPipeline(int unanswered) {
+        return true;
+    }
 
     /** The requests that it has answered but still keeps. */
     long keptBytes() {
@@ -130,11 +142,12 @@ abstract class CallerConnection<R> {
         if (!ending) {
             waiting.add(request);
             long size = partialBytes + (waiting.size() > MAX_WAITING ? REQUEST_OVERHEAD_BYTES : 0);
+            noteRead(size - partialBytes);
             sizes.add(size);
             waitingBytes += size;
             partialBytes = 0;
-            if (waiting.size() == MAX_WAITING) {
-                channel.config().setAutoRead(false);
+            if (waiting.size() >= MAX_WAITING && !mayReadAhead()) {
+                setReading(false);
             }
         }
     }
@@ -165,14 +178,17 @@ abstract class CallerConnection<R> {
         }
         boolean hasRoom = requestMemory.tryHold(inputBytes());
         if (turn != Turn.READING) {
-            channel.config().setAutoRead(hasRoom && (waiting.isEmpty() || mayReadAhead()));
+            setReading(hasRoom && (waiting.isEmpty() || mayReadAhead()));
+        } else if (!waiting.isEmpty() && awaitsRest(hasRoom) && mayChange(waiting.getFirst())) {
+            waitingSinceNanos = System.nanoTime();
+            setReading(hasRoom && mayReadAhead());
         } else if (!waiting.isEmpty()) {
             turn = Turn.ANSWERING;
             answer(waiting).whenCompleteAsync(this::send, channel.eventLoop());
         } else if (ending) {
             end();
         } else {
-            channel.config().setAutoRead(hasRoom);
+            setReading(hasRoom);
             if (!hasRoom) {
                 requestMemory
                         .awaitHold(inputBytes())
@@ -183,7 +199,40 @@ abstract class CallerConnection<R> {
     }
 
     private boolean mayReadAhead() {
-        return readsAhead && inputBytes() < resources.limits.requestBytes();
+        return (readsAhead || looksForClose()) && inputBytes() < resources.limits.requestBytes();
+    }
+
+    private boolean looksForClose() {
+        return peer.hiddenClose.isPossible() && !inputEnded;
+    }
+
+    /** If the rest can't be read, the change goes on once it is sure to be refused. That reply then tests the caller. */
+    private boolean awaitsRest(boolean hasRoom) {
+        return looksForClose() && ((hasRoom && mayReadAhead()) || !peer.hiddenClose.isAssumed());
+    }
+
+    private void noteRead(long bytes) {
+        peer.hiddenClose.read(bytes, resources.limits.requestBytes() * 3 / 4);
+    }
+
+    private void watchBacklog(long periodMs) {
+        Runnable check = () -> {
+            boolean looked = looksForClose();
+            if (peer.hiddenClose.check(channel.config().isAutoRead()) && channel.isActive()) {
+                watchBacklog(periodMs);
+            }
+            if ((looked || looksForClose()) && channel.isActive() && (turn != Turn.READING || !waiting.isEmpty())) {
+                advance();
+            }
+        };
+        channel.eventLoop().schedule(check, periodMs, TimeUnit.MILLISECONDS);
+    }
+
+    private void setReading(boolean reading) {
+        channel.config().setAutoRead(reading);
+        if (!reading) {
+            peer.hiddenClose.stoppedReading();
+        }
     }
 
     private void afterWaitForRoom(boolean granted) {
@@ -216,6 +265,9 @@ abstract class CallerConnection<R> {
         }
         requestMemory.tryHold(inputBytes());
         replyMemory.hold(reply.readableBytes());
+        if (reply.isReadable()) {
+            peer.hiddenClose.replied();
+        }
         ChannelFuture sending = channel.writeAndFlush(reply);
         if (!sending.isDone()) {
             channel.eventLoop().schedule(() -> readAheadUnless(sending), READ_AHEAD_AFTER_MS, TimeUnit.MILLISECONDS);
@@ -242,7 +294,7 @@ abstract class CallerConnection<R> {
 
     /** Input is drained until the client closes, because closing on unread bytes would reset it and lose the reply. */
     private void end() {
-        channel.config().setAutoRead(!inputEnded);
+        setReading(!inputEnded);
         ByteBuf last = refusal == null ? Unpooled.EMPTY_BUFFER : farewell(refusal);
         refusal = null;
         channel.writeAndFlush(last).addListener(sent -> {
@@ -299,6 +351,7 @@ abstract class CallerConnection<R> {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             ByteBuf bytes = (ByteBuf) message;
+            noteRead(bytes.readableBytes());
             if (ending) {
                 bytes.release();
                 return;
@@ -314,12 +367,17 @@ abstract class CallerConnection<R> {
             if (ending) {
                 dropDecoders();
             } else if (!requestMemory.tryHold(inputBytes())) {
-                channel.config().setAutoRead(false);
+                setReading(false);
             }
         }
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
+            if (mayPipeline(sizes.size()) && peer.hiddenClose.isBacklogNew()) {
+                long periodMs = BACKLOG_CHECK_MS + 2 * peer.roundTripMs();
+                peer.hiddenClose.beginBacklog(periodMs);
+                watchBacklog(periodMs);
+            }
             // Not passed on: a decoder with half a request would ask for more input while reading is paused.
             advance();
         }

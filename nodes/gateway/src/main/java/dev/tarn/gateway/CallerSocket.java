@@ -1,11 +1,14 @@
 package dev.tarn.gateway;
 
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +21,43 @@ class CallerSocket {
     /** The kernel counts in ticks of up to this. */
     private static final long TICK_MS = 10;
 
+    final HiddenClose hiddenClose = new HiddenClose();
+
     private final SocketChannel channel;
+    private volatile OptionalLong deadlineNanos = OptionalLong.empty();
 
     CallerSocket(SocketChannel channel) {
         this.channel = channel;
     }
 
+    /** For the request that is being answered, in milliseconds since 1970. */
+    void setDeadline(OptionalLong wallMs) {
+        long nowNanos = System.nanoTime();
+        deadlineNanos = wallMs.stream()
+                .map(ms -> Math.clamp(ms - System.currentTimeMillis(), 0, Integer.MAX_VALUE))
+                .map(leftMs -> nowNanos + TimeUnit.MILLISECONDS.toNanos(leftMs))
+                .findAny();
+    }
+
+    boolean hasDeadline() {
+        return deadlineNanos.isPresent();
+    }
+
     /** A caller that has given up may since have sent its change elsewhere, and then a newer one. */
     Optional<TarnException> refusalIfGone() {
+        OptionalLong deadline = deadlineNanos;
+        if (deadline.isPresent() && System.nanoTime() - deadline.getAsLong() >= 0) {
+            return Optional.of(new HttpReply.Refusal(
+                    HttpResponseStatus.REQUEST_TIMEOUT,
+                    "DEADLINE_PASSED",
+                    "The request's deadline has passed by the gateway's clock, so nothing was changed"));
+        }
+        if (hiddenClose.isAssumed()) {
+            return Optional.of(
+                    TarnException.remote(
+                            ErrorCode.OVERLOADED,
+                            "Nothing was changed: the gateway has been unable to read the rest of the pipeline, so it can't tell whether the caller still waits"));
+        }
         EpollTcpInfo info = info();
         return (info == null || info.state() == TCP_ESTABLISHED) && channel.isActive() && !channel.isInputShutdown()
                 ? Optional.empty()
@@ -38,6 +70,12 @@ class CallerSocket {
         EpollTcpInfo info = info();
         long silentMs = info == null ? 0 : Math.max(0, info.lastDataRecv() - TICK_MS);
         return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(silentMs);
+    }
+
+    /** 0 if it isn't known. */
+    long roundTripMs() {
+        EpollTcpInfo info = info();
+        return info == null ? 0 : TimeUnit.MICROSECONDS.toMillis(info.rtt());
     }
 
     private @Nullable EpollTcpInfo info() {

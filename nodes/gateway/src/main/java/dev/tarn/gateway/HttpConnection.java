@@ -21,13 +21,22 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP/1.1. Pipelined requests are carried out one after another. */
 final class HttpConnection extends CallerConnection<HttpConnection.Request> {
     /** Without a body, it stands for a client that waits for leave to send one. */
     record Request(HttpRequest head, byte @Nullable [] body) {}
+
+    private static final String DEADLINE = "tarn-deadline";
+    private static final Pattern MILLISECONDS = Pattern.compile("[0-9]{1,18}");
+    /** An answer repeats it, so that a client can tell that it has the answer to its own request. */
+    private static final String REQUEST_ID = "tarn-request";
+
+    private static final Pattern PLAIN_ID = Pattern.compile("[\\w-]{1,64}");
 
     private final HttpRouter router;
     private final Assembler assembler = new Assembler();
@@ -39,7 +48,7 @@ final class HttpConnection extends CallerConnection<HttpConnection.Request> {
             Datasets datasets,
             Management catalog,
             BrowserGuard guard) {
-        super(channel, resources);
+        super(channel, peer, resources);
         router = new HttpRouter(channel, peer, resources, room, datasets, catalog, guard);
     }
 
@@ -61,8 +70,21 @@ final class HttpConnection extends CallerConnection<HttpConnection.Request> {
         if (!keepAlive) {
             endAfterReply();
         }
-        return router.answer(head, body)
-                .thenApply(reply -> reply.encode(keepAlive, !head.method().equals(HttpMethod.HEAD)));
+        String id = head.headers().get(REQUEST_ID, "");
+        String echo = PLAIN_ID.matcher(id).matches() ? REQUEST_ID + ": " + id + "\r\n" : "";
+        return route(head, body)
+                .thenApply(reply ->
+                        reply.with(echo).encode(keepAlive, !head.method().equals(HttpMethod.HEAD)));
+    }
+
+    private CompletableFuture<HttpReply> route(HttpRequest head, byte[] body) {
+        String deadline = head.headers().get(DEADLINE);
+        if (deadline != null && !MILLISECONDS.matcher(deadline).matches()) {
+            return completedFuture(HttpReply.error(
+                    Inputs.invalid("Tarn-Deadline takes milliseconds since 1970, not " + Inputs.quote(deadline))));
+        }
+        peer.setDeadline(deadline == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(deadline)));
+        return router.answer(head, body);
     }
 
     @Override
@@ -74,6 +96,17 @@ final class HttpConnection extends CallerConnection<HttpConnection.Request> {
     @Override
     boolean isMidway() {
         return assembler.head != null;
+    }
+
+    @Override
+    boolean mayChange(Request request) {
+        return !request.head().method().equals(HttpMethod.GET);
+    }
+
+    /** Few callers do, and the others' large requests shouldn't wait. */
+    @Override
+    boolean mayPipeline(int unanswered) {
+        return unanswered > (isMidway() ? 0 : 1);
     }
 
     /** Netty's aggregator would send its 100 and 413 at once, ahead of the replies to earlier requests. */

@@ -63,12 +63,17 @@ record HttpReply(HttpResponseStatus status, String type, String extraHeaders, By
         return Unpooled.copiedBuffer("HTTP/1.1 100 Continue\r\n\r\n", US_ASCII);
     }
 
+    HttpReply with(String headers) {
+        return new HttpReply(status, type, extraHeaders + headers, body);
+    }
+
     ByteBuf encode(boolean keepAlive, boolean withBody) {
         String head = "HTTP/1.1 " + status + "\r\n"
                 + "content-type: " + type + "\r\n"
                 + "x-content-type-options: nosniff\r\n"
                 + "content-length: " + body.readableBytes() + "\r\n"
                 + "connection: " + (keepAlive ? "keep-alive" : "close") + "\r\n"
+                + "tarn-time: " + System.currentTimeMillis() + "\r\n"
                 + extraHeaders + "\r\n";
         // A head on the heap would make Netty copy the body too.
         ByteBuf start = ByteBufUtil.writeAscii(ByteBufAllocator.DEFAULT, head);

@@ -52,7 +52,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
 
     RedisConnection(
             SocketChannel channel, CallerSocket peer, GatewayResources resources, Datasets datasets, String ownHost) {
-        super(channel, resources);
+        super(channel, peer, resources);
         handshake = new RedisHandshake(
                 resources.keyring,
                 new RedisCluster(ownHost, channel.localAddress().getPort()));
@@ -97,6 +97,14 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
     @Override
     boolean isMidway() {
         return transaction != null;
+    }
+
+    @Override
+    boolean mayChange(RedisCommand command) {
+        Kind kind = kindOf(command);
+        return kind == Kind.WRITE
+                || kind == Kind.READ_THEN_WRITE
+                || command.name().equals("EXEC");
     }
 
     @Override

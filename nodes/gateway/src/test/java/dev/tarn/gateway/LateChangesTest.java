@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.Dataset;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +114,30 @@ class LateChangesTest {
 
         assertThat(gateway.datasets.known("members")).isEqualTo(before);
         assertThat(gateway.redis(command("GET", "blobs:k"))).isEqualTo("$-1");
+    }
+
+    /** The pipeline is more than the gateway's kernel takes, so the close waits behind it in the caller's. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void nothingIsChangedForACallerWhoseCloseWaitsBehindItsPipeline() throws IOException {
+        try (TestGateway roomy = new TestGateway(100, Duration.ofMinutes(1), 64 << 20)) {
+            roomy.seesClosing = true;
+            String pipeline = command("SET", "blobs:k", "o".repeat(200)).repeat(5000);
+            CompletableFuture<Void> woken = roomy.freeze();
+            try (SocketChannel caller =
+                    SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), roomy.redisPort))) {
+                caller.configureBlocking(false);
+                caller.write(ISO_8859_1.encode(pipeline));
+                caller.shutdownOutput().configureBlocking(true);
+                woken.complete(null);
+                assertThat(answer(caller.socket())).startsWith("-ERR The caller has closed");
+            }
+            assertThat(roomy.datasets.writeSessions).isEmpty();
+
+            try (Socket waits = TestGateway.send(roomy.redisPort, pipeline + command("QUIT"))) {
+                assertThat(answer(waits).lines()).hasSize(5001).containsOnly("+OK");
+            }
+        }
     }
 
     private void comeAndGo(String name) {

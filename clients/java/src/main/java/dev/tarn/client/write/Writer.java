@@ -306,6 +306,7 @@ public final class Writer {
             debts.add(writes.dataset, writes.bytes(), loop.nowMs());
         }
         Outcomes outcomes = new Outcomes(writes.size(), each);
+        Recall recall = new Recall(request.lastRefusal(), writes.dataset);
         Log.Ends ends = (index, offset, failure) -> {
             try {
                 ended.accept(index);
@@ -324,7 +325,7 @@ public final class Writer {
             }
         };
         if (refusal == null && request.way().order == null && via.order == null && !writes.hasWindows()) {
-            via.log.appendAll(topic, writes.partitions, writes::takeRecord, ends);
+            via.log.appendAll(topic, writes.partitions, writes::takeRecord, recall.around(ends));
         } else {
             for (int i = 0; i < writes.size(); i++) {
                 ends.await(

@@ -69,6 +69,9 @@ final class GuardedPartition extends Partition implements NoteWaiter {
     private final LogManager logs;
     private final KRaftMetadataCache metadata;
     private final Executor syncThreads;
+    /** Only a stream has one. */
+    final Optional<WriteOrder> order;
+
     private volatile @Nullable Spread last;
     private volatile @Nullable NewEpoch led;
 
@@ -99,6 +102,7 @@ final class GuardedPartition extends Partition implements NoteWaiter {
                 manager.alterPartitionManager(),
                 Option.apply(topicId));
         id = topicId;
+        order = KafkaLayout.isStream(partition.topic()) ? Optional.of(new WriteOrder()) : Optional.empty();
         clock = time;
         logs = manager.logManager();
         this.rules = rules;
@@ -125,6 +129,12 @@ final class GuardedPartition extends Partition implements NoteWaiter {
                             && log.latestEpoch().orElse(-1) < state.leaderEpoch)
                     .ifPresent(log -> led =
                             new NewEpoch(log.leaderEpochCache(), state.leaderEpoch, log.logEndOffset(), syncThreads));
+        }
+        if ((!isLeader() || state.leaderEpoch > getLeaderEpoch())
+                && logs.getLog(topicPartition())
+                        .filter(log -> log.logEndOffset() > 0)
+                        .isPresent()) {
+            order.ifPresent(WriteOrder::takeOver);
         }
         // Most of a node's pushes are finished, and get no more records.
         if (!KafkaLayout.isBatch(topic())) {
@@ -232,8 +242,10 @@ final class GuardedPartition extends Partition implements NoteWaiter {
         lackOfRegions().ifPresent(lack -> {
             throw lack;
         });
-        Function<MemoryRecords, LogAppendInfo> append =
-                batch -> super.appendRecordsToLeader(batch, origin, acks, local, verification, transactionVersion);
+        Function<MemoryRecords, LogAppendInfo> append = batch -> {
+            order.ifPresent(writes -> writes.willAppend(batch));
+            return super.appendRecordsToLeader(batch, origin, acks, local, verification, transactionVersion);
+        };
         Option<UnifiedLog> log = leaderLogIfLocal();
         if (log.isEmpty()) {
             throw new NotLeaderOrFollowerException("This node doesn't lead " + topicPartition());

@@ -216,8 +216,7 @@ public final class SyncedReplication extends ReplicaManager {
         CollectionConverters.asJava(asked)
                 .forEach((partition, records) -> OptionConverters.toJava(
                                 onlinePartition(partition.topicPartition()).flatMap(Partition::leaderLogIfLocal))
-                        .flatMap(log -> rules.checkAppend(log, records)
-                                .or(() -> guarded(log.topicPartition()).flatMap(GuardedPartition::lackOfRegions)))
+                        .flatMap(log -> objection(log, records))
                         .ifPresentOrElse(
                                 why -> results.put(partition, refusal(why)), () -> fitting.put(partition, records)));
         fitting.forEach((partition, records) -> {
@@ -236,6 +235,18 @@ public final class SyncedReplication extends ReplicaManager {
                 verifications,
                 transactionVersion)));
         return CollectionConverters.asScala(results);
+    }
+
+    /** The order comes first, so that an attempt which is put off counts against no quota. */
+    private Optional<ApiException> objection(UnifiedLog log, MemoryRecords records) {
+        Optional<GuardedPartition> partition = guarded(log.topicPartition());
+        Optional<WriteOrder> order = partition.flatMap(led -> led.order);
+        return order.flatMap(writes -> writes.objection(records)).or(() -> {
+            Optional<ApiException> refusal =
+                    rules.checkAppend(log, records).or(() -> partition.flatMap(GuardedPartition::lackOfRegions));
+            refusal.flatMap(_ -> order).ifPresent(writes -> writes.refused(records));
+            return refusal;
+        });
     }
 
     private Optional<GuardedPartition> guarded(TopicPartition name) {

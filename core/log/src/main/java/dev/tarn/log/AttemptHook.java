@@ -1,0 +1,128 @@
+package dev.tarn.log;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.reflect.AbstractInvocationHandler;
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.KafkaClient;
+import org.apache.kafka.clients.RequestCompletionHandler;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.internals.ProducerBatch;
+import org.apache.kafka.clients.producer.internals.Sender;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between a producer and its network client, to put each request through {@link Attempts}. Kafka has no hook for a
+ * retry, and no way to call a record back. {@code AbandonedWritesIT} fails if a new Kafka goes round this.
+ */
+final class AttemptHook extends AbstractInvocationHandler {
+    /** A record's callback that knows on whose behalf it is sent. */
+    interface Owned extends Callback {
+        Log.@Nullable Ends caller();
+    }
+
+    private static final Field REQUEST_DATA = field(ProduceRequest.Builder.class, "", "data");
+    private static final Field SENDER = field(KafkaProducer.class, "", "sender");
+    private static final Field BATCHES = field(Sender.class, "", "inFlightBatches");
+    private static final Field THUNKS = field(ProducerBatch.class, "", "thunks");
+    private static final Field CALLBACKS = field(ProducerBatch.class, "$Thunk", "callback");
+    private static final Field CALLBACK = field(KafkaProducer.class, "$AppendCallbacks", "userCallback");
+
+    private final KafkaClient network;
+    private final Attempts attempts;
+    private final boolean stamps;
+    private volatile @Nullable KafkaProducer<?, ?> producer;
+
+    AttemptHook(KafkaClient network, Attempts attempts, boolean stamps) {
+        this.network = network;
+        this.attempts = attempts;
+        this.stamps = stamps;
+    }
+
+    KafkaClient client() {
+        return Reflection.newProxy(KafkaClient.class, this);
+    }
+
+    /** Before it is given a record. */
+    void serve(KafkaProducer<?, ?> owner) {
+        producer = owner;
+    }
+
+    @Override
+    protected @Nullable Object handleInvocation(Object proxy, Method method, @Nullable Object[] arguments)
+            throws Throwable {
+        // Only newClientRequest has these.
+        if (arguments.length == 6
+                && arguments[0] instanceof String node
+                && arguments[1] instanceof ProduceRequest.Builder request
+                && arguments[5] instanceof RequestCompletionHandler sender) {
+            prepare(node, (ProduceRequestData) read(REQUEST_DATA, request));
+            arguments[5] = (RequestCompletionHandler) response -> {
+                attempts.ended(node, (ProduceResponse) response.responseBody());
+                sender.onComplete(response);
+            };
+        }
+        try {
+            return method.invoke(network, arguments);
+        } catch (InvocationTargetException thrown) {
+            throw requireNonNull(thrown.getCause());
+        }
+    }
+
+    private void prepare(String node, ProduceRequestData request) {
+        int stamp = attempts.stamp(node);
+        request.topicData()
+                .forEach(topic -> topic.partitionData().forEach(partition -> {
+                    MemoryRecords wanted = Attempts.stillWanted(
+                            (MemoryRecords) partition.records(),
+                            callers(new TopicPartition(topic.name(), partition.index())));
+                    if (stamps) {
+                        wanted.batches().forEach(batch -> batch.setPartitionLeaderEpoch(stamp));
+                    }
+                    partition.setRecords(wanted);
+                }));
+    }
+
+    /** Empty for a batch that has just expired, which Kafka sends all the same. It has missed its deadline. */
+    private List<Log.@Nullable Ends> callers(TopicPartition partition) {
+        Map<?, ?> underWay = (Map<?, ?>) read(BATCHES, read(SENDER, requireNonNull(producer)));
+        List<?> thunks = underWay.get(partition) instanceof List<?> batches && !batches.isEmpty()
+                ? (List<?>) read(THUNKS, batches.get(batches.size() - 1))
+                : List.of();
+        return thunks.stream().<Log.@Nullable Ends>map(AttemptHook::caller).toList();
+    }
+
+    private static Log.@Nullable Ends caller(Object thunk) {
+        return read(CALLBACK, read(CALLBACKS, thunk)) instanceof Owned record ? record.caller() : null;
+    }
+
+    private static Object read(Field field, Object owner) {
+        try {
+            return field.get(owner);
+        } catch (IllegalAccessException e) {
+            throw SteadyProducers.wrongKafka(e);
+        }
+    }
+
+    private static Field field(Class<?> outer, String nested, String name) {
+        try {
+            Field field = Class.forName(outer.getName() + nested, false, outer.getClassLoader())
+                    .getDeclaredField(name);
+            field.setAccessible(true);
+            return field;
+        } catch (ReflectiveOperationException e) {
+            throw SteadyProducers.wrongKafka(e);
+        }
+    }
+}

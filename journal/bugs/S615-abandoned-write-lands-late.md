@@ -1,0 +1,26 @@
+# S615: a write that its caller had given up landed on top of a newer, acknowledged one
+
+**Found by** a tester, a model. The manual admitted it as a limit.
+
+**How it showed.** A log node was killed. Callers with a timeout of 1 s went on through another gateway, and 10 to 21 of 40 keys lost their last acknowledged write.
+
+**Cause.** A gateway's producer retried a write for 15 s, whether or not its caller was still there. The two gateways raced to the new leader.
+
+**Fix.** `Attempts` sees each attempt of a batch, puts a heartbeat in the place of each write whose caller has gone, and stamps the attempt with the leader's time.
+The batch keeps its sequence numbers, so the log still saves at most one attempt. That leaves the attempt that is already on its way, or lies in a paused
+leader's socket. So the leader's `WriteOrder` puts off an attempt if another writer's batch with one of its keys arrived after the stamp and was appended. The retry then goes through the check again.
+A write that is begun after the caller has gone arrives after the stamp, so it is either appended later, or has the older attempt put off.
+
+| Option | Why not |
+|---|---|
+| Only stop the retries | It leaves the attempt under way, and does nothing for a killed or paused writer |
+| The fold drops the write that was sent earlier | It compares two writers' clocks, and an error would drop an acknowledged write. Here an error costs an attempt |
+| Refuse the batch for good | The batch holds other callers' writes, and the producer would go on with the next, out of order |
+
+**Cost.** A leader reads the key of each streamed write twice, and keeps 4 bytes for each write of the last 4 s. Writers that put, set or append to the same keys at the same time need two or three
+attempts for a save, and Kafka's producer logs a warning for each. A writer is also put off once by each log node to learn its time, and again when that figure has aged.
+If a writer dies after it was put off, batches with its keys wait 2 s. The stamp is in a field of the batch that every leader overwrites, so no stored format changes, and log nodes of 0.4.0 ignore it.
+
+**What remains.** Writers of 0.4.0 send no stamp. An existing Kafka has only the writer's half. A close that never reaches the gateway is S617.
+
+**Tests.** `AbandonedWritesIT` and `WriteOrderTest`.

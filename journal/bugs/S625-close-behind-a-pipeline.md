@@ -1,0 +1,18 @@
+# S625: a large pipeline was written long after its caller had closed
+
+**Found by** a tester, a model.
+
+**How it showed.** A pipeline of 1 MB timed out at a paused gateway. When the gateway went on, it wrote about 560 abandoned values over newer ones.
+
+**Cause.** The gateway asked its kernel whether the caller had closed. But the close waited in the caller's kernel, behind the rest of the pipeline.
+
+**Fix.** `HiddenClose` notes when a connection may have such a backlog, and when its caller was last known to be there. If that was over 300 ms ago, the gateway reads on, and begins no
+change until the input has run dry. It also reads on while a write waits for the log, so that it sees a close then. If it can't read for a second, the caller counts as gone until a reply has drawn no reset.
+Pipelined HTTP takes the same path.
+
+**Cost.** A Redis pipeline of over 16 KiB on a connection that was idle waits about 10 ms and four round trips. A pipeline that is larger than one request may be gets errors for the writes
+under way if the log stalls for a second, where it used to wait. So does any large pipeline if the gateway itself stands still that long.
+
+**What remains.** A close behind a backlog can stay hidden for up to a second, so a pipeline's timeout should be no shorter.
+
+**Test.** `LateChangesTest.nothingIsChangedForACallerWhoseCloseWaitsBehindItsPipeline`.

@@ -1,0 +1,154 @@
+package dev.tarn.broker.kafka;
+
+import dev.tarn.log.AttemptStamps;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/**
+ * Keeps a write whose caller has gone from landing on top of a later one, in one partition that this node leads.
+ *
+ * <p>An attempt's {@linkplain AttemptStamps stamp} names a time at which its callers still waited, so whatever they write next
+ * arrives after that time. If another writer's batch with one of the keys has arrived since then and was appended, the attempt
+ * is put off. Its writer then sends again only what is still wanted. Meanwhile newer batches with those keys are put off too, or
+ * a near writer could starve a far one. Thread-safe.
+ */
+final class WriteOrder {
+    /** Outlasts an answer and the next attempt, each of which a writer gives 2 s. */
+    static final long MEMORY_MS = 4_000;
+
+    /** How long others wait for a batch that was put off, whose writer may be dead. */
+    static final long TURN_MS = 2_000;
+
+    /** So that a stamp for an earlier run of this node is unlikely to look recent. */
+    private static final long CLOCK_BASE_MS = new SecureRandom().nextInt(AttemptStamps.PERIOD_MS);
+
+    private static final long NEVER = Long.MIN_VALUE;
+    private static final long NO_WRITER = Long.MIN_VALUE;
+
+    /** The same for all attempts of a batch. */
+    private record Id(long writer, short epoch, int sequence, long deadline) {}
+
+    /**
+     * @param arrivedMs of the batch's first attempt here
+     * @param judgedMs when it was last put off, or was appended
+     */
+    private record Batch(Id id, BatchKeys keys, long arrivedMs, long judgedMs) {}
+
+    private final LongSupplier clockMs;
+    private final Deque<Batch> appended = new ArrayDeque<>(0);
+    /** By writer, as each has one batch under way. */
+    private final Map<Long, Batch> putOff = new HashMap<>();
+
+    /** Up to when batches may have been appended that are not remembered, whose the last was, and the same for all others. */
+    private long forgottenMs = NEVER;
+
+    private long forgottenWriter = NO_WRITER;
+    private long othersForgottenMs = NEVER;
+
+    WriteOrder() {
+        this(() -> CLOCK_BASE_MS + TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    }
+
+    WriteOrder(LongSupplier clockMs) {
+        this.clockMs = clockMs;
+    }
+
+    /** Another leader may have appended anything until now. */
+    synchronized void takeOver() {
+        forgottenMs = clockMs.getAsLong();
+        forgottenWriter = NO_WRITER;
+        appended.clear();
+        putOff.clear();
+    }
+
+    /** Why the attempt must be made again, if it must. The error is one that producers retry without asking who leads. */
+    Optional<ApiException> objection(MemoryRecords records) {
+        return admits(records, false)
+                ? Optional.empty()
+                : Optional.of(new NotEnoughReplicasException(AttemptStamps.putOff(clockMs.getAsLong())));
+    }
+
+    /** Call it with no other append between this and the records' own, since one may have come after {@link #objection}. */
+    void willAppend(MemoryRecords records) {
+        if (!admits(records, true)) {
+            // Kafka would log any other error that a producer retries.
+            throw new NotLeaderOrFollowerException("Another writer's batch has just overtaken this one");
+        }
+    }
+
+    /** The batch was refused for another reason, so nobody should wait for it. */
+    synchronized void refused(MemoryRecords records) {
+        if (!putOff.isEmpty() && records.firstBatch() instanceof DefaultRecordBatch batch) {
+            putOff.remove(batch.producerId());
+        }
+    }
+
+    private boolean admits(MemoryRecords records, boolean appends) {
+        return !(records.firstBatch() instanceof DefaultRecordBatch batch)
+                || admits(batch, BatchKeys.of(batch), appends);
+    }
+
+    private synchronized boolean admits(DefaultRecordBatch attempt, BatchKeys keys, boolean appends) {
+        long nowMs = clockMs.getAsLong();
+        forgetOld(nowMs);
+        Id id = new Id(attempt.producerId(), attempt.producerEpoch(), attempt.baseSequence(), attempt.baseTimestamp());
+        Batch before = putOff.get(id.writer);
+        Batch batch = new Batch(id, keys, before != null && before.id.equals(id) ? before.arrivedMs : nowMs, nowMs);
+        int stamp = attempt.partitionLeaderEpoch();
+        if (!keys.isEmpty()
+                && (wouldOvertake(batch)
+                        || (AttemptStamps.isStamp(stamp)
+                                && mayBeOvertaken(batch, AttemptStamps.sentMs(stamp, nowMs))))) {
+            putOff.put(id.writer, batch);
+            return false;
+        }
+        if (appends) {
+            putOff.remove(id.writer);
+            if (!keys.isEmpty()) {
+                appended.add(batch);
+            }
+        }
+        return true;
+    }
+
+    private boolean mayBeOvertaken(Batch batch, long sentMs) {
+        if (sentMs <= (batch.id.writer == forgottenWriter ? othersForgottenMs : forgottenMs)) {
+            return true;
+        }
+        return appended.reversed().stream()
+                .takeWhile(other -> other.judgedMs >= sentMs)
+                .anyMatch(other -> other.arrivedMs >= sentMs && meet(batch, other));
+    }
+
+    private boolean wouldOvertake(Batch batch) {
+        return putOff.values().stream().anyMatch(other -> batch.arrivedMs >= other.judgedMs && meet(batch, other));
+    }
+
+    /** One writer's batches keep their order by their sequence numbers. */
+    private static boolean meet(Batch one, Batch other) {
+        return one.id.writer != other.id.writer && one.keys.meet(other.keys);
+    }
+
+    private void forgetOld(long nowMs) {
+        putOff.values().removeIf(batch -> nowMs - batch.judgedMs > TURN_MS);
+        while (!appended.isEmpty() && nowMs - appended.getFirst().judgedMs > MEMORY_MS) {
+            Batch old = appended.removeFirst();
+            if (old.id.writer != forgottenWriter) {
+                othersForgottenMs = forgottenMs;
+                forgottenWriter = old.id.writer;
+            }
+            forgottenMs = old.judgedMs;
+        }
+    }
+}
