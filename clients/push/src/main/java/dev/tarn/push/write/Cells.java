@@ -11,6 +11,7 @@ import dev.tarn.records.Untyped;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,13 @@ final class Cells {
 
     static boolean isNull(@Nullable Object cell) {
         return cell == null || (cell instanceof JsonNode node ? node.isNull() : plain(cell) == null);
+    }
+
+    static boolean areEqual(Object one, Object other) {
+        return (one instanceof Typed first && other instanceof Typed second)
+                ? Types.nonNull(first.type()).equals(Types.nonNull(second.type()))
+                        && Objects.equals(first.value(), second.value())
+                : one.equals(other);
     }
 
     /** Text or an integer. */

@@ -144,14 +144,15 @@ public final class RowWrites {
         return changes;
     }
 
-    /** A delete that has no columns. Its message was sent after its event, and perhaps after a later row's event too. */
+    /** A delete that has no columns, and whose event lies within the millisecond that starts at {@code sent}. */
     public Change tombstone(byte[] key, Instant sent) {
         codec.requireKeyTypes();
         if (orderBy.isEmpty()) {
             return Change.delete(key).withLabel(rules.label());
         }
         try {
-            return Change.tombstone(key, codec.orderColumn().of(sent)).withLabel(rules.label());
+            return Change.tombstone(key, codec.orderColumn().of(sent.plusMillis(1)) - 1)
+                    .withLabel(rules.label());
         } catch (TarnException e) {
             throw new OptionNeeded("a tombstone is ordered by its message's time, but '" + orderBy + "' is not a"
                     + " timestamp. Send deletes as rows with that column and a flag, and add --delete-if");
@@ -250,8 +251,20 @@ public final class RowWrites {
     /** By their names in the dataset's spelling. */
     private Map<String, Object> cells(Row row) {
         Map<String, Object> cells = new HashMap<>();
-        row.columns().forEach((name, cell) -> cells.put(spelling(name), cell));
+        row.columns()
+                .forEach((name, cell) -> cells.merge(spelling(name), cell, (one, other) -> either(name, one, other)));
         return cells;
+    }
+
+    /** Rows from around a rename have a column under both names, and fill one of them or both alike. */
+    private Object either(String name, Object one, Object other) {
+        if (Cells.isNull(one)) {
+            return other;
+        }
+        if (Cells.isNull(other) || Cells.areEqual(one, other)) {
+            return one;
+        }
+        throw invalid("'" + spelling(name) + "' is given twice, under two spellings and with different values");
     }
 
     private Row withoutApart(Row row) {

@@ -8,6 +8,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Row;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -119,6 +120,38 @@ class RowWritesTest {
         } else {
             check.hasMessageContaining(refusal);
         }
+    }
+
+    @Test
+    void anAmountCountsOnceUnderEitherNameOfARenamedColumn() {
+        RowWrites writes = new RowWrites(
+                dataset("", "{'name':'id','type':'string'},{'name':'views','aliases':['hits'],'type':['null','long']}"),
+                WriteRules.of(false, false, false, List.of("views"), List.of(), 0, null, null, "gone"));
+        for (String cells : List.of("'hits':5,'views':null", "'hits':null,'views':5", "'hits':5,'views':5")) {
+            assertThat(writes.of(row("{'id':'a'," + cells + "}")))
+                    .usingRecursiveComparison()
+                    .isEqualTo(writes.of(row("{'id':'a','views':5}")));
+        }
+        assertThat(writes.of(row("{'id':'a','GONE':true,'gone':null}")))
+                .singleElement()
+                .matches(change -> change.write().record().hasDelete());
+        assertThatCode(() -> writes.of(row("{'id':'a','hits':5,'views':6}"))).hasMessageContaining("two spellings");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"millis,7", "micros,7999", "nanos,7999999"})
+    void aTombstoneCoversItsWholeMillisecond(String unit, long bound) {
+        RowWrites writes = new RowWrites(
+                dataset(
+                        "at",
+                        "{'name':'id','type':'string'},{'name':'at','type':{'type':'long','logicalType':'timestamp-"
+                                + unit + "'}}"),
+                WriteRules.WHOLE_ROWS);
+        assertThat(writes.tombstone(new byte[] {'a'}, Instant.ofEpochMilli(7))
+                        .write()
+                        .record()
+                        .getDeletesUpTo())
+                .isEqualTo(bound);
     }
 
     private static Row event(String id) {
