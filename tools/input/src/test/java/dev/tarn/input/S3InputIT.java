@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import dev.tarn.input.s3.S3Files;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,6 +41,7 @@ class S3InputIT {
     @BeforeEach
     void heal() {
         s3.cutAfterBytes = Long.MAX_VALUE;
+        s3.outage.set(0);
     }
 
     @Test
@@ -125,6 +130,45 @@ class S3InputIT {
             assertThatThrownBy(() -> load("running")).hasMessageContainingAll("s3://lake/running", "403");
         } finally {
             System.setProperty("aws.secretAccessKey", "b");
+        }
+    }
+
+    @Test
+    void refusesANameThatIsBothAnObjectAndAPrefix() throws IOException {
+        // SeaweedFS can't hold both.
+        String listing =
+                "<ListBucketResult><Contents><Key>night/a.csv</Key><Size>5</Size></Contents></ListBucketResult>";
+        HttpServer both =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        if (exchange.getRequestMethod().equals("HEAD")) {
+                            exchange.getResponseHeaders().set("Content-Length", "5");
+                            exchange.sendResponseHeaders(200, -1);
+                        } else {
+                            exchange.sendResponseHeaders(200, 0);
+                            exchange.getResponseBody().write(listing.getBytes(UTF_8));
+                        }
+                    }
+                });
+        both.start();
+        String usual = System.setProperty(
+                "aws.endpointUrl", "http://127.0.0.1:" + both.getAddress().getPort());
+        try (S3Files files = new S3Files()) {
+            assertThatThrownBy(() -> files.resolve(Path.of("s3://lake/night/")))
+                    .hasMessage("s3://lake/night is both an object and a folder. Rename or remove it");
+        } finally {
+            System.setProperty("aws.endpointUrl", usual);
+            both.stop(0);
+        }
+    }
+
+    @Test
+    void theLastListingOutlastsAShortOutage() {
+        put("outage/a.csv", "id\n1\n");
+        try (InputFiles files = InputFiles.find(List.of(Path.of("s3://lake/outage")))) {
+            s3.outage.set(10);
+            files.requireUnchanged();
+            assertThat(s3.outage).hasValue(0);
         }
     }
 

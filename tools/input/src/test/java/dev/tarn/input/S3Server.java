@@ -29,6 +29,9 @@ final class S3Server implements AutoCloseable {
     /** How much of its replies a connection carries before it breaks. */
     volatile long cutAfterBytes = Long.MAX_VALUE;
 
+    /** So many of the next requests have their connections closed. */
+    final AtomicInteger outage = new AtomicInteger();
+
     private final ServerSocket proxy = new ServerSocket(0, 100, LOOPBACK);
     private final Process server;
     private final int port;
@@ -125,6 +128,9 @@ final class S3Server implements AutoCloseable {
             byte[] buffer = new byte[16 << 10];
             long passed = 0;
             for (int read; (read = from.getInputStream().read(buffer)) > 0; passed += read) {
+                if (!isReply && outage.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+                    return;
+                }
                 if (isReply && passed > cutAfterBytes) {
                     cuts.incrementAndGet();
                     return;

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -57,6 +58,10 @@ final class Bucket implements AutoCloseable {
 
     /** With a delimiter it lists one folder, and without one all that lies below. */
     List<Entry> list(String prefix, @Nullable String delimiter) {
+        return patiently(() -> listOnce(prefix, delimiter));
+    }
+
+    private List<Entry> listOnce(String prefix, @Nullable String delimiter) {
         List<Entry> entries = new ArrayList<>();
         // XML can't carry every character of a key.
         client.listObjectsV2Paginator(request ->
@@ -71,16 +76,16 @@ final class Bucket implements AutoCloseable {
     }
 
     boolean hasAny(String prefix) {
-        return !client.listObjectsV2(
-                        request -> request.bucket(name).prefix(prefix).maxKeys(1))
+        return !patiently(() -> client.listObjectsV2(
+                        request -> request.bucket(name).prefix(prefix).maxKeys(1)))
                 .contents()
                 .isEmpty();
     }
 
     Optional<Entry> find(String key) {
         try {
-            HeadObjectResponse object =
-                    client.headObject(request -> request.bucket(name).key(key));
+            HeadObjectResponse object = patiently(
+                    () -> client.headObject(request -> request.bucket(name).key(key)));
             return Optional.of(new Entry(key, object.contentLength(), object.eTag(), object.lastModified()));
         } catch (S3Exception e) {
             if (e.statusCode() != 404) {
@@ -98,18 +103,47 @@ final class Bucket implements AutoCloseable {
             try {
                 fill(object, start + before, bytes);
             } catch (IOException | SdkException e) {
-                int status = e instanceof S3Exception refusal ? refusal.statusCode() : 500;
+                int status = status(e);
                 if (status == 404 || status == 412 || status == 416) {
                     throw changed(object);
                 }
                 tries = bytes.position() > before ? 0 : tries + 1;
-                if ((status < 500 && status != 429) || tries == TRIES_WITHOUT_PROGRESS) {
+                if (!waitToRetry(e, tries)) {
                     throw failure(object.key(), e);
                 }
-                Uninterruptibles.sleepUninterruptibly(FIRST_WAIT.multipliedBy((1L << tries) - 1));
             }
         }
         return bytes.flip();
+    }
+
+    private <T> T patiently(Supplier<T> request) {
+        for (int tries = 1; ; tries++) {
+            try {
+                return request.get();
+            } catch (SdkException e) {
+                if (lacksCredentials(e) || !waitToRetry(e, tries)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** False at once if the failure is final. */
+    private static boolean waitToRetry(Exception failure, int tries) {
+        int status = status(failure);
+        if ((status < 500 && status != 429) || tries == TRIES_WITHOUT_PROGRESS) {
+            return false;
+        }
+        Uninterruptibles.sleepUninterruptibly(FIRST_WAIT.multipliedBy((1L << tries) - 1));
+        return true;
+    }
+
+    private static int status(Exception failure) {
+        return failure instanceof S3Exception refusal ? refusal.statusCode() : 500;
+    }
+
+    private static boolean lacksCredentials(Exception failure) {
+        return String.valueOf(failure.getMessage()).startsWith("Unable to load credentials");
     }
 
     private void fill(Entry object, long start, ByteBuffer bytes) throws IOException {
@@ -144,7 +178,7 @@ final class Bucket implements AutoCloseable {
                     cause);
         }
         // The library's own message for that is two thousand characters long.
-        String reason = String.valueOf(cause.getMessage()).startsWith("Unable to load credentials")
+        String reason = lacksCredentials(cause)
                 ? "there are no credentials. Set AWS_PROFILE, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
                 : cause.getMessage();
         return new TarnException(ErrorCode.UNAVAILABLE, url(key) + " can't be read: " + reason, cause);

@@ -20,6 +20,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * a job's markers or a table's log, is looked up when it is asked for. No answer ever changes.
  */
 final class BucketTree {
+    private static final String CLASH = "is both an object and a folder";
+
     private final Bucket bucket;
     private final Map<Path, Optional<Entry>> entries = new HashMap<>();
     /** Of the folders that have been listed. */
@@ -36,6 +38,8 @@ final class BucketTree {
                     : orIfForbidden(root, () -> bucket.find(key(root)), Optional.empty());
             if (object.isEmpty() || object.get().size() == 0) {
                 bucket.list(prefix(root), null).forEach(entry -> add(entry, root));
+            } else if (orIfForbidden(root, () -> bucket.hasAny(prefix(root)), false)) {
+                throw refuse(object.get(), CLASH);
             }
             entries.put(root, children.containsKey(root) ? Optional.of(Entry.folder(prefix(root))) : object);
         } catch (SdkException e) {
@@ -74,7 +78,7 @@ final class BucketTree {
         }
         Entry known = entries.getOrDefault(path, Optional.empty()).orElse(entry);
         if (known.isDirectory() != entry.isDirectory() && known.size() + entry.size() > 0) {
-            throw refuse(entry, "is both an object and a folder");
+            throw refuse(entry, CLASH);
         }
         // An empty object may mark a folder.
         entries.put(path, Optional.of(entry.isDirectory() ? entry : known));
