@@ -100,7 +100,7 @@ public final class IngestCommand extends Subcommand {
 
     @Option(
             names = "--keys",
-            paramLabel = "text|json|long|avro",
+            paramLabel = "text|json|long|avro|struct",
             description = "How a message's key names a row. Default: as the messages with key columns show.")
     Ingest.@Nullable KeyFormat keys;
 
@@ -131,8 +131,8 @@ public final class IngestCommand extends Subcommand {
         if (urls != null && !avro.isEmpty()) {
             throw wrongUsage("Give --avro or --schema-registry, not both");
         }
-        if (urls == null && keys == Ingest.KeyFormat.AVRO) {
-            throw wrongUsage("--keys avro needs --schema-registry");
+        if (urls == null && avro.isEmpty() && keys == Ingest.KeyFormat.AVRO) {
+            throw wrongUsage("--keys avro needs --schema-registry or --avro");
         }
         Map<String, String> settings = consumerSettings();
         Ingest.Options options = new Ingest.Options(

@@ -75,8 +75,9 @@ final class AvroValues {
         if (faults.contains(Fault.UNKNOWN_CHOICE)) {
             return new UnknownChoice();
         }
-        return new TarnException(
-                ErrorCode.INVALID, "the value is not plain Avro binary of the given schema", failures.getFirst());
+        return new UnreadableAvro(
+                "the value is not plain Avro binary of the given schema. If a producer has added, removed or changed a field, add its schema with another --avro",
+                failures.getFirst());
     }
 
     /** Avro's own errors don't tell these apart. */

@@ -28,7 +28,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -55,14 +54,13 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     private final SourceTopic topic;
     private final Screen screen;
     private final LogTime time;
+    private final Compaction compaction;
     private final Dataset dataset;
     private final Resender resender;
     private final FlagCheck flag;
     private final String feedName;
     private FeedEpoch epoch;
     private boolean flagRecorded;
-
-    private boolean warnedOfHole;
 
     DatasetSink(TarnClient client, SchemaPlan schemas, SourceTopic topic, Ingest.Options options) {
         this.client = client;
@@ -77,6 +75,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         flag = new FlagCheck(dataset, options.rules(), options.confirmed().has(Check.DELETE_FLAG) || flagRecorded);
         resender = new Resender(client, name());
         time = new LogTime(client, dataset);
+        compaction = new Compaction(topic, this::dataset, time::nowMs, options.rules(), options.confirmed());
         screen = new Screen(options, dataset, this, topic::forEachNear);
     }
 
@@ -115,15 +114,16 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         }
     }
 
+    @Override
+    public List<Schema> unregistered() {
+        return options.avroSchemas();
+    }
+
     /** Another process of the group may register the same schema at this moment, and the controllers may be away. */
     @Override
     public void adopt(Schema producers) {
         while (true) {
-            SchemaPlan plan = SchemaPlan.forWrites(
-                    dataset(),
-                    options.rules(),
-                    () -> Map.of(
-                            MessageKeys.withKeyColumns(producers, dataset()), "its schema doesn't fit the dataset"));
+            SchemaPlan plan = Screen.plan(dataset(), options.rules(), List.of(producers));
             try {
                 plan.register(client.admin());
                 return;
@@ -258,22 +258,13 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     }
 
     @Override
-    public void checkHole(TopicPartition source, long ageMs) {
-        if (warnedOfHole || ageMs < topic.tombstoneLifeMs()) {
-            return;
-        }
-        String doubt =
-                ("Deletes may have been missed: messages are gone from %s, which is compacted and keeps tombstones"
-                                + " for %,d ms (delete.retention.ms), and this group was last caught up %,d ms ago")
-                        .formatted(source, topic.tombstoneLifeMs(), ageMs);
-        if (!options.confirmed().has(Check.MISSED_DELETES)) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    doubt + ". Push a new batch, which drops the deleted keys, and then run once with "
-                            + Check.MISSED_DELETES.flag());
-        }
-        LOG.warn(doubt);
-        warnedOfHole = true;
+    public long coveredUntilMs(boolean chosen) {
+        return compaction.coveredUntilMs(chosen);
+    }
+
+    @Override
+    public void checkHole(TopicPartition source, PartitionProgress.Hole hole) {
+        compaction.check(source, hole);
     }
 
     @Override

@@ -27,10 +27,11 @@ final class Group {
     /** Where a partition goes on. */
     record Start(OffsetAndMetadata position, boolean committed, Note note) {
         Start in(Note.Round round, long offset) {
+            long caughtUpMs = offset < position.offset() ? 0 : note.caughtUpMs();
             return new Start(
                     new OffsetAndMetadata(offset, position.leaderEpoch().filter(_ -> offset == position.offset()), ""),
                     committed,
-                    new Note(note.origin(), note.caughtUpMs(), note.intent(), round));
+                    new Note(note.origin(), caughtUpMs, note.intent(), round));
         }
 
         /** Whether the group has yet to learn of it. */

@@ -3,8 +3,6 @@ package dev.tarn.input.kafka;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.Check;
@@ -41,8 +39,10 @@ public final class Ingest {
         JSON,
         /** Big-endian, as Kafka's LongSerializer and IntegerSerializer write it. */
         LONG,
-        /** In the schema registry's wire format. */
-        AVRO
+        /** In the schema registry's wire format, or without a registry, the key columns in plain binary. */
+        AVRO,
+        /** As Kafka Connect prints one: {@code Struct{id=7}}. */
+        STRUCT
     }
 
     /** Where producers began to use a topic's new partitions: an offset for each partition that it then had. */
@@ -88,18 +88,14 @@ public final class Ingest {
     private long writes;
 
     public Ingest(TarnClient client, String name, Options options) {
-        Dataset found = await(client.admin().describe(name));
-        Map<Schema, String> avro = Maps.toMap(
-                Lists.transform(options.avroSchemas, value -> MessageKeys.withKeyColumns(value, found)),
-                _ -> "The Avro schema");
-        SchemaPlan schemas = SchemaPlan.forWrites(found, options.rules, () -> avro);
+        dataset = await(client.admin().describe(name));
+        // An unfit schema is refused now. A fit one is registered only with a message that it can write.
+        var _ = Screen.plan(dataset, options.rules, options.avroSchemas);
         this.options = options;
-        dataset = schemas.dataset();
         // With the id in the group's name, a dataset that is made again starts from the topic's beginning.
         defaultGroup = "tarn-" + name + "-" + Long.toHexString(dataset.getId());
         this.client = client;
-        this.schemas = schemas;
-        schemas.register(client.admin());
+        schemas = new SchemaPlan(dataset, Map.of());
     }
 
     /** Returns when told to stop, between two batches. */

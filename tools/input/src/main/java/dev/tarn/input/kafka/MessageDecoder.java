@@ -52,8 +52,8 @@ final class MessageDecoder {
         this.writes = writes;
         this.flag = flag;
         this.avro = avroSchemas.isEmpty() ? null : new AvroValues(avroSchemas);
-        this.registered = registry == null ? null : new RegistryAvro(registry);
-        this.keys = new MessageKeys(keyFormat, registered);
+        this.registered = registry == null ? null : new RegistryAvro(registry, RegistryAvro.Part.VALUE);
+        this.keys = new MessageKeys(keyFormat, registry, avro != null);
         this.neighbours = neighbours;
     }
 
@@ -83,7 +83,7 @@ final class MessageDecoder {
     /** The registry's schema of a sound value, unless it is a known one. Any fault is left for {@link #decode} to report. */
     Optional<Schema> newSchema(ConsumerRecord<byte[], byte[]> message, Set<Schema> known) {
         try {
-            return registered == null || message.value() == null || known.contains(registered.schema(message.value()))
+            return registered == null || message.value() == null || known.contains(registered.schema(message))
                     ? Optional.empty()
                     : Optional.of(((Row.Avro) parse(message)).fields().getSchema())
                             .filter(not(known::contains));
@@ -102,6 +102,22 @@ final class MessageDecoder {
             return KnownFields.of(parse(message), codec().schemas().newestRow(), writes::steers);
         } catch (TarnException garbage) {
             return null;
+        }
+    }
+
+    /** For a message that has known fields. */
+    EmptyRows emptiness(ConsumerRecord<byte[], byte[]> message, KnownFields known, String orderBy) {
+        return new EmptyRows(parse(message), known.unknown(), codec().schemas(), orderBy);
+    }
+
+    /** Why the message can't be written even without its unknown fields. */
+    Optional<TarnException> fault(ConsumerRecord<byte[], byte[]> message) {
+        try {
+            KnownFields known = knownFields(message);
+            var _ = known == null ? decode(message) : decode(message, known);
+            return Optional.empty();
+        } catch (TarnException fault) {
+            return Optional.of(fault);
         }
     }
 
@@ -142,7 +158,7 @@ final class MessageDecoder {
         byte[] key = row.key(codec());
         List<Change> changes = writes.of(key, row);
         if (message.key() != null) {
-            keys.learn(message.key(), key, codec().keys());
+            keys.learn(message, key, codec());
         }
         return changes;
     }
@@ -158,10 +174,13 @@ final class MessageDecoder {
             neighbours.accept(message, this::learnFrom);
             lookedAround = true;
         }
-        return keys.rowKey(message.key(), codec().keys());
+        return keys.rowKey(message, codec());
     }
 
     private void learnFrom(ConsumerRecord<byte[], byte[]> message) {
+        if (message.key() != null) {
+            keys.sample(message, codec());
+        }
         try {
             KnownFields known = knownFields(message);
             if (known != null && writes.hasKey(known.row())) {
@@ -175,17 +194,14 @@ final class MessageDecoder {
     private Row parse(ConsumerRecord<byte[], byte[]> message) {
         byte[] value = message.value();
         if (registered != null) {
-            if (message.headers().lastHeader("__value_schema_id") != null) {
-                throw new OptionNeeded(
-                        "the message names its schema in a header, which can't be read. Give that schema with --avro");
-            }
-            return new Row.Avro(registered.readRow(value));
+            return new Row.Avro(registered.readRow(message));
         }
         if (avro != null) {
             return new Row.Avro(avro.read(value));
         }
-        if (RegistryAvro.hasPrefix(value)) {
-            throw new OptionNeeded("the value is not JSON, and starts like Avro from a schema registry. Add"
+        boolean opensObject = value.length > 0 && value[0] == '{';
+        if (RegistryAvro.hasPrefix(value) || (!opensObject && RegistryAvro.Part.VALUE.header(message) != null)) {
+            throw new OptionNeeded("the value is not JSON, and looks like Avro from a schema registry. Add"
                     + " --schema-registry URL. If this message is damaged, move the group past it with Kafka's tools");
         }
         JsonNode row = Json.parse(value);

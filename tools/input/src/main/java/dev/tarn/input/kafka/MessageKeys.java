@@ -2,28 +2,23 @@ package dev.tarn.input.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
-import dev.tarn.records.KeyCodec;
 import dev.tarn.records.Names;
 import dev.tarn.records.Schemas;
-import dev.tarn.records.Typed;
-import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
-import org.apache.avro.generic.GenericRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +28,21 @@ import org.jspecify.annotations.Nullable;
 final class MessageKeys {
     private static final CharMatcher BINARY = CharMatcher.inRange('\0', '\10');
 
-    private static final List<KeyFormat> BINARY_FORMATS = List.of(KeyFormat.LONG, KeyFormat.AVRO);
-    private static final String ADD_KEYS = "--keys json, --keys text, --keys long or --keys avro";
+    private static final List<KeyFormat> OTHER_FORMATS = List.of(KeyFormat.LONG, KeyFormat.AVRO, KeyFormat.STRUCT);
+    private static final String ADD_KEYS = "--keys json, --keys text, --keys long, --keys avro or --keys struct";
+    private static final int SAMPLED_KEYS = 1_000;
 
-    private final @Nullable RegistryAvro registered;
+    private final KeyReader reader;
     private final @Nullable KeyFormat given;
     /** What keys that can be read in two ways have turned out to be. */
     private @Nullable KeyFormat learned;
 
     /** A message key that did not name its row. */
     private @Nullable String stranger;
+
+    private int samplesLeft;
+    /** By how many the sampled keys that are plain Avro outnumber the others. Text is that only by chance. */
+    private int avroLead;
 
     /** @param doubtful whether it isn't plainly meant as text */
     private record Readings(byte @Nullable [] text, byte @Nullable [] json, boolean doubtful) {
@@ -51,9 +51,11 @@ final class MessageKeys {
         }
     }
 
-    MessageKeys(@Nullable KeyFormat given, @Nullable RegistryAvro registered) {
-        this.registered = registered;
+    /** @param plainAvro whether the values are Avro without a registry, so that the keys may be too */
+    MessageKeys(@Nullable KeyFormat given, @Nullable SchemaRegistry registry, boolean plainAvro) {
         this.given = given;
+        reader = new KeyReader(registry);
+        samplesLeft = plainAvro ? SAMPLED_KEYS : 0;
     }
 
     /** Whether other messages could tell no more. */
@@ -61,79 +63,84 @@ final class MessageKeys {
         return given != null || learned != null || stranger != null;
     }
 
-    void learn(byte[] messageKey, byte[] rowKey, KeyCodec codec) {
+    /** For any message with a key. */
+    void sample(ConsumerRecord<byte[], byte[]> message, DatasetCodec codec) {
+        if (samplesLeft > 0) {
+            samplesLeft--;
+            avroLead += tryRead(KeyFormat.AVRO, message, codec) != null ? 1 : -1;
+        }
+    }
+
+    void learn(ConsumerRecord<byte[], byte[]> message, byte[] rowKey, DatasetCodec codec) {
         if (given != null || stranger != null) {
             return;
         }
-        Readings readings = read(messageKey, codec);
+        Readings readings = read(message, codec);
         if (learned == null && !Arrays.equals(readings.text, rowKey) && !Arrays.equals(readings.json, rowKey)) {
-            learned = BINARY_FORMATS.stream()
-                    .filter(format -> names(rowKey, format, messageKey, codec))
+            learned = OTHER_FORMATS.stream()
+                    .filter(format -> Arrays.equals(tryRead(format, message, codec), rowKey))
                     .findFirst()
                     .orElse(null);
         }
         if (readings.doubtful && learned == null) {
             learned = Arrays.equals(readings.text, rowKey) ? KeyFormat.TEXT : KeyFormat.JSON;
         }
-        boolean named = (learned != null && BINARY_FORMATS.contains(learned))
-                ? names(rowKey, learned, messageKey, codec)
-                : Arrays.equals(choose(readings, learned), rowKey);
-        if (!named) {
-            stranger = show(messageKey) + " for the row " + codec.toJson(rowKey);
+        KeyFormat format = format(message);
+        byte[] named = format != null && OTHER_FORMATS.contains(format)
+                ? tryRead(format, message, codec)
+                : choose(readings, format);
+        if (!Arrays.equals(named, rowKey)) {
+            stranger = show(message.key()) + " for the row " + codec.keys().toJson(rowKey);
         }
+        samplesLeft = 0;
+        avroLead = 0;
     }
 
     /** The row that a message's key names. Refuses a key that may name another. */
-    byte[] rowKey(byte[] messageKey, KeyCodec codec) {
+    byte[] rowKey(ConsumerRecord<byte[], byte[]> message, DatasetCodec codec) {
+        KeyFormat format = format(message);
+        if (namesSchema(message) && format != KeyFormat.AVRO && format != KeyFormat.JSON) {
+            throw new OptionNeeded("a header names the schema of the message's key. If that is Avro, give"
+                    + " --schema-registry URL, without --avro. If it is JSON, add --keys json");
+        }
         if (stranger != null) {
             throw new OptionNeeded(
                     "the write would miss its row if this topic's message keys are not the key columns, and it has "
                             + stranger + ". If that was a stray message, add " + ADD_KEYS);
         }
-        KeyFormat format = given != null ? given : learned;
-        if (format != null && BINARY_FORMATS.contains(format)) {
-            return fromBinary(format, messageKey, codec);
+        if (format != null && OTHER_FORMATS.contains(format)) {
+            return reader.read(format, message, codec);
         }
-        Readings readings = read(messageKey, codec);
-        if (format == null && (readings.doubtful || (choose(readings, null) == null && looksBinary(messageKey)))) {
+        Readings readings = read(message, codec);
+        if (format == null && isDoubtful(message, readings, codec)) {
             throw new OptionNeeded(
-                    "the message's key " + show(messageKey) + " may be JSON or binary rather than the key's own"
-                            + " text, and no message near it shows which. Add " + ADD_KEYS);
+                    "the message's key " + show(message.key()) + " may be JSON, a struct or binary rather than"
+                            + " the key's own text, and no message near it shows which. Add " + ADD_KEYS);
         }
         byte[] key = choose(readings, format);
-        if (key != null) {
-            return key;
-        }
-        // For the codec's own reason.
-        return format == KeyFormat.JSON ? fromJson(Json.parse(messageKey), codec) : fromText(messageKey, codec);
+        // Reading it again gives the codec's own reason.
+        return key != null ? key : reader.read(format == null ? KeyFormat.TEXT : format, message, codec);
     }
 
-    private boolean names(byte[] rowKey, KeyFormat format, byte[] messageKey, KeyCodec codec) {
-        return Arrays.equals(orNull(() -> fromBinary(format, messageKey, codec)), rowKey);
+    private @Nullable KeyFormat format(ConsumerRecord<byte[], byte[]> message) {
+        return reader.hasRegistry() && namesSchema(message) && given != KeyFormat.JSON
+                ? KeyFormat.AVRO
+                : given != null ? given : learned;
     }
 
-    private byte[] fromBinary(KeyFormat format, byte[] messageKey, KeyCodec codec) {
-        if (format == KeyFormat.LONG) {
-            if (!hasNumbersLength(messageKey)) {
-                throw invalid("the message's key has " + messageKey.length + " bytes, and a binary number has 8 or 4");
-            }
-            return codec.fromText(new BigInteger(messageKey).toString());
-        }
-        if (registered == null) {
-            throw new OptionNeeded("--keys avro needs --schema-registry");
-        }
-        Object key = registered.read(messageKey);
-        return key instanceof GenericRecord columns
-                ? codec.fromRow(columns)
-                : codec.fromJava(new Typed(registered.schema(messageKey), key));
+    private static boolean namesSchema(ConsumerRecord<byte[], byte[]> message) {
+        return RegistryAvro.Part.KEY.header(message) != null;
     }
 
-    private static boolean hasNumbersLength(byte[] messageKey) {
-        return messageKey.length == Long.BYTES || messageKey.length == Integer.BYTES;
+    private boolean isDoubtful(ConsumerRecord<byte[], byte[]> message, Readings readings, DatasetCodec codec) {
+        sample(message, codec);
+        return readings.doubtful
+                || (choose(readings, null) == null && looksBinary(message.key()))
+                || (avroLead > 0 && tryRead(KeyFormat.AVRO, message, codec) != null);
     }
 
     private static boolean looksBinary(byte[] messageKey) {
-        return (hasNumbersLength(messageKey) || RegistryAvro.hasPrefix(messageKey))
+        return (KeyReader.hasNumbersLength(messageKey) || RegistryAvro.hasPrefix(messageKey))
                 && (!Utf8.isWellFormed(messageKey)
                         || CharMatcher.javaIsoControl().matchesAnyOf(new String(messageKey, UTF_8)));
     }
@@ -145,27 +152,18 @@ final class MessageKeys {
         return readings.text != null ? readings.text : readings.json;
     }
 
-    private static Readings read(byte[] messageKey, KeyCodec codec) {
-        byte[] text = orNull(() -> fromText(messageKey, codec));
-        String content = new String(messageKey, UTF_8);
+    private Readings read(ConsumerRecord<byte[], byte[]> message, DatasetCodec codec) {
+        byte[] text = tryRead(KeyFormat.TEXT, message, codec);
+        String content = new String(message.key(), UTF_8);
         boolean opensJson = !content.isBlank() && "\"{[".indexOf(content.strip().charAt(0)) >= 0;
-        JsonNode tree = opensJson ? orNull(() -> Json.parse(messageKey)) : null;
-        byte[] json = tree == null ? null : orNull(() -> fromJson(tree, codec));
-        boolean doubtful = text != null && (tree != null || BINARY.matchesAnyOf(content)) && !Arrays.equals(text, json);
-        return new Readings(text, json, doubtful);
+        boolean isJson = opensJson && orNull(() -> Json.parse(message.key())) != null;
+        byte[] json = isJson ? tryRead(KeyFormat.JSON, message, codec) : null;
+        boolean doubtful = text != null && (isJson || BINARY.matchesAnyOf(content)) && !Arrays.equals(text, json);
+        return new Readings(text, json, doubtful || KeyReader.isStruct(content));
     }
 
-    private static byte[] fromText(byte[] messageKey, KeyCodec codec) {
-        if (!Utf8.isWellFormed(messageKey)) {
-            throw invalid("the message's key is not UTF-8 text");
-        }
-        return codec.fromText(new String(messageKey, UTF_8));
-    }
-
-    /** A key as in the HTTP API, or an object of the key columns; either perhaps in Kafka Connect's envelope. */
-    private static byte[] fromJson(JsonNode key, KeyCodec codec) {
-        JsonNode plain = key.size() == 2 && key.has("schema") && key.has("payload") ? key.get("payload") : key;
-        return plain.isObject() ? codec.fromJsonRow(plain) : codec.fromJson(plain);
+    private byte @Nullable [] tryRead(KeyFormat format, ConsumerRecord<byte[], byte[]> message, DatasetCodec codec) {
+        return orNull(() -> reader.read(format, message, codec));
     }
 
     private static <T> @Nullable T orNull(Supplier<T> reading) {
@@ -178,10 +176,6 @@ final class MessageKeys {
 
     private static String show(byte[] messageKey) {
         return Ascii.truncate(CharMatcher.javaIsoControl().replaceFrom(new String(messageKey, UTF_8), '?'), 100, "...");
-    }
-
-    private static TarnException invalid(String cause) {
-        return new TarnException(ErrorCode.INVALID, cause);
     }
 
     /** A value's schema as that of a whole row. Where messages' keys name the rows, it lacks the key columns. */

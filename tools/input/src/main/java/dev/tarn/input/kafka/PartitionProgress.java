@@ -1,25 +1,23 @@
 package dev.tarn.input.kafka;
 
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
-/**
- * How far a feed has read one partition, and whether it can have missed a tombstone.
- *
- * <p>Compaction removes a tombstone no sooner than {@code delete.retention.ms} after it was written, and leaves a hole
- * in the offsets. Superseded values and transactions' markers leave holes too. So a hole is harmless exactly if the
- * feed was caught up less than that time ago.
- */
+/** How far a feed has read one partition, and which holes it has passed, for {@link Compaction} to judge. */
 final class PartitionProgress {
+
+    /** Missing offsets from this one on. Their messages were written after that time, which is 0 if unknown. */
+    record Hole(long offset, long afterMs) {}
 
     private record End(long offset, long timeMs) {}
 
-    private long messages;
-    /** The position less the messages read, which grows with each hole. Null before the first message of a new group. */
-    private @Nullable Long skipped;
+    /** The first that hasn't been checked. */
+    private @Nullable Hole hole;
 
+    private long lastMessageMs;
     private long caughtUpMs;
     private @Nullable End goal;
 
@@ -30,12 +28,12 @@ final class PartitionProgress {
     private OffsetAndMetadata read;
     private OffsetAndMetadata saved;
 
-    PartitionProgress(Group.Start start) {
+    /** @param coveredUntilMs stands in if the note doesn't say when the group was caught up */
+    PartitionProgress(Group.Start start, long coveredUntilMs) {
         Note note = start.note();
         read = start.position();
         saved = read;
-        skipped = start.committed() ? read.offset() : null;
-        caughtUpMs = note.caughtUpMs();
+        caughtUpMs = note.caughtUpMs() > 0 ? note.caughtUpMs() : coveredUntilMs;
         pass = note.origin() == null ? OldBatch.NO_PASS : note.origin().pass();
         oldBatch = note.intent();
         round = Objects.requireNonNull(note.round());
@@ -77,30 +75,37 @@ final class PartitionProgress {
         return saved;
     }
 
+    /** There is no message between the last one and this position. */
     void polledTo(OffsetAndMetadata position) {
         if (position.offset() > read.offset()) {
+            noteHole();
             read = position;
         }
     }
 
-    void countMessage() {
-        messages++;
+    void polled(ConsumerRecord<?, ?> message) {
+        if (message.offset() > read.offset()) {
+            noteHole();
+        }
+        if (message.offset() >= read.offset()) {
+            read = new OffsetAndMetadata(message.offset() + 1, message.leaderEpoch(), "");
+            lastMessageMs = Math.max(0, message.timestamp());
+        }
     }
 
-    /** If there is a hole since the last call, {@code checkHole} gets the greatest age that its messages can have. */
-    void checkHoles(long nowMs, LongConsumer checkHole) {
-        long position = read.offset();
-        if (skipped == null && messages == 0) {
-            return;
+    /** Producers set timestamps, so those count only where the group's own record is missing. */
+    private void noteHole() {
+        if (hole == null) {
+            hole = new Hole(read.offset(), caughtUpMs > 0 ? caughtUpMs : lastMessageMs);
         }
-        if (caughtUpMs == 0) {
-            // A tombstone that is gone by now was for no message that this group has read.
-            caughtUpMs = nowMs;
+    }
+
+    /** Shows the oldest hole since the last call, if there is one. */
+    void checkHoles(Consumer<Hole> check) {
+        if (hole != null) {
+            check.accept(hole);
+            hole = null;
         }
-        if (skipped != null && position - messages > skipped) {
-            checkHole.accept(nowMs - caughtUpMs);
-        }
-        skipped = position - messages;
     }
 
     /** Notes where the partition ended at some time, unless an earlier end has yet to be reached. */
@@ -120,9 +125,6 @@ final class PartitionProgress {
         }
         caughtUpMs = Math.max(caughtUpMs, goal.timeMs);
         goal = null;
-        if (skipped == null) {
-            skipped = position - messages;
-        }
         return true;
     }
 

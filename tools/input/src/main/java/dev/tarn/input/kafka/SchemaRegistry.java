@@ -21,8 +21,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -37,6 +40,7 @@ public final class SchemaRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RETRY_WAIT = Duration.ofSeconds(1);
+    private static final Pattern CONTEXT = Pattern.compile(":\\.[^:]*:");
 
     private final List<URI> servers;
     private final Map<String, String> settings;
@@ -66,13 +70,25 @@ public final class SchemaRegistry {
                 .toList();
     }
 
-    /** Blocks for as long as a registry that has answered before is away. */
-    Schema fetch(int id) {
+    /**
+     * Blocks for as long as a registry that has answered before is away. An id is unique only within a context, so the registry
+     * prefers the context in which the subject has it.
+     */
+    Schema fetch(int id, String subject) {
+        return fetch("schemas/ids/" + id + "?subject="
+                + UrlEscapers.urlFormParameterEscaper().escape(subject));
+    }
+
+    Schema fetch(UUID guid) {
+        return fetch("schemas/guids/" + guid);
+    }
+
+    private Schema fetch(String path) {
         try {
             Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-            return parse("schemas/ids/" + id, parser, new HashSet<>());
+            return parse(path, parser, new HashSet<>());
         } catch (AvroRuntimeException e) {
-            throw new OptionNeeded("the registry's schema " + id + " is not valid Avro: " + e.getMessage());
+            throw new OptionNeeded("the registry's schema at " + path + " is not valid Avro: " + e.getMessage());
         }
     }
 
@@ -86,15 +102,21 @@ public final class SchemaRegistry {
         for (JsonNode reference : entry.path("references")) {
             if (referred.add(reference.path("name").asText())) {
                 String subject = UrlEscapers.urlPathSegmentEscaper()
-                        .escape(reference.path("subject").asText());
+                        .escape(inContextOf(entry, reference.path("subject").asText()));
                 var _ = parse(
                         "subjects/" + subject + "/versions/"
-                                + reference.path("version").asInt(),
+                                + reference.path("version").asInt() + "?deleted=true",
                         parser,
                         referred);
             }
         }
         return parser.parse(entry.path("schema").asText());
+    }
+
+    /** A reference that names no context means that of the schema which has it. */
+    private static String inContextOf(JsonNode entry, String subject) {
+        Matcher context = CONTEXT.matcher(entry.path("subject").asText());
+        return context.lookingAt() && !CONTEXT.matcher(subject).lookingAt() ? context.group() + subject : subject;
     }
 
     private JsonNode get(String path) {

@@ -1,11 +1,14 @@
 package dev.tarn.input.kafka;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.OptionNeeded;
@@ -15,9 +18,11 @@ import dev.tarn.records.DatasetCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +31,8 @@ final class Screen {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
     private static final String UNFIT_SCHEMA = ". The Avro schema lacks a column that the writes need, or fits none of"
             + " the dataset's schemas. Correct the options, or register one with `tarn dataset schema`";
+    /** Below any schema's id, so that the next message goes back to the dataset's own. */
+    private static final int ON_TRIAL = -1;
 
     interface Schemas {
         /** As this process last saw it. */
@@ -33,6 +40,11 @@ final class Screen {
 
         /** Waits until {@link #dataset} has all schemas from before the partition reached the offset that it returns. */
         long catchUp(int partition);
+
+        /** Those of {@code --avro} that {@link #dataset} may lack. */
+        default List<Schema> unregistered() {
+            return List.of();
+        }
 
         /** Adds a producer's new fields to {@link #dataset}. */
         void adopt(Schema producers);
@@ -43,8 +55,9 @@ final class Screen {
 
     private final Ingest.Options options;
     private final Schemas schemas;
-    private final boolean ordered;
+    private final String orderBy;
     private final MessageDecoder decoder;
+    private final BadRuns badRuns;
     /** By partition, what {@link Schemas#catchUp} last returned. */
     private final Map<Integer, Long> knownBelow = new HashMap<>();
 
@@ -57,7 +70,7 @@ final class Screen {
     Screen(Ingest.Options options, Dataset dataset, Schemas schemas, MessageDecoder.Neighbours neighbours) {
         this.options = options;
         this.schemas = schemas;
-        ordered = !dataset.getSpec().getOrderBy().isEmpty();
+        orderBy = dataset.getSpec().getOrderBy();
         shownSchema = DatasetCodec.of(dataset).schemas().currentId();
         decoder = new MessageDecoder(
                 new RowWrites(dataset, options.rules()),
@@ -66,6 +79,19 @@ final class Screen {
                 options.registry(),
                 options.keys(),
                 neighbours);
+        badRuns = new BadRuns(
+                neighbours,
+                message -> decoder.fault(message).filter(Screen::blamesMessage).isPresent());
+    }
+
+    /** What producers' schemas would add to a dataset. */
+    static SchemaPlan plan(Dataset dataset, WriteRules rules, List<Schema> producers) {
+        return SchemaPlan.forWrites(
+                dataset,
+                rules,
+                () -> Maps.toMap(
+                        Lists.transform(producers, value -> MessageKeys.withKeyColumns(value, dataset)),
+                        _ -> "The Avro schema doesn't fit the dataset"));
     }
 
     Ingest.Counts counts(long writes) {
@@ -83,14 +109,12 @@ final class Screen {
 
     /** Empty if the message is skipped. */
     List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
-        if (!options.ignoreUnknown() || shownSchema == 0) {
-            decoder.newSchema(message, adopted).ifPresent(schema -> {
-                locating(message, () -> schemas.adopt(schema));
-                adopted.add(schema);
-            });
-        }
         useNewestSchemas();
         refuseTombstoneAmongSets(message);
+        List<Schema> brought = newSchemas(message);
+        if (!brought.isEmpty()) {
+            tryOut(brought, message);
+        }
         List<Change> changes;
         try {
             changes = decoder.decode(message);
@@ -104,22 +128,83 @@ final class Screen {
             }
             changes = withoutUnknown(message, e);
         }
+        if (!changes.isEmpty() && message.value() == null && !orderBy.isEmpty() && hasOtherWriters(schemas.dataset())) {
+            requireTombstonesOrder(message);
+        }
+        if (!changes.isEmpty() && !brought.isEmpty()) {
+            locating(message, () -> brought.forEach(schemas::adopt));
+            adopted.addAll(brought);
+            return decode(message);
+        }
         messages++;
         return changes;
     }
 
+    private List<Schema> newSchemas(ConsumerRecord<byte[], byte[]> message) {
+        if (!adopted.containsAll(schemas.unregistered())) {
+            return message.value() != null || shownSchema == 0 ? schemas.unregistered() : List.of();
+        }
+        return !options.ignoreUnknown() || shownSchema == 0
+                ? decoder.newSchema(message, adopted).map(List::of).orElse(List.of())
+                : List.of();
+    }
+
+    /** A schema can't be taken back, so this message is first decoded as if the dataset had them. */
+    private void tryOut(List<Schema> brought, ConsumerRecord<byte[], byte[]> message) {
+        refuseEnvelope(message, decoder.knownFields(message));
+        locating(
+                message,
+                () -> decoder.use(new RowWrites(
+                        plan(schemas.dataset(), options.rules(), brought).dataset(), options.rules())));
+        shownSchema = ON_TRIAL;
+    }
+
+    private void refuseEnvelope(ConsumerRecord<byte[], byte[]> message, @Nullable KnownFields known) {
+        if (known != null
+                && options.rules().mode() != WriteRules.Mode.DELETE
+                && decoder.emptiness(message, known, orderBy).isEnvelope()) {
+            stopUnless(
+                    Check.EMPTY_ROWS,
+                    message,
+                    "the value is an envelope with the fields " + show(known) + ", and no row. Have its producer unwrap"
+                            + " it, as Debezium's ExtractNewRecordState or Kafka Connect's schemas.enable=false does. If"
+                            + " it is a row after all, add ");
+        }
+    }
+
+    private static boolean hasOtherWriters(Dataset dataset) {
+        return dataset.getFeedsList().stream()
+                        .filter(feed -> !feed.getName().isEmpty())
+                        .count()
+                > 1;
+    }
+
+    /** The topic orders a tombstone among its own rows, but not among another writer's. */
+    private void requireTombstonesOrder(ConsumerRecord<byte[], byte[]> message) {
+        stopUnless(
+                Check.TOMBSTONE_TIMES,
+                message,
+                "a tombstone has no value in '" + orderBy
+                        + "', and the dataset has other writers. If it was sent late, its"
+                        + " timestamp would delete their newer row. Send deletes as rows with that column, for --delete-if."
+                        + " If tombstones carry the times of their deletes, or no other writer has this topic's keys, add ");
+    }
+
     /** Over a push with a newer row, it would take that row's order. A put of that order heals this, but sets don't. */
     private void refuseTombstoneAmongSets(ConsumerRecord<byte[], byte[]> message) {
-        if (message.value() == null
-                && ordered
-                && options.rules().mode() == WriteRules.Mode.MERGE
-                && !options.confirmed().has(Check.MERGED_TOMBSTONES)) {
-            throw refusal(
+        if (message.value() == null && !orderBy.isEmpty() && options.rules().mode() == WriteRules.Mode.MERGE) {
+            stopUnless(
+                    Check.MERGED_TOMBSTONES,
                     message,
-                    new OptionNeeded("a tombstone has no value in the order column, so after a later push the fields"
-                            + " that are merged after it could be ignored as late"),
-                    ". Send deletes as rows with that column, for --delete-if, or send whole rows. To accept that"
-                            + " loss, add " + Check.MERGED_TOMBSTONES.flag());
+                    "a tombstone has no value in the order column, so after a later push the fields that are merged after"
+                            + " it could be ignored as late. Send deletes as rows with that column, for --delete-if, or"
+                            + " send whole rows. To accept that loss, add ");
+        }
+    }
+
+    private void stopUnless(Check check, ConsumerRecord<byte[], byte[]> message, String doubt) {
+        if (!options.confirmed().has(check)) {
+            throw refusal(message, new OptionNeeded(doubt), check.flag());
         }
     }
 
@@ -128,6 +213,7 @@ final class Screen {
         if (known == null || known.unknown().isEmpty()) {
             return skip(message, failure);
         }
+        refuseEnvelope(message, known);
         List<Change> changes;
         try {
             changes = decoder.decode(message, known);
@@ -140,6 +226,14 @@ final class Screen {
         }
         if (!options.ignoreUnknown()) {
             throw unknownFields(message, known, failure);
+        }
+        if (options.rules().mode() == WriteRules.Mode.REPLACE
+                && decoder.emptiness(message, known, orderBy).hasNoContent()) {
+            stopUnless(
+                    Check.EMPTY_ROWS,
+                    message,
+                    "the value has only unknown fields, " + show(known) + ", and would empty its row. Register a schema"
+                            + " that has them with `tarn dataset schema`. To empty such rows, add ");
         }
         if (!warnedOfUnknown) {
             LOG.warn("Leaving out unknown fields, such as {}", show(known));
@@ -163,8 +257,7 @@ final class Screen {
 
     /** Throws unless the message itself is at fault, and may be skipped. */
     private List<Change> skip(ConsumerRecord<byte[], byte[]> message, TarnException failure) {
-        // Such a message isn't bad: an option or a schema is missing, and all like it would be lost.
-        if (failure instanceof OptionNeeded || !DatasetCodec.blamesInput(failure)) {
+        if (!blamesMessage(failure)) {
             throw refusal(message, failure, "");
         }
         if (decoder.hasUnfitSchema(message, options.ignoreUnknown())) {
@@ -191,12 +284,37 @@ final class Screen {
                     ". The message fits its own Avro schema, which allows more than the dataset's. Send the field under a new"
                             + " name. To pass over such messages, give both --ignore-unknown and --skip-bad");
         }
+        requireStray(message, failure);
         if (!options.skipBad()) {
             throw refusal(message, failure, ". To pass over such messages, add --skip-bad");
         }
         skipped++;
         LOG.warn("Skipped: {}", refusal(message, failure, "").getMessage());
         return List.of();
+    }
+
+    /** If not, an option or a schema is missing, and all messages like it would be lost. */
+    private static boolean blamesMessage(TarnException failure) {
+        return !(failure instanceof OptionNeeded) && DatasetCodec.blamesInput(failure);
+    }
+
+    private void requireStray(ConsumerRecord<byte[], byte[]> message, TarnException failure) {
+        OptionalLong run = badRuns.start(message);
+        // That look at its neighbours may have proved the schema right.
+        if (decoder.fault(message).orElse(failure) instanceof UnreadableAvro) {
+            stopUnless(
+                    Check.UNREADABLE_AVRO,
+                    message,
+                    failure.getMessage() + ". If the message is damaged, run once with --skip-bad ");
+        }
+        run.ifPresent(start -> stopUnless(
+                Check.BAD_RUN,
+                message,
+                failure.getMessage() + ". At least " + BadRuns.LONG + " messages in a row don't fit, from offset "
+                        + start
+                        + " on, so their producer may have changed. Correct the options or the schema"
+                        + (start < message.offset() ? ", and move the group back to those that were skipped" : "")
+                        + ". To drop them all, run once with --skip-bad "));
     }
 
     private static String show(KnownFields known) {

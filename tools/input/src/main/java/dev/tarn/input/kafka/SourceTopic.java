@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
@@ -35,25 +36,23 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A topic of the user's own Kafka cluster. */
-final class SourceTopic implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(SourceTopic.class);
+final class SourceTopic implements Compaction.Source, AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final int NEIGHBOURS = 500;
     /** Kafka bounds a poll's bytes only as they are packed, and each message may unpack to 16 MiB. */
     private static final int MESSAGES_PER_POLL = 8;
 
-    private static final long KAFKA_TOMBSTONE_LIFE_MS = Duration.ofDays(1).toMillis();
+    private static final Compaction.Keeps KAFKAS_DEFAULTS =
+            new Compaction.Keeps(Duration.ofDays(1).toMillis(), 0, true);
 
     private final String topic;
     private final Map<String, Object> settings = new HashMap<>();
     private final Admin admin;
     private final Supplier<Uuid> id = Suppliers.memoize(() -> describe().topicId());
-    private final Supplier<Long> tombstoneLifeMs =
-            Suppliers.memoizeWithExpiration(this::askTombstoneLifeMs, Duration.ofMinutes(1));
+    private final Supplier<Compaction.Keeps> keeps =
+            Suppliers.memoizeWithExpiration(this::askKeeps, Duration.ofMinutes(1));
 
     SourceTopic(String topic, String defaultGroup, Map<String, String> given) {
         this.topic = topic;
@@ -178,24 +177,35 @@ final class SourceTopic implements AutoCloseable {
         }
     }
 
-    /** How long compaction surely keeps a tombstone; for ever if the topic isn't compacted. */
-    long tombstoneLifeMs() {
-        return tombstoneLifeMs.get();
+    @Override
+    public long timeBefore(TopicPartition source, long offset) {
+        AtomicLong timeMs = new AtomicLong(Long.MIN_VALUE);
+        for (long to = offset, width = NEIGHBOURS; to > 0 && timeMs.get() == Long.MIN_VALUE; to -= width, width *= 8) {
+            forEach(source, Math.max(0, to - width), to, message -> timeMs.set(message.timestamp()));
+        }
+        return Math.max(0, timeMs.get());
     }
 
-    private long askTombstoneLifeMs() {
+    @Override
+    public Compaction.Keeps keeps() {
+        return keeps.get();
+    }
+
+    private Compaction.Keeps askKeeps() {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         try {
             Config config = ask(
                     admin.describeConfigs(List.of(resource)).all().thenApply(all -> requireNonNull(all.get(resource))));
             return config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)
-                    ? Long.parseLong(
-                            config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value())
-                    : Long.MAX_VALUE;
+                    ? new Compaction.Keeps(
+                            Long.parseLong(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG)
+                                    .value()),
+                            Long.parseLong(config.get(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG)
+                                    .value()),
+                            false)
+                    : Compaction.Keeps.ALL;
         } catch (AuthorizationException e) {
-            LOG.warn(
-                    "Without the right to describe the configs of {}, it is taken to keep tombstones for a day", topic);
-            return KAFKA_TOMBSTONE_LIFE_MS;
+            return KAFKAS_DEFAULTS;
         }
     }
 

@@ -71,8 +71,11 @@ final class TopicFeed {
         /** Waits until no more writes of an {@link OldBatch} can count, and tells which did. */
         Predicate<Change> counted(List<Change> changes, Intent batch);
 
-        /** Offsets are missing among messages that were written at most so long ago. Throws if that can hide a delete. */
-        void checkHole(TopicPartition source, long ageMs);
+        /** See {@link Compaction#coveredUntilMs}. */
+        long coveredUntilMs(boolean chosen);
+
+        /** Throws if the hole can hide a message that the dataset needs. */
+        void checkHole(TopicPartition source, PartitionProgress.Hole hole);
 
         long nowMs();
     }
@@ -167,7 +170,7 @@ final class TopicFeed {
         }
         long nowMs = sink.nowMs();
         assigned.forEach((source, progress) -> {
-            progress.checkHoles(nowMs, ageMs -> sink.checkHole(source, ageMs));
+            progress.checkHoles(hole -> sink.checkHole(source, hole));
             if (ends.containsKey(source) && endsMs > progress.caughtUpMs()) {
                 progress.aimAt(ends.get(source), endsMs);
             }
@@ -253,8 +256,7 @@ final class TopicFeed {
             return;
         }
         inBatch.add(source);
-        progress.countMessage();
-        progress.polledTo(new OffsetAndMetadata(message.offset() + 1, message.leaderEpoch(), ""));
+        progress.polled(message);
         batchMessages++;
         for (Change change : changes) {
             needsOrder |= needsOrder(change, message);
@@ -370,7 +372,7 @@ final class TopicFeed {
         polledTo = Map.of();
         FeedEpoch epoch = settings.epoch;
         group.starts(partitions).forEach((source, start) -> {
-            PartitionProgress progress = new PartitionProgress(start);
+            PartitionProgress progress = new PartitionProgress(start, sink.coveredUntilMs(start.committed()));
             assigned.put(source, progress);
             senders.put(
                     source,

@@ -16,11 +16,15 @@ import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.WriteRules;
+import dev.tarn.records.DatasetCodec;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -58,6 +62,8 @@ class RegistryTest implements Screen.Schemas {
             entry(ROW.formatted(""), ""));
 
     private final AtomicInteger failuresLeft = new AtomicInteger();
+    private final Map<String, String> byQuery = new ConcurrentHashMap<>();
+    private final List<ConsumerRecord<byte[], byte[]>> neighbours = new ArrayList<>();
     private HttpServer server;
     private Map<String, String> settings = Map.of("basic.auth.user.info", "a:b");
     private Dataset dataset = Dataset.newBuilder()
@@ -67,7 +73,9 @@ class RegistryTest implements Screen.Schemas {
     @BeforeEach
     void start() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-            String entry = ENTRIES.get(exchange.getRequestURI().getRawPath());
+            String entry = byQuery.getOrDefault(
+                    exchange.getRequestURI().toString(),
+                    ENTRIES.get(exchange.getRequestURI().getRawPath()));
             boolean known = "Basic YTpi".equals(exchange.getRequestHeaders().getFirst("Authorization"));
             exchange.sendResponseHeaders(
                     failuresLeft.getAndDecrement() > 0 ? 503 : !known ? 401 : entry == null ? 404 : 200, 0);
@@ -135,6 +143,10 @@ class RegistryTest implements Screen.Schemas {
         failuresLeft.set(0);
         assertThat(keyOf(screen, null, framed(1, 14, 2))).isEqualTo("7");
 
+        assertThatThrownBy(() -> screen.decode(message(null, framed(2, 14))))
+                .as("under a schema that has read no message")
+                .hasMessageContaining("producers' registry");
+        neighbours.add(message(null, framed(2, 16, 2, 2)));
         assertThat(screen.decode(message(null, framed(2, 14)))).isEmpty();
         assertThat(screen.decode(message(null, "junk".getBytes(UTF_8)))).isEmpty();
         assertThat(dataset.getSchemasList()).hasSize(1);
@@ -143,7 +155,7 @@ class RegistryTest implements Screen.Schemas {
         assertThatThrownBy(() -> keyOf(screen, null, framed(9, 14))).hasMessageContaining("status 404");
         ConsumerRecord<byte[], byte[]> byHeader = message(null, new byte[] {14, 2});
         byHeader.headers().add("__value_schema_id", new byte[17]);
-        assertThatThrownBy(() -> screen.decode(byHeader)).hasMessageContaining("in a header");
+        assertThatThrownBy(() -> screen.decode(byHeader)).hasMessageContaining("status 404");
         settings = Map.of();
         assertThatThrownBy(() -> keyOf(screen(null, false), null, framed(1, 14, 2)))
                 .hasMessageContaining("basic.auth.user.info");
@@ -160,6 +172,73 @@ class RegistryTest implements Screen.Schemas {
             assertThat(keyOf(screen(key[0] == 0 ? KeyFormat.AVRO : KeyFormat.LONG, false), key, null))
                     .isEqualTo("-7");
         }
+    }
+
+    @Test
+    void readsKeysAndValuesWhoseSchemasAreNamedInHeaders() {
+        byQuery.put("/schemas/guids/" + new UUID(1, 2), entry("'long'", ""));
+        byQuery.put("/schemas/guids/" + new UUID(1, 3), entry(ROW.formatted(N), ""));
+        // The key 24 is the byte of the digit 0.
+        for (var message : List.of(message(new byte[] {48}, new byte[] {48, 2}), message(new byte[] {48}, null))) {
+            message.headers().add("__key_schema_id", guid(2)).add("__value_schema_id", guid(3));
+            for (KeyFormat keys : new KeyFormat[] {null, KeyFormat.TEXT, KeyFormat.AVRO}) {
+                assertThat(screen(keys, false).decode(message).getFirst().key())
+                        .asString()
+                        .isEqualTo("24");
+            }
+        }
+    }
+
+    private static byte[] guid(long low) {
+        return Bytes.concat(new byte[] {1}, Longs.toByteArray(1), Longs.toByteArray(low));
+    }
+
+    @Test
+    void aKeyOfTheSchemaBytesHasNoLength() {
+        byQuery.put("/schemas/ids/5?subject=t-key", entry("'bytes'", ""));
+        dataset = dataset.toBuilder()
+                .addSchemas(ROW.formatted(N).replace("long", "bytes").replace('\'', '"'))
+                .build();
+        assertThat(screen(KeyFormat.AVRO, false)
+                        .decode(message(framed(5, 2, 7), null))
+                        .getFirst()
+                        .key())
+                .isEqualTo(DatasetCodec.of(dataset).keys().fromJava(new byte[] {2, 7}));
+    }
+
+    @Test
+    void takesTheSchemaOfTheTopicsContextAndItsDeletedReferences() {
+        byQuery.put(
+                "/schemas/ids/1?subject=t-value",
+                entry(
+                        ROW.formatted(N + ",{'name':'tier','type':'Tier'}"),
+                        ",'subject':':.east:t-value','references':[{'name':'Tier','subject':'tier','version':1}]"));
+        byQuery.put("/subjects/:.east:tier/versions/1?deleted=true", ENTRIES.get("/subjects/a%2Fb/versions/4"));
+        assertThat(keyOf(screen(null, false), null, framed(1, 14, 2, 2))).isEqualTo("7");
+    }
+
+    @Test
+    void anEnvelopeOrAMessageThatIsNotWrittenLeavesNoSchema() {
+        String record = "{'type':'record','name':'E','fields':[%s]}";
+        byQuery.put(
+                "/schemas/ids/20?subject=t-value",
+                entry(
+                        record.formatted(
+                                "{'name':'after','type':" + ROW.formatted(N) + "},{'name':'op','type':'string'}"),
+                        ""));
+        byQuery.put("/schemas/ids/21?subject=t-value", entry(record.formatted("{'name':'m','type':'int'}" + N), ""));
+        assertThat(keyOf(screen(null, false), null, framed(1, 14, 2))).isEqualTo("7");
+
+        Screen screen = screen(null, false);
+        assertThatThrownBy(() -> keyOf(screen, Longs.toByteArray(7), framed(21, 2, 2)))
+                .hasMessageContaining("--keys");
+        assertThat(screen.decode(message(null, framed(21, 2, 2)))).isEmpty();
+        assertThat(dataset.getSchemasList()).hasSize(1);
+        assertThatThrownBy(() -> keyOf(screen, new byte[] {'7'}, framed(20, 14, 2, 2, 'u')))
+                .hasMessageContaining("envelope");
+        assertThat(dataset.getSchemasList()).hasSize(1);
+        assertThat(keyOf(screen, new byte[] {'7'}, framed(21, 2, 2))).isEqualTo("7");
+        assertThat(dataset.getSchemasList()).hasSize(2);
     }
 
     private Screen screen(KeyFormat keys, boolean ignoreUnknown) {
@@ -179,7 +258,7 @@ class RegistryTest implements Screen.Schemas {
                 false,
                 false,
                 Confirmed.NONE);
-        return new Screen(options, dataset, this, (_, _) -> {});
+        return new Screen(options, dataset, this, (_, action) -> neighbours.forEach(action));
     }
 
     @Override
@@ -199,7 +278,8 @@ class RegistryTest implements Screen.Schemas {
 
     @Override
     public void adopt(Schema producers) {
-        dataset = new SchemaPlan(dataset, Map.of(producers, "The schema")).dataset();
+        dataset =
+                new SchemaPlan(dataset, Map.of(MessageKeys.withKeyColumns(producers, dataset), "The schema")).dataset();
     }
 
     private static String keyOf(Screen screen, byte[] key, byte[] value) {

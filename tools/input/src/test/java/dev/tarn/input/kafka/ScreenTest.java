@@ -148,13 +148,11 @@ class ScreenTest implements Screen.Schemas {
         Screen stuck = screenOf(rules, avro, id.equals("event") ? OLD.getSchemas(0) : withEvent);
 
         assertThatThrownBy(() -> stuck.decode(sound)).hasMessageContaining("The Avro schema");
-        assertThat(stuck.decode(new ConsumerRecord<>("t", 0, 1, null, new byte[] {9})))
-                .isEmpty();
+        assertThatThrownBy(() -> stuck.decode(binary(9))).hasMessageContaining("--confirm=unreadable-avro");
         if (id.equals("event")) {
             Screen mended = screenOf(rules, avro, NEW.getSchemas(1));
             assertThat(mended.decode(sound)).hasSize(1);
-            assertThat(mended.decode(new ConsumerRecord<>("t", 0, 1, null, new byte[] {9})))
-                    .isEmpty();
+            assertThatThrownBy(() -> mended.decode(binary(9))).hasMessageContaining("--confirm=unreadable-avro");
         }
     }
 
@@ -210,9 +208,9 @@ class ScreenTest implements Screen.Schemas {
         var late = binary(2, 'k', 2, 2, 2, 'x');
         assertThatThrownBy(() -> screenOf(SKIP_BAD.rules(), newer, true, both).decode(early))
                 .hasMessageContainingAll("ends before", "another --avro");
-        assertThat(screenOf(SKIP_BAD.rules(), newer, both).decode(binary(2, 'k', 2, 2, 4, 'x')))
-                .as("cut within a field")
-                .isEmpty();
+        assertThatThrownBy(() -> screenOf(SKIP_BAD.rules(), newer, both).decode(binary(2, 'k', 2, 2, 4, 'x')))
+                .as("cut within a field, or of a schema with other fields")
+                .hasMessageContaining("--confirm=unreadable-avro");
 
         Screen mixed = screenOfAll(SKIP_BAD.rules(), List.of(older, newer), false, both);
         assertThat(List.of(mixed.decode(early), mixed.decode(late)))

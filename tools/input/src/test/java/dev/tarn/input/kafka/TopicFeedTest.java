@@ -373,7 +373,7 @@ class TopicFeedTest {
             void mayCrash() {}
 
             @Override
-            public void checkHole(TopicPartition source, long ageMs) {}
+            public void checkHole(TopicPartition source, PartitionProgress.Hole hole) {}
         };
         World.Member member = world.new Member();
         Group group = world.group(member);
@@ -428,18 +428,19 @@ class TopicFeedTest {
     @Test
     void aHoleIsAsOldAsTheLastTimeThatAllWasSaved() {
         List<Long> ages = new ArrayList<>();
-        PartitionProgress progress = new PartitionProgress(new Group.Start(
-                new OffsetAndMetadata(10), true, new Note(null, 1_000, null, new Note.Round(0, 1, 0, 1, 0, 0))));
-        progress.countMessage();
-        progress.polledTo(new OffsetAndMetadata(11));
-        progress.checkHoles(5_000, ages::add);
+        PartitionProgress progress = new PartitionProgress(
+                new Group.Start(
+                        new OffsetAndMetadata(10), true, new Note(null, 1_000, null, new Note.Round(0, 1, 0, 1, 0, 0))),
+                0);
+        progress.polled(new ConsumerRecord<>("t", 0, 10, "key", "value"));
+        progress.checkHoles(hole -> ages.add(5_000 - hole.afterMs()));
         progress.aimAt(20, 5_000);
         assertThat(progress.markSaved()).isFalse();
         progress.polledTo(new OffsetAndMetadata(20));
-        progress.checkHoles(6_000, ages::add);
+        progress.checkHoles(hole -> ages.add(6_000 - hole.afterMs()));
         assertThat(progress.markSaved()).isTrue();
         progress.polledTo(new OffsetAndMetadata(21));
-        progress.checkHoles(7_000, ages::add);
+        progress.checkHoles(hole -> ages.add(7_000 - hole.afterMs()));
         assertThat(ages).containsExactly(5_000L, 2_000L);
     }
 
@@ -695,8 +696,13 @@ class TopicFeedTest {
         }
 
         @Override
-        public void checkHole(TopicPartition source, long ageMs) {
+        public void checkHole(TopicPartition source, PartitionProgress.Hole hole) {
             throw new AssertionError("The topic has no holes");
+        }
+
+        @Override
+        public long coveredUntilMs(boolean chosen) {
+            return 0;
         }
 
         @Override

@@ -1,0 +1,138 @@
+package dev.tarn.input.kafka;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.write.WriteRules;
+import java.util.EnumSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Judges whether a hole in a topic's offsets can hide a message that the dataset needs. Transactions' markers leave holes too, so
+ * only a hole's age can show it harmless. Times are 0 if they are unknown.
+ */
+final class Compaction {
+    private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
+
+    /**
+     * How long compaction surely keeps messages.
+     *
+     * @param supersededMs for those that a later message of their key follows
+     * @param assumed whether the topic's settings are hidden from this user
+     */
+    record Keeps(long tombstonesMs, long supersededMs, boolean assumed) {
+        static final Keeps ALL = new Keeps(Long.MAX_VALUE, Long.MAX_VALUE, false);
+    }
+
+    /** The topic. */
+    interface Source {
+        Keeps keeps();
+
+        /** The timestamp of the last message below the offset. */
+        long timeBefore(TopicPartition source, long offset);
+    }
+
+    private final Source topic;
+    private final Supplier<Dataset> dataset;
+    private final LongSupplier clock;
+    private final Confirmed confirmed;
+    private final boolean updates;
+    private final long unstreamedUntilMs;
+    private final Set<Check> warned = EnumSet.noneOf(Check.class);
+
+    Compaction(Source topic, Supplier<Dataset> dataset, LongSupplier clock, WriteRules rules, Confirmed confirmed) {
+        this.topic = topic;
+        this.dataset = dataset;
+        this.clock = clock;
+        this.confirmed = confirmed;
+        updates = rules.mode() == WriteRules.Mode.MERGE;
+        unstreamedUntilMs = dataset.get().getStreamed() ? 0 : clock.getAsLong();
+    }
+
+    /**
+     * For a start whose note doesn't say when it was caught up: the dataset needs nothing that was compacted away before this time.
+     *
+     * @param chosen whether somebody chose the offset, which says that the rows lack everything from there on
+     */
+    long coveredUntilMs(boolean chosen) {
+        if (updates && !confirmed.has(Check.COMPACTED_UPDATES)) {
+            return 0;
+        }
+        OptionalLong pushedMs = pushedAsOfMs(dataset.get());
+        return pushedMs.isEmpty() ? unstreamedUntilMs : chosen ? 0 : pushedMs.getAsLong();
+    }
+
+    private static OptionalLong pushedAsOfMs(Dataset dataset) {
+        Version version = States.currentVersion(dataset);
+        return Stream.concat(
+                        States.pushBeneath(dataset, version.getPushId()).stream(),
+                        version.getPatchesList().stream().flatMap(patch -> States.push(dataset, patch).stream()))
+                .mapToLong(Compaction::rowsAsOfMs)
+                .min();
+    }
+
+    /** A restore is dated when it runs, and its rows are older. */
+    private static long rowsAsOfMs(Push push) {
+        return push.hasRestoredWrites()
+                ? Math.clamp(push.getRestoredWrites().getBeforeMs(), 0, Math.max(0, push.getAsOfMs()))
+                : Math.max(0, push.getAsOfMs());
+    }
+
+    void check(TopicPartition source, PartitionProgress.Hole hole) {
+        Keeps keeps = topic.keeps();
+        if (keeps.equals(Keeps.ALL)) {
+            return;
+        }
+        long afterMs = hole.afterMs() > 0 ? hole.afterMs() : topic.timeBefore(source, hole.offset());
+        long ageMs = afterMs > 0 ? Math.abs(clock.getAsLong() - afterMs) : Long.MAX_VALUE - 1;
+        String gone = "messages of %s are gone from offset %d on, %s. %s"
+                .formatted(
+                        source,
+                        hole.offset(),
+                        afterMs > 0 ? "and may be %,d ms old".formatted(ageMs) : "and nothing shows their age",
+                        keeps.assumed()
+                                ? "Without the right to describe the topic's configs, the feed must assume that compaction keeps"
+                                : "Its compaction keeps");
+        if (updates && ageMs >= keeps.supersededMs()) {
+            doubt(
+                    Check.COMPACTED_UPDATES,
+                    "Updates may have been missed: %s a key's earlier messages for %,d ms (min.compaction.lag.ms)"
+                            .formatted(gone, keeps.supersededMs()),
+                    "Rows that merge, add or append need every message. Set that lag higher than the feed is ever behind,"
+                            + " push a new batch, and move the group on to where that ends. If a key's last message"
+                            + " always says all that its earlier ones did, add ");
+        }
+        if (ageMs >= keeps.tombstonesMs() && hasRows(dataset.get())) {
+            doubt(
+                    Check.MISSED_DELETES,
+                    "Deletes may have been missed: %s tombstones for %,d ms (delete.retention.ms)"
+                            .formatted(gone, keeps.tombstonesMs()),
+                    "Push a new batch, which drops the deleted keys, and then run once with ");
+        }
+    }
+
+    private static boolean hasRows(Dataset dataset) {
+        return dataset.getStreamed() || dataset.getPushesCount() > 0;
+    }
+
+    private void doubt(Check check, String doubt, String advice) {
+        if (!confirmed.has(check)) {
+            throw new TarnException(ErrorCode.CONFLICT, doubt + ". " + advice + check.flag());
+        }
+        if (warned.add(check)) {
+            LOG.warn(doubt);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tarn.input.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
+import dev.tarn.input.ExactAvroReader;
+import dev.tarn.input.kafka.Ingest.KeyFormat;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.push.write.OptionNeeded;
+import dev.tarn.records.AvroTypes;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Json;
+import dev.tarn.records.KeyCodec;
+import dev.tarn.records.Schemas;
+import dev.tarn.records.Typed;
+import dev.tarn.records.Types;
+import dev.tarn.records.Untyped;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.List;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a message's key into a row's key, by a known format. */
+final class KeyReader {
+    private static final String STRUCT = "Struct{";
+    private static final Splitter STRUCT_FIELDS = Splitter.onPattern(",(?=[^,=]+=)");
+
+    private final @Nullable RegistryAvro registered;
+    /** The key columns never change once a dataset has them. */
+    private @Nullable ExactAvroReader plain;
+
+    KeyReader(@Nullable SchemaRegistry registry) {
+        registered = registry == null ? null : new RegistryAvro(registry, RegistryAvro.Part.KEY);
+    }
+
+    boolean hasRegistry() {
+        return registered != null;
+    }
+
+    byte[] read(KeyFormat format, ConsumerRecord<byte[], byte[]> message, DatasetCodec dataset) {
+        byte[] key = message.key();
+        KeyCodec codec = dataset.keys();
+        return switch (format) {
+            case TEXT -> codec.fromText(text(key));
+            case JSON -> fromJson(Json.parse(key), codec);
+            case LONG -> fromNumber(key, codec);
+            case STRUCT -> codec.fromJsonRow(struct(text(key), dataset.schemas().keyColumns()));
+            case AVRO -> {
+                Typed avro = registered != null ? registered.read(message) : plainAvro(key, dataset.schemas());
+                yield avro.value() instanceof GenericRecord columns ? codec.fromRow(columns) : codec.fromJava(avro);
+            }
+        };
+    }
+
+    static boolean hasNumbersLength(byte[] key) {
+        return key.length == Long.BYTES || key.length == Integer.BYTES;
+    }
+
+    static boolean isStruct(String key) {
+        return key.startsWith(STRUCT) && key.endsWith("}");
+    }
+
+    private static String text(byte[] key) {
+        if (!Utf8.isWellFormed(key)) {
+            throw invalid("the message's key is not UTF-8 text");
+        }
+        return new String(key, UTF_8);
+    }
+
+    /** A key as in the HTTP API, or an object of the key columns; either perhaps in Kafka Connect's envelope. */
+    private static byte[] fromJson(JsonNode key, KeyCodec codec) {
+        JsonNode bare = key.size() == 2 && key.has("schema") && key.has("payload") ? key.get("payload") : key;
+        return bare.isObject() ? codec.fromJsonRow(bare) : codec.fromJson(bare);
+    }
+
+    private static byte[] fromNumber(byte[] key, KeyCodec codec) {
+        if (!hasNumbersLength(key)) {
+            throw invalid("the message's key has " + key.length + " bytes, and a binary number has 8 or 4");
+        }
+        return codec.fromText(new BigInteger(key).toString());
+    }
+
+    /** Nothing in it is quoted, so a value that looks like a further field is refused. */
+    private static ObjectNode struct(String key, List<String> columns) {
+        if (!isStruct(key)) {
+            throw invalid("the message's key is not of the form Struct{COLUMN=VALUE}");
+        }
+        List<String> fields = STRUCT_FIELDS.splitToList(key.substring(STRUCT.length(), key.length() - 1));
+        if (fields.size() != columns.size() || !fields.getFirst().contains("=")) {
+            throw new OptionNeeded("the message's key is a struct whose fields are not just " + columns
+                    + ". Have its producer write keys as JSON or Avro");
+        }
+        ObjectNode row = JsonNodeFactory.instance.objectNode();
+        for (String field : fields) {
+            int sign = field.indexOf('=');
+            row.set(field.substring(0, sign), Untyped.of(field.substring(sign + 1)));
+        }
+        return row;
+    }
+
+    private Typed plainAvro(byte[] key, Schemas schemas) {
+        List<String> columns = schemas.keyColumns();
+        if (plain == null) {
+            plain = new ExactAvroReader(AvroTypes.record(
+                    AvroTypes.ROW,
+                    columns,
+                    columns.stream()
+                            .map(column -> Types.nonNull(
+                                    schemas.newestRow().getField(column).schema()))
+                            .toList()));
+        }
+        try {
+            // Text can read as a huge length, for which skipping takes no memory.
+            GenericDatumReader.skip(plain.getSchema(), DecoderFactory.get().binaryDecoder(key, null));
+            return new Typed(plain.getSchema(), RegistryAvro.readExactly(plain, key, 0));
+        } catch (IOException | RuntimeException e) {
+            throw new UnreadableAvro("the message's key is not plain Avro binary of " + columns, e);
+        }
+    }
+
+    private static TarnException invalid(String cause) {
+        return new TarnException(ErrorCode.INVALID, cause);
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tarn.input.kafka;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.SavedWrites;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
+import dev.tarn.push.write.WriteRules;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.junit.jupiter.api.Test;
+
+class CompactionTest implements Compaction.Source {
+    private static final long NOW = 100_000;
+    private static final long RECENT = NOW - 999;
+    private static final long OLD = NOW - 1_000;
+    private static final Note.Round ROUND = new Note.Round(0, 1, 0, 1, 0, 0);
+
+    private final Dataset.Builder dataset =
+            Dataset.newBuilder().addVersions(Version.getDefaultInstance()).setStreamed(true);
+    private Compaction.Keeps keeps = new Compaction.Keeps(1_000, 0, false);
+    private WriteRules rules = WriteRules.WHOLE_ROWS;
+    private Confirmed confirmed = Confirmed.NONE;
+    private long lastMessageMs;
+
+    @Test
+    void aRewoundFeedGoesByTheMessageBeforeTheHoleAndStopsIfThereIsNone() {
+        for (Group.Start start : List.of(start(true, 0), start(true, NOW).in(ROUND, 5))) {
+            lastMessageMs = 0;
+            assertHole(start).hasMessageContainingAll("nothing shows their age", "--confirm=missed-deletes");
+            lastMessageMs = OLD;
+            assertHole(start).hasMessageContaining("Deletes may have been missed");
+            lastMessageMs = RECENT;
+            assertHole(start).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void aFeedThatWasCaughtUpLatelyGoesOnHoweverOldItsLastMessageIs() {
+        lastMessageMs = 1;
+        assertHole(start(true, RECENT)).doesNotThrowAnyException();
+        assertHole(start(true, OLD)).hasMessageContaining("Deletes may have been missed");
+        confirmed = Confirmed.of(Check.MISSED_DELETES);
+        assertHole(start(true, OLD)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aNewGroupGoesByTheAgeOfTheDatasetsRows() {
+        assertHole(start(false, 0)).hasMessageContaining("Deletes may have been missed");
+        dataset.setStreamed(false);
+        assertHole(start(false, 0)).doesNotThrowAnyException();
+
+        dataset.getVersionsBuilder(0).setPushId(7);
+        Push.Builder push = dataset.addPushesBuilder().setId(7).setAsOfMs(RECENT);
+        assertHole(start(false, 0)).doesNotThrowAnyException();
+        assertHole(start(true, 0)).hasMessageContaining("Deletes may have been missed");
+        push.setRestoredWrites(SavedWrites.newBuilder().setBeforeMs(OLD));
+        assertHole(start(false, 0)).hasMessageContaining("Deletes may have been missed");
+    }
+
+    @Test
+    void rowsThatAddOrMergeNeedEveryMessage() {
+        for (List<String> add : List.of(List.of("n"), List.<String>of())) {
+            rules = WriteRules.of(true, false, false, add, List.of(), 0, null, null, null);
+            confirmed = Confirmed.of(Check.MISSED_DELETES);
+            keeps = Compaction.Keeps.ALL;
+            assertHole(start(false, 0)).doesNotThrowAnyException();
+            keeps = new Compaction.Keeps(1_000, 1_000, false);
+            assertHole(start(true, RECENT)).doesNotThrowAnyException();
+            keeps = new Compaction.Keeps(1_000, 0, false);
+            assertHole(start(true, NOW))
+                    .hasMessageContainingAll("min.compaction.lag.ms", "--confirm=compacted-updates");
+            confirmed = Confirmed.of(Check.COMPACTED_UPDATES);
+            assertHole(start(true, NOW)).doesNotThrowAnyException();
+        }
+    }
+
+    private static Group.Start start(boolean committed, long caughtUpMs) {
+        return new Group.Start(new OffsetAndMetadata(10), committed, new Note(null, caughtUpMs, null, ROUND));
+    }
+
+    private AbstractThrowableAssert<?, ?> assertHole(Group.Start start) {
+        Compaction compaction = new Compaction(this, dataset::build, () -> NOW, rules, confirmed);
+        PartitionProgress progress = new PartitionProgress(start, compaction.coveredUntilMs(start.committed()));
+        progress.polled(new ConsumerRecord<>("t", 0, 11, "key", "value"));
+        return assertThatCode(() -> progress.checkHoles(hole -> compaction.check(new TopicPartition("t", 0), hole)));
+    }
+
+    @Override
+    public Compaction.Keeps keeps() {
+        return keeps;
+    }
+
+    @Override
+    public long timeBefore(TopicPartition source, long offset) {
+        return lastMessageMs;
+    }
+}

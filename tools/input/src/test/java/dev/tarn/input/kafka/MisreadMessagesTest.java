@@ -1,0 +1,216 @@
+package dev.tarn.input.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.input.kafka.Ingest.KeyFormat;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Feed;
+import dev.tarn.protocol.Confirmed;
+import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.write.FlagCheck;
+import dev.tarn.push.write.WriteRules;
+import dev.tarn.push.write.WriteRules.Mode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.Schema;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sound messages that a feed could drop, empty or misplace. It has both --skip-bad and --ignore-unknown. */
+class MisreadMessagesTest implements Screen.Schemas {
+    private static final String ID = "{'name':'id','type':'string'},";
+    private static final String N = "{'name':'n','type':['null','long'],'default':null}";
+    private static final String AT = ",{'name':'at','type':{'type':'long','logicalType':'timestamp-millis'}}";
+
+    private final List<ConsumerRecord<byte[], byte[]>> topic = new ArrayList<>();
+    private Dataset dataset = dataset("", ID + N);
+    private Mode mode = Mode.REPLACE;
+    private List<Schema> avro = List.of();
+    private KeyFormat keys;
+
+    @Test
+    void amongOtherWritersATombstoneGoesByItsTimestampOnlyIfTheUserVouchesForThat() {
+        dataset = dataset("at", ID + N + AT);
+        send("a", null);
+        dataset = dataset.toBuilder()
+                .addFeeds(Feed.newBuilder().setName("own"))
+                .addFeeds(Feed.getDefaultInstance())
+                .build();
+        assertThat(feed()).containsExactly("a");
+        dataset =
+                dataset.toBuilder().addFeeds(Feed.newBuilder().setName("other")).build();
+        assertThatThrownBy(this::feed).hasMessageContainingAll("--delete-if", "--confirm=tombstone-times");
+        assertThat(feed("tombstone-times")).containsExactly("a");
+    }
+
+    @Test
+    void plainAvroWithAnInsertedFieldIsNotTakenForDamage() {
+        avro = List.of(record(ID + N));
+        send(null, "\2a\1\2\4");
+        assertThatThrownBy(this::feed).hasMessageContainingAll("another --avro", "--confirm=unreadable-avro");
+        assertThat(feed("unreadable-avro")).isEmpty();
+        avro = List.of(record(ID + N), record(ID + "{'name':'age','type':'int'}," + N));
+        assertThat(feed()).containsExactly("a");
+    }
+
+    @Test
+    void aLongRunOfBadMessagesStopsTheFeedAtItsFirst() {
+        for (int i = 0; i < 19; i++) {
+            send("a", "junk");
+        }
+        send("b", "{'n':1}");
+        assertThat(feed()).containsExactly("b");
+        for (int i = 0; i < 20; i++) {
+            send("a", "{'n':[1]}");
+            send("c", null);
+        }
+        assertThatThrownBy(this::feed).hasMessageContainingAll("offset 20:", "--confirm=bad-run");
+        assertThat(feed("bad-run")).hasSize(21);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'before':null,'after':{'id':'a','n':2},'op':'u'}",
+                "{'before':null,'after':null,'op':'d'}",
+                "{'schema':{},'payload':{'id':'a','n':2}}",
+                "{'id':'event-1','data':{'n':2}}"
+            })
+    void anEnvelopeIsNoRow(String value) {
+        send("a", value);
+        for (Mode each : List.of(Mode.WHOLE, Mode.REPLACE, Mode.MERGE)) {
+            mode = each;
+            assertThatThrownBy(this::feed).hasMessageContaining("envelope");
+        }
+    }
+
+    @Test
+    void aValueWithOnlyUnknownFieldsEmptiesNoRowUnasked() {
+        send("a", "{'count':2}");
+        assertThatThrownBy(this::feed).hasMessageContainingAll("[count]", "--confirm=empty-rows");
+        assertThat(feed("empty-rows")).containsExactly("a");
+        mode = Mode.MERGE;
+        assertThat(feed()).isEmpty();
+    }
+
+    @Test
+    void aGivenSchemaIsRegisteredOnlyWithAMessageThatIsWritten() {
+        avro = List.of(record(N + ",{'name':'m','type':'int'}"));
+        send("'a'", "\0\2");
+        assertThatThrownBy(this::feed).hasMessageContaining("--keys");
+        assertThat(dataset.getSchemasList()).hasSize(1);
+        keys = KeyFormat.JSON;
+        assertThat(feed()).containsExactly("a");
+        assertThat(dataset.getSchemasList()).hasSize(2);
+    }
+
+    @Test
+    void aKeyThatIsAStructNamesItsRowOnceThatIsSaidOrShown() {
+        send("Struct{id=a,b}", null);
+        assertThatThrownBy(this::feed).hasMessageContaining("--keys struct");
+        keys = KeyFormat.STRUCT;
+        assertThat(feed()).containsExactly("a,b");
+        keys = null;
+        send("Struct{id=c}", "{'id':'c','n':1}");
+        assertThat(feed()).containsExactly("a,b", "c");
+        send("Struct{id=a,tenant=b}", null);
+        assertThatThrownBy(this::feed).hasMessageContaining("not just [id]");
+    }
+
+    @Test
+    void aKeyInPlainAvroIsNotTakenForText() {
+        avro = List.of(record(N));
+        String key = "k".repeat(36);
+        send("H" + key, null);
+        assertThatThrownBy(this::feed).hasMessageContaining("--keys avro");
+        keys = KeyFormat.AVRO;
+        assertThat(feed()).containsExactly(key);
+
+        keys = null;
+        List.of("ann", "bob", "cy").forEach(text -> send(text, null));
+        assertThat(feed()).as("among keys of text").containsExactly("H" + key, "ann", "bob", "cy");
+        topic.getFirst().headers().add("__key_schema_id", new byte[17]);
+        assertThatThrownBy(this::feed).hasMessageContaining("--schema-registry");
+    }
+
+    private void send(String key, String value) {
+        topic.add(new ConsumerRecord<>("t", 0, topic.size(), bytes(key), bytes(value)));
+    }
+
+    private static byte[] bytes(String text) {
+        return text == null ? null : text.replace('\'', '"').getBytes(UTF_8);
+    }
+
+    private List<String> feed() {
+        return feed("false");
+    }
+
+    /** The keys that a new run writes. */
+    private List<String> feed(String confirmed) {
+        WriteRules rules = new WriteRules(mode, List.of(), List.of(), 0, null, null, null);
+        Ingest.Options options = new Ingest.Options(
+                "t",
+                Map.of(),
+                avro,
+                null,
+                keys,
+                rules,
+                List.of(),
+                null,
+                true,
+                true,
+                false,
+                false,
+                Confirmed.parse(confirmed));
+        Screen screen = new Screen(options, dataset, this, (_, action) -> topic.forEach(action));
+        return topic.stream()
+                .flatMap(message -> screen.decode(message).stream())
+                .map(change -> new String(change.key(), UTF_8))
+                .toList();
+    }
+
+    private static Schema record(String fields) {
+        return new Schema.Parser().parse(("{'type':'record','name':'R','fields':[" + fields + "]}").replace('\'', '"'));
+    }
+
+    private static Dataset dataset(String orderBy, String fields) {
+        return Dataset.newBuilder()
+                .setSpec(DatasetSpec.newBuilder()
+                        .setName("test")
+                        .addKeyColumns("id")
+                        .setOrderBy(orderBy))
+                .addSchemas(record(fields).toString())
+                .build();
+    }
+
+    @Override
+    public Dataset dataset() {
+        return dataset;
+    }
+
+    @Override
+    public long catchUp(int partition) {
+        return topic.size();
+    }
+
+    @Override
+    public List<Schema> unregistered() {
+        return avro;
+    }
+
+    @Override
+    public void adopt(Schema producers) {
+        dataset = new SchemaPlan(dataset, Map.of(MessageKeys.withKeyColumns(producers, dataset), "It")).dataset();
+    }
+
+    @Override
+    public FlagCheck flag() {
+        return new FlagCheck(dataset, WriteRules.WHOLE_ROWS, false);
+    }
+}
