@@ -6,7 +6,7 @@ import java.util.stream.*;
 
 /** Gives a verdict on each promise, under its number. Arguments: the record's folder, and perhaps --plant. */
 public final class Check {
-    /** Number, least evidence, name, and what the evidence counts. */
+    /** Number, least evidence, name, and what the evidence counts. Those from 301 on are cases of other promises, with verdicts of their own. */
     private static final String PROMISES = """
             1|10000|Saved|saved writes found in the log
             2|10000|Written|values read
@@ -61,14 +61,22 @@ public final class Check {
             54|10000|TLS|reads
             55|100|Damaged stores|reads just after one
             60|1000|Schema changes|reads after one
+            88|4|Three voters|commands without a region and a log node
+            165|100|No late write|writes whose caller was told that the outcome is unknown
+            166|20|Callers that hang up|writes whose caller timed out
+            204|100|Reads from disk|keys read from disk since the servers' last start
+            301|1000|3 and 24 in a Redis pool|values read through one that had a floor
+            302|100|165 in a closed sequence|writes that their sequence didn't wait for
             """;
 
     final Path dir;
     final JsonNode setup;
     final List<JsonNode> events;
-    final long[] evidence = new long[100], broken = new long[100], implicated = new long[100];
+    final long[] evidence = new long[400], broken = new long[400], implicated = new long[400];
     final Map<String, Long> figures = new TreeMap<>();
     final List<String> gaps = new ArrayList<>();
+    /** The promises that the run is meant to test, until they have a verdict. */
+    private final Set<Integer> untested = new TreeSet<>();
     private final Map<String, List<String>> examples = new TreeMap<>();
     private final Map<String, Integer> kinds = new HashMap<>();
     private final TreeMap<Long, Double> loads = new TreeMap<>();
@@ -86,12 +94,13 @@ public final class Check {
         }
     }
 
-    static boolean viaGateway(History.Op op) { return op.via == History.Via.HTTP || op.via == History.Via.REDIS || op.via == History.Via.AGAIN; }
+    static boolean viaGateway(History.Op op) { return switch (op.via) { case HTTP, REDIS, POOL, AGAIN, IMPATIENT -> true; default -> false; }; }
 
     Check(Path dir, List<JsonNode> events) throws IOException {
         this.dir = dir;
         this.events = events;
         setup = History.JSON.readTree(dir.resolve("setup.json").toFile());
+        setup.get("tested").forEach(number -> untested.add(number.asInt()));
         start = of("traffic").mapToLong(Check::at).findFirst().orElse(0);
         stalls = of("stall").toList();
         of("load").forEach(event -> loads.put(at(event), event.get("load").asDouble()));
@@ -151,7 +160,11 @@ public final class Check {
             evidence[36]++;
             if (event.get("offset").asLong() > event.get("lowestCut").asLong()) violation(36, "the log is trimmed past a kept version's cut", at(event), event::toString);
         });
-        of("cold").forEach(event -> figure("servers: keys read from disk since their last start", event.get("keys").asLong()));
+        of("cold").forEach(event -> evidence[204] += event.get("keys").asLong());
+        of("command").forEach(event -> {
+            evidence[88]++;
+            if (event.get("status").asInt() != 0) violation(88, "a command fails", at(event), event::toString);
+        });
         of("acted").forEach(event -> figure("commands: " + event.get("what").asText(), 1));
         for (Fault fault : faults) {
             if (fault.region < 0 || fault.has("drain")) continue;
@@ -181,17 +194,21 @@ public final class Check {
             String verdict = broken[number] > 0 ? "BROKEN %,d".formatted(broken[number]) : implicated[number] > 0 ? "IMPLICATED %,d".formatted(implicated[number])
                     : evidence[number] < Long.parseLong(promise[1]) ? "UNTESTED" : "held";
             System.out.printf("%3d %-28s %-18s %,12d %s%n", number, promise[2], verdict, evidence[number], promise[3]);
+            if (!verdict.equals("UNTESTED")) untested.remove(number);
         });
+        if (!untested.isEmpty()) System.out.println("The run is meant to test " + untested + ", but has too little evidence. It was too short, or the recorder is at fault.");
         return examples.isEmpty();
     }
 
     public static void main(String[] args) throws IOException {
+        // The JVM's own status would be 1, which stands for a violation.
+        Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> { failure.printStackTrace(); System.exit(2); });
         Path dir = Path.of(args[0]);
         Check check = new Check(dir, History.events(dir));
         check.cluster();
         for (Data.Spec spec : check.specs()) new DatasetCheck(check, spec, History.load(dir, spec)).run();
         boolean held = check.report();
         boolean noticed = args.length < 2 || Plants.allNoticed(check);
-        System.exit(!held ? 1 : !noticed || !check.gaps.isEmpty() ? 2 : 0);
+        System.exit(!held ? 1 : !noticed || !check.gaps.isEmpty() || !check.untested.isEmpty() ? 2 : 0);
     }
 }

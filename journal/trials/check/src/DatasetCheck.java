@@ -23,6 +23,8 @@ final class DatasetCheck {
         final List<Long> begun = new ArrayList<>(1), saved = new ArrayList<>(1);
         Model.Entry entry;
         int copies;
+        /** When the last call ended, if all of them got an answer. */
+        long told;
     }
 
     /** What a session has seen of a key: so many writes, and on one base that all before {@code expired} have expired. */
@@ -103,7 +105,11 @@ final class DatasetCheck {
                 History.Outcome outcome = write.outcomes[i];
                 check.figure("writes: " + outcome.name().toLowerCase(), 1);
                 check.evidence[switch (outcome) { case SAVED -> 1; case REFUSED -> 15; default -> 16; }]++;
+                if (outcome == History.Outcome.UNKNOWN && write.error.startsWith("OUTCOME_UNKNOWN")) check.evidence[165]++;
+                if (outcome == History.Outcome.UNKNOWN && write.error.equals(History.GAVE_UP)) check.evidence[166]++;
+                if (outcome != History.Outcome.REFUSED && write.via == History.Via.CLOSED) check.evidence[302]++;
                 if (outcome == History.Outcome.REFUSED) continue;
+                calls.told = Math.max(calls.told, outcome == History.Outcome.SAVED || write.error.startsWith("OUTCOME_UNKNOWN") ? write.ended : Long.MAX_VALUE);
                 calls.begun.add(write.begun);
                 if (outcome == History.Outcome.SAVED) calls.saved.add(write.ended);
                 if (change.kind() == Data.Kind.DELETE && change.id() == 0) deletes.computeIfAbsent(change.key(), key -> new ArrayDeque<>()).add(calls);
@@ -149,6 +155,9 @@ final class DatasetCheck {
             for (int i = 0; i < entries.size(); i++) {
                 Model.Entry entry = entries.get(i);
                 check.evidence[17]++;
+                Sent calls = sent.get(entry.change.number());
+                if (calls.copies > calls.saved.size()) check.figure("late writes: records of unknown outcome that are in the log", 1);
+                if (i > 0) lateness(entry, calls, entries.get(i - 1));
                 if (entry.saved < entry.sent) violation(17, "a write precedes one that was saved before it was sent", entry.sent, () -> describe(entry));
                 else if (i > 0) entry.sent = Math.max(entry.sent, Math.min(entry.saved, entries.get(i - 1).sent));
             }
@@ -157,15 +166,40 @@ final class DatasetCheck {
             if (calls.copies < calls.saved.size()) violation(1, "a saved write is not in the log", calls.first.ended, () -> describe(calls.first) + " " + calls.change);
         }
         byKey.forEach(this::callOrder);
+        byKey.forEach(this::abandoned);
         sequences();
         return true;
+    }
+
+    /** The log took the entry after the one before it was sent. */
+    private void lateness(Model.Entry entry, Sent calls, Model.Entry before) {
+        Supplier<String> detail = () -> describe(entry) + " of " + describe(calls.first) + " follows " + describe(before);
+        if (before.sent > calls.told) {
+            violation(calls.first.via == History.Via.CLOSED ? 302 : 165, "a write lands after one that was begun after its caller had its answer", calls.told, detail);
+        }
+        if (calls.first.error.equals(History.GAVE_UP) && before.sent > calls.first.ended + 15 * SECOND) {
+            violation(166, "a write lands over 15 s after its caller hung up", calls.first.ended, detail);
+        }
+    }
+
+    /** The manual allows this for 15 s. But it loses a saved write, which the brief doesn't. */
+    private void abandoned(List<Model.Entry> ofKey) {
+        Sent newest = null;
+        for (Model.Entry entry : ofKey) {
+            Sent calls = sent.get(entry.change.number()), undone = newest;
+            if (undone != null && calls.first.error.equals(History.GAVE_UP) && undone.first.begun > calls.first.ended) {
+                violation(166, "a write undoes a saved one that was begun after its caller hung up", calls.first.ended,
+                        () -> describe(entry) + " of " + describe(calls.first) + " follows " + describe(undone.entry));
+            }
+            if (!calls.saved.isEmpty() && (newest == null || calls.first.begun > newest.first.begun)) newest = calls;
+        }
     }
 
     /** Of a sequence's writes to one key, the log has the first few, in their order. */
     private void sequences() {
         Map<List<Long>, Sent> latest = new HashMap<>();
         for (History.Write write : history.writes) {
-            for (Data.Change change : write.via == History.Via.SEQUENCE ? write.changes : List.<Data.Change>of()) {
+            for (Data.Change change : write.via == History.Via.SEQUENCE || write.via == History.Via.CLOSED ? write.changes : List.<Data.Change>of()) {
                 Sent calls = sent.get(change.number()), before = latest.put(List.of(write.session, (long) change.key()), calls);
                 if (before == null) continue;
                 check.evidence[25]++;
@@ -420,7 +454,8 @@ final class DatasetCheck {
         if (code.equals("WRONG_COUNT")) violation(37, "an answer has other keys than were asked", op.begun, () -> describe(op));
         if (op.via == History.Via.REPLICA) return;
         // These are meant to fail, and so is a sequence after its first failure.
-        if (op.via == History.Via.SPOILT || op.via == History.Via.SEQUENCE && op.error.contains("since earlier ones failed")) code = "";
+        if (op.via == History.Via.SPOILT || op.via == History.Via.CLOSED || code.equals(History.GAVE_UP)
+                || op.via == History.Via.SEQUENCE && op.error.contains("since earlier ones failed")) code = "";
         History.Read read = op instanceof History.Read isRead ? isRead : null;
         if (read != null) check.figure("reads: " + op.via.name().toLowerCase(), 1);
         if (!code.isEmpty()) check.figure((read == null ? "failed write calls: " : read.timeoutMs < 10_000 || read.heldPush != 0 ? "failed reads of a held push or with a short timeout: " : "failed reads: ") + code, 1);
@@ -443,8 +478,8 @@ final class DatasetCheck {
         if (read != null && fault != null && fault.outage().isEmpty()) check.evidence[5]++;
         if (read != null && read.fresh && fault != null) check.evidence[49]++;
         // Redis, and the single reads of a crowd, are recorded with the larger lag alone.
-        if (read != null && read.error.isEmpty() && read.via != History.Via.REDIS && !(read.keys.length == 1 && check.setup.path("crowd").asBoolean())
-                && fault != null && fault.name().equals("kill_controllers")) {
+        if (read != null && read.error.isEmpty() && read.via != History.Via.REDIS && read.via != History.Via.POOL && !(read.keys.length == 1 && check.setup.path("crowd").asBoolean())
+                && fault != null && fault.name().endsWith("_controllers")) {
             check.evidence[50]++;
             if (read.streamLagMs > 10_000) violation(50, "the stream's lag grows without controllers, by " + read.via, op.begun, () -> describe(op));
         }
@@ -494,8 +529,9 @@ final class DatasetCheck {
     }
 
     private void wrong(int promise, String kind, History.Read read, Supplier<String> detail) {
-        violation(promise, kind + ", by " + read.via, read.begun, () -> describe(read) + ": " + detail.get());
-        for (int feature : features) check.implicated[feature]++;
+        boolean ofPool = read.via == History.Via.POOL && (promise == 3 || promise == 24);
+        violation(ofPool ? 301 : promise, kind + ", by " + read.via, read.begun, () -> describe(read) + ": " + detail.get());
+        if (!ofPool) for (int feature : features) check.implicated[feature]++;
     }
 
     /** The narrower promises that this read is evidence for. */
@@ -618,7 +654,7 @@ final class DatasetCheck {
         if (read.via == History.Via.REPLICA) most = Model.count(writes, entry -> entry.offset < read.position);
         int least = read.last ? writes.size() : read.via == History.Via.REPLICA ? Math.max(most, due) : Math.max(seen, due);
         check.evidence[2]++;
-        if (seen > 0) check.evidence[3]++;
+        if (seen > 0) check.evidence[read.via == History.Via.POOL ? 301 : 3]++;
         if (floor != null && floor.own > 0) check.evidence[24]++;
         Match match = least > Math.max(most, model.cut) ? null : match(model, read, index, least, most, floor != null && floor.base == base ? floor : null, read.ended);
         if (match == null) {

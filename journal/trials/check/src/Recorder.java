@@ -113,7 +113,7 @@ public final class Recorder {
         for (int i = 0; i < 12; i++) loop("user", (int) (60 * slower), this::visit);
         for (int i = 0; i < 6; i++) loop("guest", (int) (30 * slower), random -> read(weighted(random, Data.Spec::readWeight), null, null, random));
         for (int i = 0; i < 2; i++) loop("poster", (int) (150 * slower), random -> post(weighted(random, Data.Spec::writes), random));
-        for (int i = 0; i < 2; i++) loop("redis", 500, this::useRedis);
+        for (int i = 0; i < 2; i++) loop("redis", 500, random -> useRedis(1, random));
         loop("scanner", (int) (400 * slower), this::scanOne);
         loop("newcomer", 4000, this::arrive);
         loop("sequence", 3000, this::writeSequence);
@@ -121,6 +121,14 @@ public final class Recorder {
         if (region == 0) loop("schemas", 4000, random -> operator.evolve(specs.get(random.nextInt(specs.size()))));
         loop("verifier", 8000, random -> operator.verify(specs.get(random.nextInt(specs.size())), false));
         for (Data.Spec spec : specs) if (!spec.placed() && spec.index() % 3 == region) loop("embedded", 0, random -> embed(spec, random));
+        for (JsonNode caller : setup.get("callers")) {
+            switch (caller.asText()) {
+                case "impatient" -> { for (int i = 0; i < 3; i++) loop("impatient", 300, this::writeImpatiently); }
+                case "pooled" -> { for (int i = 0; i < 2; i++) loop("pool", 500, random -> useRedis(3, random)); }
+                case "closing" -> { for (int i = 0; i < 4; i++) loop("closing", 100, this::closeSequence); }
+                default -> throw new IllegalArgumentException(caller.asText());
+            }
+        }
         operating = Thread.ofPlatform().daemon().start(() -> {
             try {
                 while (writing) operator.step();
@@ -236,6 +244,75 @@ public final class Recorder {
         }
     }
 
+    /** Closes a sequence with a write under way, as an exception would. Once that write has its outcome, the client writes the same keys again. */
+    private void closeSequence(Random random) throws Exception {
+        Data.Spec spec = weighted(random, wanted -> wanted.mix() == Data.Mix.SUMS ? 0 : 1);
+        if (spec == null || !writing) return;
+        User user = newUser(spec, random);
+        CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
+        try (WriteSequence sequence = client.raw(spec.name()).sequence()) {
+            // The first batch opens the connections.
+            for (History.Via via : List.of(History.Via.SEQUENCE, History.Via.CLOSED)) {
+                last.get(80, TimeUnit.SECONDS);
+                if (via == History.Via.CLOSED) Thread.sleep(random.nextInt(3000));
+                History.Write write = begin(spec, new History.Write(), via, user, region, puts(spec, 8, user.keys, random));
+                last = sequence.writeAsync(dataset -> write.changes.stream().map(change -> rawPut(spec, change)).toList()).thenAccept(done -> note(spec, write, done));
+            }
+            Thread.sleep(random.nextInt(20));
+        }
+        last.get(80, TimeUnit.SECONDS);
+        if (writing) writeJava(spec, puts(spec, 8, user.keys, random), History.Via.JAVA, user, new Session(), 0).get(80, TimeUnit.SECONDS);
+    }
+
+    /** An HTTP request or a Redis pipeline with an ordinary timeout. After that, its caller hangs up and writes the same keys through another gateway. */
+    private void writeImpatiently(Random random) throws Exception {
+        Data.Spec spec = weighted(random, wanted -> wanted.mix() == Data.Mix.SUMS || wanted.bytes() ? 0 : 1);
+        if (spec == null || !writing) return;
+        boolean redis = random.nextBoolean();
+        int timeoutMs = 250 << random.nextInt(4);
+        History.Write write = null;
+        try (Gateway gateway = new Gateway(this, region, redis)) {
+            write = begin(spec, new History.Write(), History.Via.IMPATIENT, null, region, puts(spec, 1 + random.nextInt(12), keys(spec, random), random));
+            write.all(History.Outcome.UNKNOWN);
+            if (redis) {
+                for (Data.Change change : write.changes) gateway.send(redisWords(spec, change));
+                for (int i = 0; i < write.outcomes.length; i++) noteRedis(write, i, gateway.reply(timeoutMs));
+            } else {
+                noteHttp(write, gateway.post(spec, "write", Map.of("writes", write.changes.stream().map(change -> Gateway.json(spec, change)).toList()), timeoutMs));
+            }
+        } catch (IOException e) {
+            if (write == null) return;
+            write.error = e instanceof SocketTimeoutException ? History.GAVE_UP : "CONNECTION: " + e;
+        }
+        finish(spec, write);
+        if (writing && write.error.equals(History.GAVE_UP)) {
+            int[] keys = write.changes.stream().mapToInt(Data.Change::key).toArray();
+            int other = (region + 1 + random.nextInt(2)) % 3;
+            writeHttp(spec, puts(spec, keys.length, keys, random), History.Via.HTTP, null, other, 0);
+            disconnect(other);
+        }
+    }
+
+    private static void noteHttp(History.Write write, Gateway.Reply reply) {
+        write.all(reply.status() == 200 ? History.Outcome.SAVED : reply.status() < 500 ? History.Outcome.REFUSED : History.Outcome.UNKNOWN);
+        if (reply.status() != 200) write.error = reply.error();
+    }
+
+    private static void noteRedis(History.Write write, int index, Object reply) {
+        write.outcomes[index] = History.Outcome.SAVED;
+        if (reply instanceof Gateway.Refusal refusal) {
+            write.error = refusal.text().replaceFirst(" ", ": ");
+            write.outcomes[index] = write.error.startsWith("OUTCOME_UNKNOWN") ? History.Outcome.UNKNOWN : History.Outcome.REFUSED;
+        }
+    }
+
+    private static Object[] redisWords(Data.Spec spec, Data.Change change) throws IOException {
+        List<Object> words = new ArrayList<>(List.of(change.kind() == Data.Kind.PUT ? "SET" : change.kind() == Data.Kind.SET ? "HSET" : "DEL", spec.name() + ":" + spec.keyText(change.key())));
+        if (change.kind() == Data.Kind.PUT) words.add(spec.bytes() ? change.row(spec).encode() : History.JSON.writeValueAsBytes(change.fields(spec)));
+        else change.fields(spec).forEach((field, value) -> words.addAll(List.of(field, value)));
+        return words.toArray();
+    }
+
     /** Writes that must be refused: sound ones in a batch with a malformed one, or ones whose window has passed. */
     private void writeSpoilt(Random random) throws Exception {
         Data.Spec spec = specs.get(random.nextInt(specs.size()));
@@ -294,9 +371,8 @@ public final class Recorder {
         if (user != null) request.put("session", user.token);
         try {
             Gateway.Reply reply = gateway.post(spec, "write", request, 60_000);
-            write.all(reply.status() == 200 ? History.Outcome.SAVED : reply.status() < 500 ? History.Outcome.REFUSED : History.Outcome.UNKNOWN);
-            if (reply.status() != 200) write.error = reply.error();
-            else if (user != null) user.token = reply.body().get("session").asText();
+            noteHttp(write, reply);
+            if (reply.status() == 200 && user != null) user.token = reply.body().get("session").asText();
         } catch (IOException e) {
             write.all(History.Outcome.UNKNOWN);
             write.error = "CONNECTION: " + e;
@@ -484,7 +560,7 @@ public final class Recorder {
         String token = "";
 
         Session session() { return token.isEmpty() ? new Session() : Session.fromToken(token); }
-        boolean shortened() { return !token.isEmpty() && Base64.getUrlDecoder().decode(token)[0] == 2; }
+        boolean shortened() { return !token.isEmpty() && Base64.getUrlDecoder().decode(token)[0] == 3; }
     }
 
     private User newUser(Data.Spec spec, Random random) {
@@ -539,26 +615,27 @@ public final class Recorder {
         users.addFirst(user);
     }
 
-    /** A connection is a session, until it breaks. */
-    private void useRedis(Random random) throws Exception {
+    /** One caller is a session, until a connection breaks. With several connections it takes any for each call, as from a pool. */
+    private void useRedis(int poolSize, Random random) throws Exception {
         Data.Spec spec = weighted(random, Data.Spec::readWeight);
         User user = newUser(spec, random);
         History.Op op = null;
-        try (Gateway redis = new Gateway(this, region, true)) {
-            for (int calls = 100; calls > 0 && reading; calls--, Thread.sleep((long) (15 / Math.min(1, setup.get("rate").asDouble())))) {
+        History.Via via = poolSize == 1 ? History.Via.REDIS : History.Via.POOL;
+        List<Gateway> pool = new ArrayList<>();
+        try {
+            while (pool.size() < poolSize) pool.add(new Gateway(this, region, true));
+            for (int calls = 100; calls > 0 && reading; calls--, Thread.sleep(poolSize > 1 ? 15 : (long) (15 / Math.min(1, setup.get("rate").asDouble())))) {
+                Gateway redis = pool.get(poolSize > 1 ? random.nextInt(poolSize) : 0);
                 if (writing && spec.mix() != Data.Mix.SUMS && random.nextInt(spec.bytes() ? 40 : 6) == 0) {
                     Data.Change change = changes(spec, 1, user.keys, true, random).getFirst();
-                    History.Write write = begin(spec, new History.Write(), History.Via.REDIS, user, region, List.of(change));
+                    History.Write write = begin(spec, new History.Write(), via, user, region, List.of(change));
                     op = write;
-                    List<Object> words = new ArrayList<>(List.of(change.kind() == Data.Kind.PUT ? "SET" : change.kind() == Data.Kind.SET ? "HSET" : "DEL", spec.name() + ":" + spec.keyText(change.key())));
-                    if (change.kind() == Data.Kind.PUT) words.add(spec.bytes() ? change.row(spec).encode() : History.JSON.writeValueAsBytes(change.fields(spec)));
-                    else change.fields(spec).forEach((field, value) -> words.addAll(List.of(field, value)));
-                    write.error = redis.command(60_000, words.toArray()) instanceof Gateway.Refusal refusal ? refusal.text().replaceFirst(" ", ": ") : "";
-                    write.all(write.error.isEmpty() ? History.Outcome.SAVED : write.error.startsWith("OUTCOME_UNKNOWN") ? History.Outcome.UNKNOWN : History.Outcome.REFUSED);
+                    write.all(History.Outcome.UNKNOWN);
+                    noteRedis(write, 0, redis.command(60_000, redisWords(spec, change)));
                     written(spec, write, 0);
                     continue;
                 }
-                History.Read read = begin(spec, new History.Read(), History.Via.REDIS, user, region, null);
+                History.Read read = begin(spec, new History.Read(), via, user, region, null);
                 op = read;
                 read.keys(user.keys);
                 List<Object> words = new ArrayList<>(List.of("TARN.MGET"));
@@ -582,9 +659,10 @@ public final class Recorder {
             }
         } catch (IOException e) {
             if (op == null) return;
-            if (op instanceof History.Write write && write.outcomes == null) write.all(History.Outcome.UNKNOWN);
             op.error = "CONNECTION: " + e;
             finish(spec, op);
+        } finally {
+            pool.forEach(Gateway::close);
         }
     }
 
