@@ -1,11 +1,13 @@
 package dev.tarn.client;
 
 import com.google.common.base.Strings;
+import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.ReleaseGroup;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -65,7 +67,8 @@ public final class GroupAdmin {
     }
 
     /**
-     * Serves the members' held full pushes in one version, or what is on trial. A member without one keeps its rows.
+     * Serves the members' held full pushes in one version, or what is on trial. A member without one keeps its rows. The pushes of an
+     * unfinished restore don't count.
      *
      * @param label if given, only pushes with this label count
      * @param canary if given, only this region serves them
@@ -89,9 +92,14 @@ public final class GroupAdmin {
 
     /** The same for exactly these held pushes. */
     public CompletableFuture<Long> activate(List<Long> pushIds, Duration timeout) {
-        return members()
-                .thenCompose(
-                        members -> release(members, ReleaseGroup.newBuilder().addAllPushIds(pushIds), timeout));
+        return activate(pushIds, null, timeout);
+    }
+
+    /** The same, and only in the canary region if one is given. */
+    public CompletableFuture<Long> activate(List<Long> pushIds, @Nullable String canary, Duration timeout) {
+        ReleaseGroup.Builder release =
+                ReleaseGroup.newBuilder().addAllPushIds(pushIds).setCanaryRegion(Strings.nullToEmpty(canary));
+        return members().thenCompose(members -> release(members, release, timeout));
     }
 
     private CompletableFuture<Long> release(List<Dataset> members, ReleaseGroup.Builder release, Duration timeout) {
@@ -119,12 +127,27 @@ public final class GroupAdmin {
                                     ErrorCode.NOT_FOUND,
                                     "Group " + group
                                             + " has no version on trial. Abort a held push by its dataset's name"));
-                    return admin.abortPush(
-                            tried.getSpec().getName(),
-                            States.pushOnTrial(tried).orElseThrow().getId(),
-                            "The trial of its group was aborted");
+                    return endTrial(
+                            tried,
+                            AbortPush.newBuilder()
+                                    .setPushId(States.pushOnTrial(tried)
+                                            .orElseThrow()
+                                            .getId())
+                                    .setFailure(
+                                            PushFailure.newBuilder().setMessage("The trial of its group was aborted")));
                 })
                 .thenCompose(aborted -> awaitCurrent(admin.state()));
+    }
+
+    /** The command names all members, since it needs the write right on each. A controller of 0.4.0 knows no such command. */
+    CompletableFuture<Dataset> endTrial(Dataset tried, AbortPush.Builder abort) {
+        Command.Builder command = Command.newBuilder().setAbortPush(abort);
+        List<String> names = Groups.names(members(admin.state()));
+        return States.inFormat(admin.state(), 5)
+                ? submit(names, command)
+                        .thenApply(state ->
+                                States.requireDataset(state, tried.getSpec().getName(), tried.getId()))
+                : admin.change(tried, command);
     }
 
     /**
@@ -134,17 +157,18 @@ public final class GroupAdmin {
      * @param ifVersion as for {@link #activate}
      */
     public CompletableFuture<Long> rollBack(@Nullable Long to, @Nullable Long ifVersion) {
-        return members()
-                .thenCompose(members -> {
-                    Command.Builder command = Command.newBuilder()
-                            .setRollBackFrom(
-                                    ifVersion != null
-                                            ? ifVersion
-                                            : States.currentVersion(members.get(0))
-                                                    .getNumber());
-                    return submit(Groups.names(members), to == null ? command : command.setRollBackTo(to));
-                })
-                .thenCompose(this::awaitCurrent);
+        return rollBack(to, ifVersion, false);
+    }
+
+    /** The same, with the choice of {@link VersionAdmin#rollBack(Long, boolean)}. */
+    public CompletableFuture<Long> rollBack(@Nullable Long to, @Nullable Long ifVersion, boolean keepPatches) {
+        return members().thenCompose(members -> {
+            long from = ifVersion != null
+                    ? ifVersion
+                    : States.currentVersion(members.get(0)).getNumber();
+            return submit(Groups.names(members), VersionAdmin.rollback(admin.state(), from, to, keepPatches))
+                    .thenCompose(state -> awaitServed(state, from + 1));
+        });
     }
 
     private List<Long> choose(List<Dataset> members, @Nullable String label) {
@@ -153,7 +177,9 @@ public final class GroupAdmin {
             Stream<Push> waiting = member.hasCanary()
                     ? States.pushOnTrial(member).stream()
                     : member.getPushesList().stream()
-                            .filter(push -> push.getStage() == Push.Stage.SEALED && PushKind.of(push) == PushKind.FULL);
+                            .filter(push -> push.getStage() == Push.Stage.SEALED
+                                    && PushKind.of(push) == PushKind.FULL
+                                    && !push.getOfRestore());
             List<Long> found = waiting.filter(
                             push -> label == null || push.getLabel().equals(label))
                     .map(Push::getId)
@@ -182,6 +208,11 @@ public final class GroupAdmin {
                         ErrorCode.CONFLICT,
                         "A push was aborted: " + push(state, id).getFailure().getMessage());
             }
+        }
+        if (PushState.of(push(state, ids.get(0))) == PushState.HELD) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Group " + group + " was rolled back while the pushes loaded, so they are held again");
         }
         return push(state, ids.get(0)).getVersion();
     }

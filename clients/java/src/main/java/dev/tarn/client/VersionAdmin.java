@@ -9,14 +9,18 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.TryPush;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Groups;
+import dev.tarn.protocol.control.KeptVersions;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +33,14 @@ public final class VersionAdmin {
     private final String name;
     private final Duration timeout;
     private final @Nullable Long ifVersion;
+    private final Consumer<String> check;
 
     VersionAdmin(Admin admin, String name, Duration timeout, @Nullable Long ifVersion) {
+        this(admin, name, timeout, ifVersion, member -> {});
+    }
+
+    private VersionAdmin(Admin admin, String name, Duration timeout, @Nullable Long ifVersion, Consumer<String> check) {
+        this.check = check;
         this.admin = admin;
         this.name = name;
         this.timeout = timeout;
@@ -39,7 +49,13 @@ public final class VersionAdmin {
 
     /** Each change then fails with CONFLICT unless this version is current, so one that is repeated or late undoes nothing newer. */
     public VersionAdmin ifVersion(long version) {
-        return new VersionAdmin(admin, name, timeout, version);
+        return new VersionAdmin(admin, name, timeout, version, check);
+    }
+
+    /** As {@link GroupAdmin#checking}, for a change that reaches the other members of the dataset's group. */
+    @Internal
+    public VersionAdmin checking(Consumer<String> check) {
+        return new VersionAdmin(admin, name, timeout, ifVersion, check);
     }
 
     /**
@@ -76,7 +92,10 @@ public final class VersionAdmin {
             AbortPush.Builder abort = AbortPush.newBuilder()
                     .setPushId(id)
                     .setFailure(PushFailure.newBuilder().setMessage(reason));
-            return submit(dataset, Command.newBuilder().setAbortPush(abort))
+            CompletableFuture<Dataset> sent = Groups.endsTrial(dataset, id)
+                    ? admin.group(dataset.getGroup()).checking(check).endTrial(dataset, abort)
+                    : submit(dataset, Command.newBuilder().setAbortPush(abort));
+            return sent
                     // A canary's region goes back under a new number.
                     .thenCompose(after -> States.push(after, id)
                                     .filter(aborted -> aborted.getVersion() > 0)
@@ -87,17 +106,46 @@ public final class VersionAdmin {
         });
     }
 
-    /** Serves a kept version again, or else the previous push, and completes with the new number. */
+    /** Serves a kept version again, or else undoes the latest push or patch, and completes with the new number. */
     public CompletableFuture<Long> rollBack(@Nullable Long to) {
+        return rollBack(to, false);
+    }
+
+    /** With {@code keepPatches} it undoes the full push, and the served patches stay on top. */
+    public CompletableFuture<Long> rollBack(@Nullable Long to, boolean keepPatches) {
         return describe().thenCompose(dataset -> {
             long from = States.currentVersion(dataset).getNumber();
-            Command.Builder command = Command.newBuilder().setRollBackFrom(from);
-            if (to != null) {
-                States.requireUpgraded(admin.state(), "A rollback to a given version");
-                command.setRollBackTo(to);
-            }
-            return admin.change(dataset, command).thenCompose(changed -> awaitServed(from + 1));
+            return admin.change(dataset, rollback(admin.state(), from, to, keepPatches))
+                    .thenCompose(changed -> awaitServed(from + 1));
         });
+    }
+
+    /** For a request that names no version, and may be a retry. It fails with CONFLICT if a rollback made the served version. */
+    @Internal
+    public CompletableFuture<Long> rollBackOnce() {
+        return describe().thenCompose(dataset -> {
+            Version current = States.currentVersion(dataset);
+            if (KeptVersions.isRolledBack(dataset)) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "Version " + current.getNumber() + " of " + name
+                                + " is already a rollback. To go further back, give if_version " + current.getNumber());
+            }
+            return ifVersion(current.getNumber()).rollBack(null);
+        });
+    }
+
+    static Command.Builder rollback(ClusterState state, long from, @Nullable Long to, boolean keepPatches) {
+        Command.Builder command = Command.newBuilder().setRollBackFrom(from).setKeepsPatches(keepPatches);
+        if (keepPatches) {
+            // An earlier release's controller would undo a patch.
+            States.requireFormat(state, 5, "A rollback that keeps patches");
+        }
+        if (to != null) {
+            States.requireUpgraded(state, "A rollback to a given version");
+            command.setRollBackTo(to);
+        }
+        return command;
     }
 
     /** See {@link Admin#grow}. */

@@ -83,6 +83,12 @@ public final class AsOf {
 
     /** For a restore, which discards all streamed writes that the backup isn't known to have. */
     public static AsOf restoring(Exported backup) {
+        return new AsOf((client, dataset) -> discardingAllBut(backup)
+                .request(client, dataset)
+                .thenApply(begin -> begin.toBuilder().setOfRestore(true).build()));
+    }
+
+    private static AsOf discardingAllBut(Exported backup) {
         return new AsOf((client, dataset) -> {
             if (!dataset.getStreamed()) {
                 return exported(backup).request(client, dataset);

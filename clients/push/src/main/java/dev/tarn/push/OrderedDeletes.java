@@ -44,10 +44,12 @@ final class OrderedDeletes {
         this.push = push;
     }
 
-    /** @param dataset as it was when the push began. With no streamed write by then, no delete lies below the cut */
+    /** @param dataset as it was when the push began. The servers add the deletes of a version that has come since */
     static CompletableFuture<SealPush> addTo(SealPush seal, TarnClient client, Dataset dataset) {
-        if (dataset.getSpec().getOrderBy().isEmpty()
-                || !dataset.getStreamed()
+        if (!DeleteRules.mayRememberDeletes(dataset)
+                || States.push(dataset, seal.getPushId())
+                        .filter(Push::getOfRestore)
+                        .isPresent()
                 || !States.inFormat(client.admin().state(), 3)) {
             return CompletableFuture.completedFuture(seal);
         }

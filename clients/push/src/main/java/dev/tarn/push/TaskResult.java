@@ -2,6 +2,7 @@ package dev.tarn.push;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.tarn.client.Internal;
 import dev.tarn.proto.Manifest;
 import dev.tarn.protocol.batch.BlockTotals;
 import java.io.Serializable;
@@ -12,13 +13,18 @@ import java.util.List;
 /**
  * What one attempt at a task wrote, all of it saved. It counts only if it is handed to {@link PushJob#seal}.
  *
- * @param rowsChecksum the same for the same rows, in any order and under any dictionary
+ * @param rowsChecksum the same for the same rows, in any order, compressed or not, and whichever are erased
  * @param erasedRows how many it left out because their keys are erased
  */
 public record TaskResult(long attempt, boolean compressed, long rowsChecksum, long erasedRows, List<Written> partitions)
         implements Serializable {
     /** The attempt's blocks in a partition lie below {@code endOffset}. */
     public record Written(int partition, BlockTotals totals, long endOffset) implements Serializable {}
+
+    @Internal
+    public TaskResult withRowsChecksum(long checksum) {
+        return new TaskResult(attempt, compressed, checksum, erasedRows, partitions);
+    }
 
     static long erasedRows(Collection<TaskResult> results) {
         return results.stream().mapToLong(result -> result.erasedRows).sum();

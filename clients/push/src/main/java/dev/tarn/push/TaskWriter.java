@@ -6,10 +6,10 @@ import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.Log;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockBuilder;
+import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.batch.PushedDeletes;
@@ -50,7 +50,7 @@ public final class TaskWriter {
     /** Guarded by itself. */
     private final Runs runs;
 
-    /** Of the rows before compression. A dictionary is trained on a sample, so two runs store the same rows differently. */
+    /** Of the compressed and the erased rows, as they were given. Two runs may store those differently. */
     private final LongAdder rawChecksum = new LongAdder();
 
     private final LongAdder erasedRows = new LongAdder();
@@ -139,12 +139,13 @@ public final class TaskWriter {
         }
         if (target.omits(key)) {
             erasedRows.increment();
+            rawChecksum.add(BlockTotals.term(key, value));
             return ROOM;
         }
         int partition = placement.partition(key);
         byte[] stored = target.patch() ? PackedValues.escapeForAnyBase(value) : coding.encode(value);
         if (compressed) {
-            rawChecksum.add((KeyHash.of(key) | 1) * KeyHash.of(value));
+            rawChecksum.add(BlockTotals.term(key, value));
         }
         synchronized (locks[partition]) {
             return add(partition, key, stored);
@@ -251,9 +252,12 @@ public final class TaskWriter {
                 written.add(new TaskResult.Written(partition, block.totals(), endOffsets.get(partition)));
             }
         }
-        long checksum = compressed
-                ? rawChecksum.sum()
-                : written.stream().mapToLong(part -> part.totals().checksum()).sum();
+        long checksum = rawChecksum.sum()
+                + (compressed
+                        ? 0
+                        : written.stream()
+                                .mapToLong(part -> part.totals().checksum())
+                                .sum());
         return new TaskResult(attempt, compressed, checksum, erasedRows.sum(), List.copyOf(written));
     }
 }

@@ -63,7 +63,8 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
     private static void check(Caller caller, Command command) {
         if (command.getMembersCount() > 0) {
             command.getMembersList()
-                    .forEach(member -> caller.require(command.hasReleaseGroup() ? Right.WRITE : Right.ADMIN, member));
+                    .forEach(member -> caller.require(
+                            command.hasReleaseGroup() || command.hasAbortPush() ? Right.WRITE : Right.ADMIN, member));
             if (command.hasCreateGroup()) {
                 // A group takes a name that no dataset can then have.
                 caller.require(Right.ADMIN, command.getDataset());
@@ -72,6 +73,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
         }
         if (command.getBeginPush().hasCheckpointOf()
                 || command.getBeginPush().getMergesCount() > 0
+                || command.getTerm() != 0
                 || command.hasRetireFormer()
                 || command.hasAdvanceGrowth()
                 || command.hasResealPush()

@@ -3,6 +3,7 @@ package dev.tarn.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
@@ -33,6 +34,20 @@ class RightsTest {
     })
     void aRightHoldsWhereItsPatternMatches(Right right, String dataset, boolean allowed) {
         assertThat(ALICE.may(right, dataset)).isEqualTo(allowed);
+    }
+
+    @Test
+    void endingAGroupsTrialNeedsTheWriteRightOnEveryMember() {
+        CallRules rules = new CallRules(id -> null);
+        Command.Builder abort = Command.newBuilder().setDataset("logs.a").setAbortPush(AbortPush.getDefaultInstance());
+        Runnable send =
+                () -> rules.check(ALICE, Call.newBuilder().setCommand(abort).build());
+        abort.setTerm(1);
+        assertThatThrownBy(send::run).as("in a controller's name").hasMessageContaining("alice");
+        abort.clearTerm().setDataset("group").addMembers("logs.a").addMembers("logs.b");
+        send.run();
+        abort.addMembers("ads");
+        assertThatThrownBy(send::run).hasMessageContaining("ads");
     }
 
     @Test

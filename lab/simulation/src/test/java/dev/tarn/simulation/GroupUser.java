@@ -186,16 +186,16 @@ final class GroupUser {
         Function<Member, Version> next =
                 member -> held.containsKey(member) ? held.get(member).version : member.current();
         Map<Member, Version> before = Maps.toMap(members, Member::current);
+        List<Long> ids =
+                held.values().stream().map(one -> one.job.target().pushId()).toList();
         if (calm && world.oneIn(3)) {
-            change("canary", group.activate(null, world.pick(World.REGIONS), null, WAIT), next, true);
+            change("canary", group.activate(ids, world.pick(World.REGIONS), WAIT), next, true);
             members.forEach(this::writeSome);
             if (world.oneIn(2)) {
                 change("abort of a canary", group.abortTrial(), before::get, true);
                 return;
             }
         }
-        List<Long> ids =
-                held.values().stream().map(one -> one.job.target().pushId()).toList();
         change(what, group.activate(ids, WAIT), next, calm);
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
+import dev.tarn.client.Session;
+import dev.tarn.client.VersionAdmin;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
@@ -40,6 +42,35 @@ class WayBackTest {
                 quiet.await(job.commit(quiet.write(job, 2).tasks()));
             }
             quiet.await(quiet.admin().rollBack(Rows.DATASET));
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void aRepeatIsKnownWhateverItsCompressionAndErasures() {
+        Quiet.play(quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            quiet.push(AsOf.NOW, 2);
+            PushJob job = quiet.begin(AsOf.NOW);
+            quiet.await(job.compress(new Sample()));
+            quiet.await(job.commit(quiet.write(job, 2).tasks()));
+            quiet.await(quiet.admin().erasures(Rows.DATASET).erase(List.of(5L), new Session()));
+            quiet.push(AsOf.NOW, 2);
+            quiet.await(quiet.admin().rollBack(Rows.DATASET));
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void aRetriedRollbackThatNamesNoVersionGoesBackOnce() {
+        Quiet.play(DatasetSpec.newBuilder().setKeep(3), quiet -> {
+            List.of(1, 2, 3).forEach(night -> quiet.push(AsOf.NOW, night));
+            VersionAdmin versions = quiet.admin().versions(Rows.DATASET, Duration.ofMinutes(1));
+            quiet.await(versions.rollBackOnce());
+            Throwable refusal = quiet.await(versions.rollBackOnce().handle((_, failure) -> failure));
+            assertThat(refusal).hasMessageContaining("if_version 4");
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(2);
+            quiet.await(versions.ifVersion(4).rollBack(null));
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(1);
         });
     }

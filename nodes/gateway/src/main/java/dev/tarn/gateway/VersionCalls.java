@@ -55,6 +55,7 @@ record VersionCalls(Management catalog, Caller caller) {
         caller.require(Right.WRITE, dataset);
         JsonObject body = new JsonObject(json, "push", "if_version");
         return admin(dataset, body)
+                .checking(member -> caller.require(Right.WRITE, member))
                 .abort(body.textOrNull("push"), "Stopped over HTTP")
                 .thenApply(push -> content(object().put("aborted", push)));
     }
@@ -62,8 +63,10 @@ record VersionCalls(Management catalog, Caller caller) {
     CompletableFuture<Json.Content> rollBack(String dataset, JsonNode json) {
         caller.require(Right.ADMIN, dataset);
         JsonObject body = new JsonObject(json, "to", "if_version");
-        return admin(dataset, body)
-                .rollBack(body.has("to") ? Long.valueOf(body.count("to")) : null)
+        Long to = body.has("to") ? Long.valueOf(body.count("to")) : null;
+        return (to != null || body.has("if_version")
+                        ? admin(dataset, body).rollBack(to)
+                        : catalog.versions(dataset).rollBackOnce())
                 .thenApply(VersionCalls::version);
     }
 

@@ -66,16 +66,46 @@ public final class Verifier {
     private final long version;
 
     public Verifier(Transport transport, ClusterState state, Dataset dataset) {
+        this(transport, state, dataset, States.currentVersion(dataset).getNumber());
+    }
+
+    private Verifier(Transport transport, ClusterState state, Dataset dataset, long version) {
         this.transport = transport;
         this.state = state;
         this.dataset = dataset;
-        version = States.currentVersion(dataset).getNumber();
+        this.version = version;
     }
 
+    /** The counts are the current version's. The findings include those of a canary. */
     public CompletableFuture<VerifyReport> run() {
+        if (!dataset.hasCanary()) {
+            return compare();
+        }
+        Verifier canary =
+                new Verifier(transport, state, dataset, dataset.getCanary().getNumber());
+        return compare()
+                .thenCompose(served -> canary.compare()
+                        .thenApply(tried -> new VerifyReport(
+                                version,
+                                served.keys(),
+                                served.compared(),
+                                withCanary(served.differing(), tried.differing()),
+                                withCanary(served.unchecked(), tried.unchecked()))));
+    }
+
+    private static List<Finding> withCanary(List<Finding> served, List<Finding> tried) {
+        return Stream.concat(
+                        served.stream(),
+                        tried.stream()
+                                .map(found -> new Finding(
+                                        found.partition(), found.server(), found.detail() + " (in the canary)")))
+                .toList();
+    }
+
+    private CompletableFuture<VerifyReport> compare() {
         long fitting = BYTES_PER_SERVER / Math.max(1, pushedBytesPerPartition());
         ServerTurns turns = new ServerTurns((int) Math.max(FEWEST_PER_SERVER, Math.min(MOST_PER_SERVER, fitting)));
-        List<CompletableFuture<List<Answer>>> partitions = IntStream.range(0, Partitions.count(dataset))
+        List<CompletableFuture<List<Answer>>> partitions = IntStream.range(0, Partitions.read(dataset))
                 .mapToObj(partition -> turns.run(
                         liveReplicas(partition).stream().map(Server::getName).toList(),
                         () -> digests(partition, FIRST_MARGIN, 1)))
@@ -131,7 +161,7 @@ public final class Verifier {
                 .setPartition(partition)
                 .setVersion(version)
                 .setPosition(highest + margin)
-                .setDoublings(dataset.getSpec().getDoublings());
+                .setDoublings(Partitions.readDoublings(dataset));
         // The controllers have them as up, so they may be serving what nobody has compared.
         List<Answer> silent = reports.stream()
                 .filter(report -> report.failedWith(ErrorCode.UNAVAILABLE))

@@ -31,7 +31,16 @@ public record BlockTotals(long keys, long bytes, long checksum) implements Seria
 
     /** One entry's term of the checksum. A CRC is linear, so it is mixed before it is summed. */
     static long term(byte[] block, int entry, int size) {
-        long mixed = ((long) size << 32 | Integer.toUnsignedLong(LittleEndian.getInt(block, entry)));
+        return term(size, LittleEndian.getInt(block, entry));
+    }
+
+    /** The term that a row would have if it were stored as it is. */
+    public static long term(byte[] key, byte[] value) {
+        return term(EntryLayout.BASE.headerBytes() + key.length + value.length, EntryLayout.baseCrc(key, value));
+    }
+
+    private static long term(int size, int crc) {
+        long mixed = (long) size << 32 | Integer.toUnsignedLong(crc);
         mixed *= 0x9E3779B97F4A7C15L;
         return (mixed ^ mixed >>> 32) * 0xBF58476D1CE4E5B9L;
     }

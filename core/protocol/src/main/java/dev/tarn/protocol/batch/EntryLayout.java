@@ -2,6 +2,7 @@ package dev.tarn.protocol.batch;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.protocol.Limits;
+import java.util.zip.CRC32C;
 
 /**
  * One key and value, the same in a block and on a server's disk: {@code crc32c:4 keyLength:2 valueLength:4}, any
@@ -38,6 +39,18 @@ public record EntryLayout(int headerBytes, int maxValueBytes) {
 
     public static int valueLength(byte[] bytes, int entry) {
         return LittleEndian.getInt(bytes, entry + VALUE_LENGTH);
+    }
+
+    /** That of a base's entry, without a copy of the row. */
+    static int baseCrc(byte[] key, byte[] value) {
+        byte[] header = new byte[BASE.headerBytes];
+        LittleEndian.putUnsignedShort(header, KEY_LENGTH, key.length);
+        LittleEndian.putInt(header, VALUE_LENGTH, value.length);
+        CRC32C crc = new CRC32C();
+        crc.update(header, KEY_LENGTH, header.length - KEY_LENGTH);
+        crc.update(key);
+        crc.update(value);
+        return (int) crc.getValue();
     }
 
     /** Spoils an entry's header, so that it can't pass for valid. */

@@ -173,8 +173,12 @@ public final class Checkpoints {
             if (version.hasFormer()) {
                 Version.Builder former = version.getFormer().toBuilder()
                         .setReplacedHeartbeats(version.getReplacedHeartbeats())
+                        .setFirstNumber(version.getFirstNumber())
                         .clearMinPosition()
                         .addAllMinPosition(version.getMinPositionList());
+                if (version.hasPlace()) {
+                    former.setPlace(version.getPlace());
+                }
                 KeptVersions.replace(
                         dataset,
                         index,

@@ -238,7 +238,10 @@ public final class ControlFold {
             }
             case RESEAL_PUSH -> DeleteRules.reseal(state, dataset, command.getResealPush());
             case RELEASE_PUSH -> PushRules.release(dataset, command.getReleasePush());
-            case ABORT_PUSH -> PushRules.abort(state, dataset, offset, command.getAbortPush());
+            case ABORT_PUSH -> {
+                Groups.checkAbortByMember(state, dataset, command);
+                PushRules.abort(state, dataset, offset, command.getAbortPush());
+            }
             case ROLL_BACK_FROM -> RollbackRules.rollBack(state, dataset, offset, command);
             case TRY_PUSH -> CanaryRules.request(state, dataset, command.getTryPush());
             case ADVANCE_LEDGER -> ErasureRules.advance(state, dataset, command.getAdvanceLedger());

@@ -5,6 +5,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
+import dev.tarn.proto.PushOrBuilder;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.Version;
 import java.util.List;
@@ -29,13 +30,28 @@ public final class DeleteRules {
         return current.getPatchesList().stream().reduce(beneath, (mixed, patch) -> 31 * mixed + patch);
     }
 
+    /** Whether the served version may have ordered deletes: from its stream, from a patch, or carried by its push. */
+    public static boolean mayRememberDeletes(DatasetOrBuilder dataset) {
+        return !dataset.getSpec().getOrderBy().isEmpty() && (dataset.getStreamed() || mayHavePushedDeletes(dataset));
+    }
+
+    private static boolean mayHavePushedDeletes(DatasetOrBuilder dataset) {
+        Version current = States.currentVersion(dataset);
+        return current.getPatchesCount() > 0
+                || States.pushBeneath(dataset, current.getPushId())
+                        .filter(DeleteRules::carriesDeletes)
+                        .isPresent();
+    }
+
     /** Call it once an activation or a rollback has changed the {@link #source}. */
     static void outdate(ClusterState.Builder state, Dataset.Builder dataset) {
-        if (!States.inFormat(state, 4) || dataset.getSpec().getOrderBy().isEmpty() || !dataset.getStreamed()) {
+        if (!States.inFormat(state, 4) || dataset.getSpec().getOrderBy().isEmpty()) {
             return;
         }
         for (Push push : List.copyOf(dataset.getPushesList())) {
-            if (States.running(push) && PushKind.of(push) == PushKind.FULL && !push.getRestored()) {
+            if (States.running(push)
+                    && takesOverDeletes(push)
+                    && (mayRememberDeletes(dataset) || carriesDeletes(push))) {
                 Push.Builder stale = push.toBuilder().setStaleDeletes(true);
                 if (!knowsItsRows(push)) {
                     stale.setStage(Push.Stage.ABORTED)
@@ -59,6 +75,9 @@ public final class DeleteRules {
         }
         if (seal.hasDeletesOf()) {
             push.setStaleDeletes(seal.getDeletesOf() != source(dataset));
+        } else if (takesOverDeletes(push) && mayRememberDeletes(dataset) && mayHavePushedDeletes(dataset)) {
+            // A pusher of 0.4.0 looks for deletes only in a dataset with a stream.
+            push.setStaleDeletes(true);
         }
         if (push.getStaleDeletes() && !knowsItsRows(push.build())) {
             throw Rejections.conflict(OLD_PUSHER);
@@ -86,7 +105,15 @@ public final class DeleteRules {
 
     /** Without that, the deletes that it has can't be taken out of its manifest. */
     private static boolean knowsItsRows(Push push) {
-        return push.hasRows()
-                || push.getManifest().getPartitionsList().stream().allMatch(partition -> partition.getDeletes() == 0);
+        return push.hasRows() || !carriesDeletes(push);
+    }
+
+    private static boolean carriesDeletes(Push push) {
+        return push.getManifest().getPartitionsList().stream().anyMatch(partition -> partition.getDeletes() > 0);
+    }
+
+    /** A restore has only the deletes of its backup. */
+    private static boolean takesOverDeletes(PushOrBuilder push) {
+        return PushKind.of(push) == PushKind.FULL && !push.getRestored() && !push.getOfRestore();
     }
 }

@@ -1,12 +1,14 @@
 package dev.tarn.protocol.control;
 
 import com.google.common.collect.Maps;
+import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.ReleaseGroup;
 import dev.tarn.proto.TryPush;
 import dev.tarn.proto.Version;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Questions about groups, and their rules. A group is datasets that change version in the same control record. So all members have the
@@ -64,14 +67,11 @@ public final class Groups {
             case DELETE_GROUP ->
                 members.forEach(member -> {
                     requireSettled(member);
-                    VersionRules.change(
-                            state,
-                            offset,
-                            name(member),
-                            dataset -> dataset.clearGroup().clearGroupFrom());
+                    VersionRules.change(state, offset, name(member), dataset -> leave(state, dataset, offset));
                 });
             case RELEASE_GROUP -> release(state, offset, members, command.getReleaseGroup());
             case ROLL_BACK_FROM -> rollBack(state, offset, members, command);
+            case ABORT_PUSH -> abort(state, offset, members, command.getAbortPush());
             default -> throw Rejections.invalid("A group takes no " + command.getActionCase());
         }
     }
@@ -107,11 +107,50 @@ public final class Groups {
                 .setGroupNumber(number)
                 .setActivatedOffset(offset)
                 .build();
-        names.forEach(name -> VersionRules.change(
-                state,
-                offset,
-                name,
-                dataset -> follow(state, dataset.setGroup(group).setGroupFrom(number), first)));
+        names.forEach(name -> VersionRules.change(state, offset, name, dataset -> {
+            if (States.inFormat(state, 5)) {
+                KeptVersions.setFirstNumber(dataset, number);
+            }
+            follow(state, dataset.setGroup(group).setGroupFrom(number), first, Succession.RENUMBERING);
+        }));
+    }
+
+    /** What an unfinished restore of the group has left could otherwise be activated as any held push. */
+    private static void leave(ClusterState.Builder state, Dataset.Builder dataset, long offset) {
+        PushFailure reason =
+                PushFailure.newBuilder().setMessage("Its group was deleted").build();
+        for (Push push : List.copyOf(dataset.getPushesList())) {
+            if (push.getOfRestore() && States.running(push)) {
+                PushRules.abort(state, dataset, offset, push.getId(), reason);
+            }
+        }
+        dataset.clearGroup().clearGroupFrom();
+    }
+
+    /** Whether aborting the push ends a trial that was begun for the whole group. */
+    public static boolean endsTrial(DatasetOrBuilder dataset, long pushId) {
+        return States.pushOnTrial(dataset)
+                .filter(push -> push.getId() == pushId && push.getTogetherCount() > 0)
+                .isPresent();
+    }
+
+    /** Only a command that names all members has had its sender's right checked on each. A controller needs none. */
+    static void checkAbortByMember(ClusterStateOrBuilder state, DatasetOrBuilder dataset, Command command) {
+        if (States.inFormat(state, 5)
+                && command.getTerm() == 0
+                && endsTrial(dataset, command.getAbortPush().getPushId())) {
+            requireAlone(
+                    dataset,
+                    "End its trial with `tarn abort GROUP`, which a program of release 0.4.0 can no longer do");
+        }
+    }
+
+    private static void abort(ClusterState.Builder state, long offset, List<Dataset> members, AbortPush abort) {
+        String name = find(members, List.of(abort.getPushId())).keySet().stream()
+                .findFirst()
+                .orElseThrow(() -> Rejections.notFound("No member of the group has that push"));
+        VersionRules.change(state, offset, name, dataset -> PushRules.abort(state, dataset, offset, abort));
+        align(state, offset, name);
     }
 
     /** Throws CONFLICT while a full push is on trial or about to be served. */
@@ -123,6 +162,27 @@ public final class Groups {
             throw Rejections.conflict(
                     "A push to " + name(member)
                             + " is on trial or about to be served. Wait for it, or end it with `tarn activate` or `tarn abort`");
+        }
+    }
+
+    /** By member: the label that it would serve after these pushes. */
+    private static Map<String, String> labels(List<Dataset> members, Map<String, Push> pushes) {
+        Map<String, String> labels = new TreeMap<>();
+        members.forEach(
+                member -> labels.put(name(member), States.currentVersion(member).getLabel()));
+        pushes.forEach((name, push) -> labels.put(name, push.getLabel()));
+        return labels;
+    }
+
+    static boolean haveOneLabel(ClusterStateOrBuilder state, String group, Map<String, Push> pushes) {
+        return Set.copyOf(labels(members(state, group), pushes).values()).size() == 1;
+    }
+
+    private static void requireWholeRestore(List<Dataset> members, Map<String, Push> pushes) {
+        Set<String> restored = Maps.filterValues(pushes, Push::getOfRestore).keySet();
+        if (!restored.isEmpty() && restored.size() < members.size()) {
+            throw Rejections.conflict("The held pushes of " + restored
+                    + " belong to an unfinished restore. Run that again, or discard them with `tarn abort`");
         }
     }
 
@@ -152,11 +212,8 @@ public final class Groups {
                         || (ids.size() == 1 && push.getTogetherCount() == 0 && push.getVersion() > 0))) {
             members.forEach(Groups::requireSettled);
         }
-        requireOneLabel(Maps.toMap(
-                names(members),
-                name -> pushes.containsKey(name)
-                        ? pushes.get(name).getLabel()
-                        : States.currentVersion(state.getDatasetsOrThrow(name)).getLabel()));
+        requireOneLabel(labels(members, pushes));
+        requireWholeRestore(members, pushes);
         pushes.forEach((name, push) -> VersionRules.change(state, offset, name, dataset -> {
             if (!PushKind.of(push).makesVersion()) {
                 throw Rejections.invalid("Only a user's push can be released");
@@ -181,10 +238,24 @@ public final class Groups {
     }
 
     private static void rollBack(ClusterState.Builder state, long offset, List<Dataset> members, Command command) {
+        if (command.hasRollBackTo()
+                && members.stream()
+                        .allMatch(member -> RollbackRules.readsAs(member.toBuilder(), command.getRollBackTo()))) {
+            throw Rejections.conflict(
+                    "Group " + command.getDataset() + " already reads as version " + command.getRollBackTo());
+        }
+        boolean beneathPatches =
+                members.stream().anyMatch(member -> RollbackRules.addsPatches(member.toBuilder(), command));
         members.forEach(member -> VersionRules.change(
-                state, offset, name(member), dataset -> RollbackRules.rollBack(state, dataset, offset, command)));
+                state,
+                offset,
+                name(member),
+                dataset -> RollbackRules.rollBack(state, dataset, offset, command, beneathPatches)));
+        // They were released to fit rows of the other members that are no longer served.
+        holdReleased(state, offset, command.getDataset());
         List<Long> targets = members(state, command.getDataset()).stream()
-                .map(member -> States.currentVersion(member).getFirstNumber())
+                .map(States::currentVersion)
+                .map(version -> beneathPatches ? -version.getPreviousPush() : version.getFirstNumber())
                 .distinct()
                 .toList();
         if (targets.size() > 1 || targets.get(0) < members.get(0).getGroupFrom()) {
@@ -211,17 +282,21 @@ public final class Groups {
 
     /** Brings the other members of a dataset's group in line with what has just happened to it. */
     static void align(ClusterState.Builder state, long offset, String changed) {
+        align(state, offset, changed, Succession.RENUMBERING);
+    }
+
+    static void align(ClusterState.Builder state, long offset, String changed, Succession succession) {
         Dataset leader = state.getDatasetsOrThrow(changed);
         for (Dataset member : members(state, leader.getGroup())) {
             VersionRules.change(state, offset, name(member), dataset -> {
-                alignVersions(state, offset, dataset, leader);
-                holdWidowed(state, dataset);
+                alignVersions(state, offset, dataset, leader, succession);
+                holdAgain(dataset, push -> isWidowed(state, dataset, push));
             });
         }
     }
 
     private static void alignVersions(
-            ClusterState.Builder state, long offset, Dataset.Builder dataset, Dataset leader) {
+            ClusterState.Builder state, long offset, Dataset.Builder dataset, Dataset leader, Succession succession) {
         Version lead = States.currentVersion(leader);
         long canary = dataset.getCanary().getNumber();
         if (dataset.hasCanary() && canary == lead.getNumber()) {
@@ -230,22 +305,37 @@ public final class Groups {
             CanaryRules.end(state, dataset, offset, "The trial of its group ended");
         }
         if (States.currentVersion(dataset).getNumber() < lead.getNumber()) {
-            follow(state, dataset, lead);
+            follow(state, dataset, lead, succession);
         }
         if (leader.hasCanary() && !dataset.hasCanary()) {
             PushRules.abortCheckpoint(dataset, "Its group began a trial");
-            dataset.setCanary(following(dataset, leader.getCanary()));
+            dataset.setCanary(following(state, dataset, leader.getCanary(), succession));
         }
     }
 
-    /** A released push waits for a user again once one of its companions is aborted. */
-    private static void holdWidowed(ClusterState.Builder state, Dataset.Builder dataset) {
+    /** Whether a push that was released with this one has been aborted. */
+    private static boolean isWidowed(ClusterState.Builder state, Dataset.Builder dataset, Push push) {
+        return together(state, dataset, push).values().stream()
+                        .filter(States::running)
+                        .count()
+                < push.getTogetherCount();
+    }
+
+    static void holdReleased(ClusterState.Builder state, long offset, String group) {
+        members(state, group)
+                .forEach(member -> VersionRules.change(
+                        state,
+                        offset,
+                        name(member),
+                        dataset -> holdAgain(
+                                dataset,
+                                push -> push.getTogetherCount() > 0 && PushState.of(push) == PushState.LOADING)));
+    }
+
+    /** Has released pushes wait for a user again. */
+    private static void holdAgain(Dataset.Builder dataset, Predicate<Push> chosen) {
         for (Push push : List.copyOf(dataset.getPushesList())) {
-            if (States.running(push)
-                    && together(state, dataset, push).values().stream()
-                                    .filter(States::running)
-                                    .count()
-                            < push.getTogetherCount()) {
+            if (States.running(push) && chosen.test(push)) {
                 PushRules.replace(
                         dataset,
                         push.toBuilder().setHeld(true).clearCanaryRegion().clearTogether());
@@ -253,16 +343,21 @@ public final class Groups {
         }
     }
 
-    private static void follow(ClusterState.Builder state, Dataset.Builder dataset, Version lead) {
-        dataset.addVersions(following(dataset, lead));
+    private static void follow(
+            ClusterState.Builder state, Dataset.Builder dataset, Version lead, Succession succession) {
+        dataset.addVersions(following(state, dataset, lead, succession));
         VersionRules.evict(state, dataset);
         VersionRules.dropUnneeded(dataset);
     }
 
     /** The dataset's current layers, in the lead's place in the group's history. */
-    private static Version following(DatasetOrBuilder dataset, Version lead) {
+    private static Version following(
+            ClusterStateOrBuilder state, Dataset.Builder dataset, Version lead, Succession succession) {
         Version current = States.currentVersion(dataset);
-        return lead.toBuilder()
+        return succession
+                .place(state, dataset, lead.toBuilder())
+                .setFirstNumber(lead.getFirstNumber())
+                .setGroupNumber(lead.getGroupNumber())
                 .clearFormer()
                 .setPushId(current.getPushId())
                 .clearPatches()

@@ -8,6 +8,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.ServedRun;
 import dev.tarn.protocol.Limits;
+import java.util.List;
 import java.util.Optional;
 
 /** The rules for a scheduler's run, which may be started many times and makes at most one version. */
@@ -17,12 +18,22 @@ public final class JobRuns {
 
     private static final int NAME_BYTES = 256;
 
+    /** For {@link Push#getRunsThrough}. */
+    static final long UNKNOWN_VERSION = -1;
+
     private JobRuns() {}
 
+    /** Throws CONFLICT if a restore has left that in doubt. */
     public static Optional<ServedRun> served(DatasetOrBuilder dataset, String run) {
-        return dataset.getServedRunsList().stream()
+        Optional<ServedRun> found = dataset.getServedRunsList().stream()
                 .filter(done -> done.getRun().equals(run))
                 .findFirst();
+        if (found.filter(ServedRun::getInDoubt).isPresent()) {
+            throw Rejections.conflict(
+                    "Run " + run + " was pushed before a backup was restored, and that backup doesn't say whether"
+                            + " it has the run's rows. If they are missing, push them under another id");
+        }
+        return found;
     }
 
     /** The run's push, if all its rows are written and it is loading, held or on trial. */
@@ -43,6 +54,9 @@ public final class JobRuns {
     }
 
     static void noteServed(Dataset.Builder dataset, Push push, long version) {
+        if (push.hasRunsThrough()) {
+            takeBack(dataset, push.getRunsThrough());
+        }
         if (push.getRun().isEmpty()) {
             return;
         }
@@ -54,6 +68,20 @@ public final class JobRuns {
                 .setBytes(States.bytes(push.getManifest())));
         if (dataset.getServedRunsCount() > SERVED_KEPT) {
             dataset.removeServedRuns(0);
+        }
+    }
+
+    /** The runs that a restored export lacks count again, unless their patches have stayed on top of it. */
+    private static void takeBack(Dataset.Builder dataset, long through) {
+        List<ServedRun> runs = List.copyOf(dataset.getServedRunsList());
+        dataset.clearServedRuns();
+        for (ServedRun run : runs) {
+            if (run.getVersion() <= through
+                    || States.currentVersion(dataset).getPatchesList().contains(run.getPushId())) {
+                dataset.addServedRuns(run);
+            } else if (through == UNKNOWN_VERSION) {
+                dataset.addServedRuns(run.toBuilder().setInDoubt(true));
+            }
         }
     }
 

@@ -4,8 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
-import dev.tarn.proto.Manifest;
-import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import java.util.HashSet;
@@ -14,8 +12,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * The fold's rules for which versions stay. A push, its repeats and their checkpoints are <em>alike</em>: they have the same
- * pushed rows. From format 4 on they count as one, so that none of them takes the place of the way back.
+ * The rules for which versions stay. Each version has a <em>place</em> in {@code --keep}, which it shares with all that have the same
+ * fully pushed rows. Those that have the same patches too are <em>alike</em>. {@link Succession} decides both.
  */
 public final class KeptVersions {
     /** Replicas that lag need the previous version through a swap. A dataset that keeps one retires it soon after. */
@@ -27,7 +25,16 @@ public final class KeptVersions {
     private KeptVersions() {}
 
     public static boolean alike(DatasetOrBuilder dataset, Version first, Version second) {
-        return origin(dataset, first) == origin(dataset, second);
+        return firstServedAs(dataset, first) == firstServedAs(dataset, second);
+    }
+
+    /** Whether a rollback made the current version. An aborted canary and an accepted loss set the same flag, but leave nothing newer. */
+    public static boolean isRolledBack(DatasetOrBuilder dataset) {
+        Version current = States.currentVersion(dataset);
+        return dataset.getVersionsList().stream()
+                        .anyMatch(left -> place(dataset, left) > place(dataset, current)
+                                || firstServedAs(dataset, left) > firstServedAs(dataset, current))
+                && current.getRollback();
     }
 
     /** What a rollback knows the version by. */
@@ -51,28 +58,35 @@ public final class KeptVersions {
                         .equals(States.pushBeneath(dataset, current.getPushId())));
     }
 
-    /** For {@link Push#getRepeats}, if the push were to replace the current version. */
-    static long repeatedBy(DatasetOrBuilder dataset, Push push) {
-        Version current = States.currentVersion(dataset);
-        return States.pushBeneath(dataset, current.getPushId())
-                .filter(served ->
-                        current.getFirstNumber() == 0 && served.getLabel().equals(push.getLabel()))
-                .filter(served -> PushKind.of(push) == PushKind.FULL && !push.getRestored() && !served.getRestored())
-                .filter(served -> sameRows(served.getManifest(), push.getManifest()))
-                .map(unused -> origin(dataset, current))
-                .orElse(0L);
+    /** The number under which the version's fully pushed rows were first served. Before format 5 it follows from the listed pushes. */
+    public static long place(DatasetOrBuilder dataset, Version version) {
+        if (version.hasPlace() || version.getGroupNumber() != 0) {
+            return version.hasPlace() ? version.getPlace() : version.getGroupNumber();
+        }
+        long first = firstOfRepeats(dataset, version);
+        return dataset.getPushesList().stream()
+                .filter(push -> push.getId() == first || (first != 0 && push.getRepeats() == first))
+                .mapToLong(Push::getVersion)
+                .min()
+                .orElse(0);
     }
 
-    private static boolean sameRows(Manifest first, Manifest second) {
-        return States.keys(first) == States.keys(second) && rowsChecksum(first) == rowsChecksum(second);
+    /** For the versions from before format 5, whose pushes won't stay listed. */
+    static void recordPlaces(Dataset.Builder dataset) {
+        dataset.getVersionsBuilderList().forEach(version -> version.setPlace(place(dataset, version.build())));
     }
 
-    private static long rowsChecksum(Manifest manifest) {
-        return manifest.hasRowsChecksum()
-                ? manifest.getRowsChecksum()
-                : manifest.getPartitionsList().stream()
-                        .mapToLong(PartitionManifest::getChecksum)
-                        .sum();
+    /** Has the current version, and all that are alike, count as first served under this number. */
+    static void setFirstNumber(Dataset.Builder dataset, long number) {
+        long origin = firstServedAs(dataset, States.currentVersion(dataset));
+        for (int index = 0; index < dataset.getVersionsCount(); index++) {
+            Version version = dataset.getVersions(index);
+            if (firstServedAs(dataset, version) == origin) {
+                Version.Builder renamed = version.toBuilder().setFirstNumber(number);
+                RollbackRules.previous(dataset, version).ifPresent(before -> renamed.setPreviousPush(identity(before)));
+                replace(dataset, index, renamed);
+            }
+        }
     }
 
     /** Before format 4, when every version counted. */
@@ -101,17 +115,16 @@ public final class KeptVersions {
         dataset.getVersionsBuilderList().stream()
                 .filter(version -> version.getPushId() != served)
                 .forEach(Version.Builder::clearFormer);
-        Set<Long> fullPushes = new HashSet<>();
+        Set<Long> places = new HashSet<>();
         int patchVersions = 0;
         for (int index = dataset.getVersionsCount() - 1; index >= 0; index--) {
             Version version = dataset.getVersions(index);
-            long full = version.getGroupNumber() != 0 ? -version.getGroupNumber() : fullPush(dataset, version);
+            long place = place(dataset, version);
             boolean kept = version.getNumber() == swappedOut
-                    || (fullPushes.contains(full)
+                    || (places.contains(place)
                             ? ++patchVersions <= PATCH_VERSIONS_KEPT
-                            : fullPushes.size() < most(dataset) && fullPushes.add(full));
+                            : places.size() < most(dataset) && places.add(place));
             if (!kept) {
-
                 remove(dataset, index);
             }
         }
@@ -139,7 +152,7 @@ public final class KeptVersions {
                 && !alike(dataset, start, States.currentVersion(dataset))
                 && dataset.getVersionsList().stream()
                         .noneMatch(
-                                version -> version.hasPreviousPush() && version.getPreviousPush() == start.getPushId());
+                                version -> version.hasPreviousPush() && version.getPreviousPush() == identity(start));
     }
 
     private static void dropForNewer(Dataset.Builder dataset, long number) {
@@ -166,7 +179,10 @@ public final class KeptVersions {
 
     private static Optional<Version> predecessorAlike(DatasetOrBuilder dataset) {
         Version current = States.currentVersion(dataset);
-        return States.version(dataset, current.getNumber() - 1).filter(before -> alike(dataset, before, current));
+        return Lists.reverse(dataset.getVersionsList()).stream()
+                .skip(1)
+                .findFirst()
+                .filter(before -> alike(dataset, before, current));
     }
 
     private static Version newestAlike(DatasetOrBuilder dataset, Version version) {
@@ -176,11 +192,13 @@ public final class KeptVersions {
                 .orElseThrow();
     }
 
-    private static long origin(DatasetOrBuilder dataset, Version version) {
-        return version.getFirstNumber() != 0 ? identity(version) : fullPush(dataset, version);
+    /** The number under which the version's rows, with its patches, were first served. */
+    static long firstServedAs(DatasetOrBuilder dataset, Version version) {
+        return version.getFirstNumber() != 0 ? version.getFirstNumber() : place(dataset, version);
     }
 
-    private static long fullPush(DatasetOrBuilder dataset, Version version) {
+    /** For {@link Push#getRepeats}. */
+    static long firstOfRepeats(DatasetOrBuilder dataset, Version version) {
         return States.pushBeneath(dataset, version.getPushId())
                 .map(push -> push.getRepeats() != 0 ? push.getRepeats() : push.getId())
                 .orElse(0L);

@@ -138,6 +138,15 @@ public final class Patches {
                 : Optional.empty();
     }
 
+    /** Whether a served patch can be laid over another version. One that a checkpoint covers has no cut of its own left. */
+    static boolean mayMove(DatasetOrBuilder dataset, Push patch, Version from, Version onto) {
+        Version floor = floor(dataset, onto, true);
+        return streamStart(dataset, from, patch).getPatch()
+                && misfit(patch, onto).isEmpty()
+                && patch.getAsOfMs() >= floor.getAsOfMs()
+                && reaches(patch.getCutList(), floor.getCutList());
+    }
+
     static boolean reaches(List<Long> cut, List<Long> other) {
         return IntStream.range(0, cut.size()).allMatch(partition -> cut.get(partition) >= other.get(partition));
     }

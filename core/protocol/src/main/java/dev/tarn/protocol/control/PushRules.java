@@ -129,6 +129,9 @@ final class PushRules {
                 push.setRestoredWrites(begin.getExported().getWrites());
             }
         }
+        if (States.inFormat(state, 5)) {
+            Restores.noteOrigin(dataset, push, begin);
+        }
         dataset.addPushes(push.setId(begin.getPushId())
                 .setRun(begin.getRun())
                 .setOmitsThrough(States.inFormat(state, 4) ? begin.getOmitsThrough() : 0)
@@ -221,13 +224,13 @@ final class PushRules {
                             Math::max);
         }
         if (!begin.hasTimeMs() && !dataset.getSpec().hasRewindMs()) {
-            if (dataset.getStreamed()) {
-                throw Rejections.invalid(
-                        "Dataset " + dataset.getSpec().getName() + " takes streamed writes, so the push"
-                                + " must say how recent its data is. Give --as-of the time up to which the data is complete,"
-                                + " such as 2030-01-31T00:00:00Z, or its age, such as 3h; in Spark, the option asOf. Later"
-                                + " streamed writes then win over it. A `tarn cut` is right only if the job's input has"
-                                + " every write from before the cut. `now` hides all earlier streamed writes");
+            if (dataset.getStreamed() || Restores.holdsStreamedWrites(dataset)) {
+                throw Rejections.invalid("Dataset " + dataset.getSpec().getName()
+                        + (dataset.getStreamed() ? " takes" : " was restored with") + " streamed writes, so the push"
+                        + " must say how recent its data is. Give --as-of the time up to which the data is complete,"
+                        + " such as 2030-01-31T00:00:00Z, or its age, such as 3h; in Spark, the option asOf. Later"
+                        + " streamed writes then win over it. A `tarn cut` is right only if the job's input has"
+                        + " every write from before the cut. `now` hides all earlier streamed writes");
             }
             // The cut was read before this record, and so before any write: it can't hide one. Such a push is
             // newer than every patch that has begun, and such a patch newer than every push.

@@ -3,6 +3,8 @@ package dev.tarn.protocol.control;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import java.util.ArrayList;
@@ -12,8 +14,33 @@ import java.util.List;
  * The rules for pushing an export. A backup has a second layer, with the keys that are more than a row. That is never served by itself. Once it
  * is sealed it belongs to its push, and shares that one's fate. See journal/restores.md.
  */
-final class Restores {
+public final class Restores {
     private Restores() {}
+
+    /** Whether the served push has the streamed writes of the dataset that it was exported from. */
+    public static boolean holdsStreamedWrites(DatasetOrBuilder dataset) {
+        return States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
+                .filter(Push::getHoldsStreamedWrites)
+                .isPresent();
+    }
+
+    /** Keeps what the guards of later pushes need to know of an export. */
+    static void noteOrigin(Dataset.Builder dataset, Push.Builder push, BeginPush begin) {
+        Exported export = begin.getExported();
+        push.setOfRestore(begin.getOfRestore()).setHoldsStreamedWrites(wasStreamed(export));
+        boolean own = export.getWrites().getDatasetId() == dataset.getId();
+        if (own || begin.getOfRestore()) {
+            push.setRunsThrough(own && export.hasVersion() ? export.getVersion() : JobRuns.UNKNOWN_VERSION);
+        }
+    }
+
+    /** Earlier releases don't say. But they dated an export by its own end only if its dataset was streamed. */
+    private static boolean wasStreamed(Exported export) {
+        return export.hasStreamed()
+                ? export.getStreamed()
+                : export.hasWrites()
+                        && export.getAsOfMs() >= Math.max(1, export.getWrites().getBeforeMs());
+    }
 
     static void beginDeltas(ClusterState.Builder state, Dataset.Builder dataset, long offset, BeginPush begin) {
         States.requireFormat(state, 4, "Restoring a backup's streamed writes");
@@ -34,6 +61,7 @@ final class Restores {
                 lackingDeltas(dataset, deltas.getOver()).toBuilder()
                         .setRestoredDeltas(deltas.getId())
                         .setRestored(true)
+                        .setDeltasChecksum(seal.getManifest().getRowsChecksum())
                         .clearStaleDeletes());
         PushRules.replace(
                 dataset, deltas.toBuilder().setStage(Push.Stage.ACTIVATED).setManifest(seal.getManifest()));

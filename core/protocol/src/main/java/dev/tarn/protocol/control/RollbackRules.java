@@ -15,9 +15,21 @@ import java.util.stream.Stream;
 
 /** The fold's rules for serving a kept version's base and cut again, under a new number. */
 final class RollbackRules {
+    /** Versions with the same one read the same. */
+    private record Reading(long pushBeneath, long firstNumber, long groupNumber) {}
+
     private RollbackRules() {}
 
     static void rollBack(ClusterState.Builder state, Dataset.Builder dataset, long offset, Command command) {
+        rollBack(state, dataset, offset, command, addsPatches(dataset, command));
+    }
+
+    /** @param beneathPatches whether it {@link #addsPatches} in any member of the dataset's group */
+    static void rollBack(
+            ClusterState.Builder state, Dataset.Builder dataset, long offset, Command command, boolean beneathPatches) {
+        if (command.getKeepsPatches()) {
+            States.requireFormat(state, 5, "A rollback that keeps patches");
+        }
         boolean upgraded = States.upgraded(state);
         long from = command.getRollBackFrom();
         Version current = States.currentVersion(dataset);
@@ -37,16 +49,14 @@ final class RollbackRules {
         // First, since trying again would not help.
         Version target = upgraded && command.hasRollBackTo()
                 ? kept(dataset, command.getRollBackTo())
-                : previous(dataset, current).orElseThrow(() -> noEarlierBase(dataset, current));
+                : (command.getKeepsPatches() ? previousPush(dataset) : previous(dataset, current))
+                        .orElseThrow(() ->
+                                command.getKeepsPatches() ? noEarlierPush(dataset) : noEarlierBase(dataset, current));
         States.requireVersion(dataset, from);
         PushRules.abortCheckpoint(dataset, "The dataset was rolled back");
-        Optional<Version> wayBack = wayBack(dataset, current, target);
-        Version added = VersionRules.restore(dataset, offset, target, current);
-        if (States.inFormat(state, 3) && command.hasRollBackTo()) {
-            Version.Builder restored =
-                    dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).clearPreviousPush();
-            wayBack.ifPresent(version -> restored.setPreviousPush(KeptVersions.identity(version)));
-        }
+        Version added = beneathPatches
+                ? beneathPatches(dataset, offset, target)
+                : restore(dataset, offset, target, States.inFormat(state, 3) && command.hasRollBackTo());
         if (added.getPatchesCount() > 0
                 || !added.getLabel().equals(current.getLabel())
                 || !VersionRules.highest(added.getCutList(), current.getCutList())
@@ -58,6 +68,52 @@ final class RollbackRules {
         VersionRules.dropUnneeded(dataset);
     }
 
+    private static Version restore(Dataset.Builder dataset, long offset, Version target, boolean byName) {
+        Version current = States.currentVersion(dataset);
+        Optional<Version> wayBack = wayBack(dataset, current, target);
+        Version added = VersionRules.restore(dataset, offset, target, current);
+        if (byName) {
+            Version.Builder restored =
+                    dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).clearPreviousPush();
+            wayBack.ifPresent(version -> restored.setPreviousPush(KeptVersions.identity(version)));
+        }
+        return added;
+    }
+
+    /** Whether the rollback is to lay patches over its target which that never had. */
+    static boolean addsPatches(Dataset.Builder dataset, Command command) {
+        return command.getKeepsPatches()
+                && (command.hasRollBackTo() ? States.version(dataset, command.getRollBackTo()) : previousPush(dataset))
+                        .filter(target -> !target.getPatchesList()
+                                .containsAll(States.currentVersion(dataset).getPatchesList()))
+                        .isPresent();
+    }
+
+    /** Serves the target as if it had got the current version's further patches. */
+    private static Version beneathPatches(Dataset.Builder dataset, long offset, Version target) {
+        Version current = States.currentVersion(dataset);
+        Version.Builder patched =
+                target.toBuilder().setRollback(true).clearFormer().clearReplacedHeartbeats();
+        for (Push patch : Patches.of(dataset, current)) {
+            if (target.getPatchesList().contains(patch.getId())) {
+                continue;
+            }
+            if (!Patches.mayMove(dataset, patch, current, patched.build())) {
+                throw Rejections.conflict("Some patches of " + name(dataset) + " can't lie over version "
+                        + target.getNumber()
+                        + ". They have another label, are too many, or a checkpoint has passed them. Roll back with --to "
+                        + target.getNumber() + " alone, and push those patches again, without their earlier --id");
+            }
+            patched.addPatches(patch.getId());
+        }
+        KeptVersions.recordPlaces(dataset);
+        patched.setPlace(KeptVersions.place(dataset, target))
+                .setFirstNumber(current.getNumber() + 1)
+                .setPreviousPush(KeptVersions.identity(target));
+        dataset.addVersions(VersionRules.numbered(patched, offset, current));
+        return States.currentVersion(dataset);
+    }
+
     /**
      * Makes a version that no server knows which still has the lost records, and so can't serve later sessions.
      *
@@ -67,10 +123,10 @@ final class RollbackRules {
     static void renewAfterLoss(Dataset.Builder dataset, long offset) {
         PushRules.abortCheckpoint(dataset, "A loss of the log was accepted");
         Checkpoints.revert(dataset);
-        long beneath = pushBeneath(dataset, States.currentVersion(dataset));
-        retireCheckpointsOfOthers(dataset, beneath);
+        Reading served = reading(dataset, States.currentVersion(dataset));
+        retireCheckpointsOfOthers(dataset, served);
         List<Version> alike = dataset.getVersionsList().stream()
-                .filter(version -> pushBeneath(dataset, version) == beneath)
+                .filter(version -> reading(dataset, version).equals(served))
                 .toList();
         Version oldest = Collections.min(
                 alike,
@@ -97,12 +153,12 @@ final class RollbackRules {
         return renewed.getNumber();
     }
 
-    private static void retireCheckpointsOfOthers(Dataset.Builder dataset, long beneath) {
+    private static void retireCheckpointsOfOthers(Dataset.Builder dataset, Reading served) {
         for (Version version : List.copyOf(dataset.getVersionsList())) {
             Push checkpoint = push(dataset, version);
             if (checkpoint.hasCheckpointOf()
-                    && pushBeneath(dataset, version) != beneath
-                    && !outlastsLoss(dataset, checkpoint, beneath)) {
+                    && !reading(dataset, version).equals(served)
+                    && !outlastsLoss(dataset, checkpoint, served)) {
                 dataset.removeVersions(Iterables.indexOf(
                         dataset.getVersionsList(), other -> other.getNumber() == version.getNumber()));
                 dataset.getVersionsBuilderList().stream()
@@ -117,11 +173,11 @@ final class RollbackRules {
      * One stays if no version beneath can take its place, and the served cut lies past all its writes. A lost one from after that
      * cut gets written back, and would count twice over it.
      */
-    private static boolean outlastsLoss(Dataset.Builder dataset, Push checkpoint, long beneath) {
+    private static boolean outlastsLoss(Dataset.Builder dataset, Push checkpoint, Reading served) {
         return checkpoint.getSnapshot()
                 && dataset.getVersionsList().stream().noneMatch(version -> version.getPushId() == checkpoint.getOver())
                 && dataset.getVersionsList().stream()
-                        .filter(version -> pushBeneath(dataset, version) == beneath)
+                        .filter(version -> reading(dataset, version).equals(served))
                         .map(Version::getCutList)
                         .allMatch(cut -> VersionRules.highest(cut, checkpoint.getMinPositionList())
                                 .equals(cut));
@@ -133,17 +189,24 @@ final class RollbackRules {
                         + dataset.getVersionsList().stream()
                                 .map(Version::getNumber)
                                 .toList() + ", not " + number));
-        Version current = States.currentVersion(dataset);
-        boolean twin = KeptVersions.alike(dataset, target, current)
-                && target.getCutList().equals(current.getCutList())
-                && target.getAsOfMs() == current.getAsOfMs();
-        if (twin
-                || pushBeneath(dataset, target) == pushBeneath(dataset, current)
-                || (push(dataset, current).hasCheckpointOf()
-                        && push(dataset, current).getCheckpointOf() == number)) {
+        if (dataset.getGroup().isEmpty() && readsAs(dataset, number)) {
             throw Rejections.conflict("Dataset " + name(dataset) + " already reads as version " + number);
         }
         return target;
+    }
+
+    static boolean readsAs(Dataset.Builder dataset, long number) {
+        Version current = States.currentVersion(dataset);
+        Push base = push(dataset, current);
+        // A checkpoint of format 1 has all rows, and names only the version that it is of.
+        boolean wholeCheckpoint = base.hasCheckpointOf() && !base.hasOver() && current.getFirstNumber() == 0;
+        return States.version(dataset, number)
+                .filter(target -> reading(dataset, target).equals(reading(dataset, current))
+                        || (wholeCheckpoint && base.getCheckpointOf() == number)
+                        || (KeptVersions.alike(dataset, target, current)
+                                && target.getCutList().equals(current.getCutList())
+                                && target.getAsOfMs() == current.getAsOfMs()))
+                .isPresent();
     }
 
     /**
@@ -155,17 +218,27 @@ final class RollbackRules {
         return Stream.iterate(Optional.of(from), Optional::isPresent, last -> previous(dataset, last.get()))
                 .limit(dataset.getVersionsCount())
                 .map(Optional::get)
-                .filter(version -> firstServedAs(dataset, version) < firstServedAs(dataset, to))
-                .filter(version -> !KeptVersions.alike(dataset, version, to))
+                .filter(version ->
+                        KeptVersions.firstServedAs(dataset, version) < KeptVersions.firstServedAs(dataset, to))
                 .findFirst();
     }
 
-    private static long firstServedAs(Dataset.Builder dataset, Version version) {
-        return version.getFirstNumber() != 0
-                ? version.getFirstNumber()
-                : States.push(dataset, pushBeneath(dataset, version))
-                        .map(Push::getVersion)
-                        .orElse(0L);
+    /** The version that the served full push replaced, whatever patches and repeats have come since. */
+    static Optional<Version> previousPush(Dataset.Builder dataset) {
+        Version current = States.currentVersion(dataset);
+        long place = KeptVersions.place(dataset, current);
+        if (KeptVersions.firstServedAs(dataset, current) == place) {
+            return previous(dataset, current);
+        }
+        // The versions in between may be gone. But a rejected push is always followed by an older one, so it is never
+        // the last.
+        return dataset.getVersionsList().stream()
+                .filter(version -> KeptVersions.place(dataset, version) < place)
+                .reduce((earlier, later) -> later)
+                .filter(version -> VersionRules.hasLayers(version)
+                        || States.pushBeneath(dataset, current.getPushId())
+                                .map(Push::getOverStream)
+                                .orElse(true));
     }
 
     /** What was served before the version's base first was. So a second rollback never restores what the first rejected. */
@@ -186,8 +259,9 @@ final class RollbackRules {
     private static TarnException noEarlierBase(Dataset.Builder dataset, Version current) {
         String version = "Version " + current.getNumber() + " of " + name(dataset);
         if (current.hasPreviousPush() && current.getFirstNumber() != 0) {
-            return Rejections.conflict(version
-                    + " followed one that is no longer kept. Choose one of `tarn versions` with --to, or push again");
+            return Rejections.conflict(
+                    version
+                            + " followed one that is no longer kept. Choose one of `tarn versions` with --to, or undo only the full push with --keep-patches");
         }
         if (push(dataset, current).hasCheckpointOf()) {
             return Rejections.conflict(
@@ -199,16 +273,22 @@ final class RollbackRules {
                     version + " has the same rows as the push before it, and no earlier push is kept."
                             + " Push again to change the data. To undo only its as-of time, name that version with --to");
         }
-        return Rejections.conflict(
-                current.getRollback()
-                        ? version + " is already a rollback, and no earlier base is kept. Push again to change the data"
-                        : "Dataset " + name(dataset) + " has no earlier push to roll back to");
+        return current.getRollback()
+                ? Rejections.conflict(
+                        version + " is already a rollback, and no earlier base is kept. Push again to change the data")
+                : noEarlierPush(dataset);
     }
 
-    /** Versions with the same one read the same. */
-    private static long pushBeneath(Dataset.Builder dataset, Version version) {
+    private static TarnException noEarlierPush(Dataset.Builder dataset) {
+        return Rejections.conflict("Dataset " + name(dataset) + " has no earlier push to roll back to");
+    }
+
+    private static Reading reading(Dataset.Builder dataset, Version version) {
         Push push = push(dataset, version);
-        return push.hasOver() && version.getFirstNumber() == 0 ? push.getOver() : KeptVersions.identity(version);
+        return new Reading(
+                push.hasOver() ? push.getOver() : version.getPushId(),
+                version.getFirstNumber(),
+                version.getGroupNumber());
     }
 
     private static Push push(Dataset.Builder dataset, Version version) {

@@ -222,12 +222,16 @@ public final class States {
         return dataset.hasCanary() ? dataset.getCanary() : currentVersion(dataset);
     }
 
-    /** The dataset as a region's reads see it: where a canary is on trial, that is the current version. */
+    /** The dataset as a region's reads see it: where a canary is on trial, that is the current version, and its columns show. */
     public static Dataset asServedIn(Dataset dataset, String region) {
         return dataset.hasCanary()
                         && dataset.getCanary().getCanaryRegion().equals(region)
                         && !currentVersion(dataset).equals(dataset.getCanary())
-                ? dataset.toBuilder().addVersions(dataset.getCanary()).build()
+                ? PushSchemas.preview(
+                                dataset, pushOnTrial(dataset).map(Push::getId).orElse(0L))
+                        .toBuilder()
+                        .addVersions(dataset.getCanary())
+                        .build()
                 : dataset;
     }
 

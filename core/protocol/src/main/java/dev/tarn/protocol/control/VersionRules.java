@@ -10,6 +10,7 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -53,18 +54,23 @@ public final class VersionRules {
         if (!mayActivate(state, named, asked)) {
             throw Rejections.conflict("The push is not ready to be activated");
         }
-        Groups.together(state, named, asked)
-                .forEach((name, push) -> change(state, offset, name, dataset -> {
-                    if (push.getRewrites() != 0) {
-                        Rewrites.finish(dataset, push);
-                    } else if ((push.hasOver() || push.getMergesCount() > 0) && States.inFormat(state, 4)) {
-                        Checkpoints.activate(state, dataset, push);
-                    } else {
-                        serve(state, dataset, offset, push);
-                    }
-                    dropUnneeded(dataset);
-                }));
-        Groups.align(state, offset, activate.getDataset());
+        Map<String, Push> pushes = Groups.together(state, named, asked);
+        if (!Groups.haveOneLabel(state, named.getGroup(), pushes)) {
+            Groups.holdReleased(state, offset, named.getGroup());
+            return;
+        }
+        Succession succession = Succession.of(state, pushes);
+        pushes.forEach((name, push) -> change(state, offset, name, dataset -> {
+            if (push.getRewrites() != 0) {
+                Rewrites.finish(dataset, push);
+            } else if ((push.hasOver() || push.getMergesCount() > 0) && States.inFormat(state, 4)) {
+                Checkpoints.activate(state, dataset, push);
+            } else {
+                serve(state, dataset, offset, push, succession);
+            }
+            dropUnneeded(dataset);
+        }));
+        Groups.align(state, offset, activate.getDataset(), succession);
     }
 
     /** Has a rule change a dataset's pushes or versions. */
@@ -75,21 +81,23 @@ public final class VersionRules {
         state.putDatasets(name, stamped(state, dataset, offset).build());
     }
 
-    private static void serve(ClusterState.Builder state, Dataset.Builder dataset, long offset, Push sealed) {
-        Push push = States.inFormat(state, 4)
-                ? sealed.toBuilder()
-                        .setRepeats(KeptVersions.repeatedBy(dataset, sealed))
-                        .build()
-                : sealed;
+    private static void serve(
+            ClusterState.Builder state, Dataset.Builder dataset, long offset, Push sealed, Succession succession) {
+        boolean repeats = succession != Succession.NEW_PUSH && PushKind.of(sealed) == PushKind.FULL;
+        Push push = sealed.toBuilder()
+                .setRepeats(repeats ? KeptVersions.firstOfRepeats(dataset, States.currentVersion(dataset)) : 0)
+                .build();
         if (dataset.hasCanary() && !CanaryRules.onTrial(dataset, push.getId())) {
             CanaryRules.end(state, dataset, offset, "A more recent push ended its trial");
         }
-        PushSchemas.show(dataset, push.getSchemasList());
+        // A first schema decides how all regions spell keys.
+        if (push.getCanaryRegion().isEmpty() || !States.inFormat(state, 5) || PushSchemas.newestShown(dataset) == 0) {
+            PushSchemas.show(dataset, push.getSchemasList());
+        }
         if (push.getRestored()) {
             dataset.setStreamed(true);
         }
-        Version version = placed(
-                dataset, push, numbered(versionOf(state, dataset, push), offset, States.currentVersion(dataset)));
+        Version version = versionOf(state, dataset, offset, push, succession).build();
         if (push.getCanaryRegion().isEmpty()) {
             dataset.clearCanary().addVersions(version);
             PushRules.replace(
@@ -116,30 +124,21 @@ public final class VersionRules {
         }
     }
 
-    private static Version.Builder versionOf(ClusterState.Builder state, Dataset.Builder dataset, Push push) {
+    private static Version.Builder versionOf(
+            ClusterState.Builder state, Dataset.Builder dataset, long offset, Push push, Succession succession) {
         Version current = States.currentVersion(dataset);
-        Version.Builder version = Patches.prospect(dataset, push).toBuilder();
-        if (push.getRepeats() != 0) {
-            RollbackRules.previous(dataset, current)
-                    .ifPresent(before -> version.setPreviousPush(KeptVersions.identity(before)));
-            return version;
-        }
+        Version.Builder version = numbered(Patches.prospect(dataset, push).toBuilder(), offset, current).toBuilder();
         if (push.hasCheckpointOf()) {
             return current.hasPreviousPush() ? version.setPreviousPush(current.getPreviousPush()) : version;
         }
+        succession.place(state, dataset, version);
         // Beneath a first push there is something to go back to only if it was streamed.
-        boolean reversible = States.upgraded(state)
-                && (KeptVersions.identity(current) != 0 || push.getOverStream() || push.getPatch());
-        return reversible ? version.setPreviousPush(KeptVersions.identity(current)) : version;
+        boolean reversible = States.upgraded(state) && (hasLayers(current) || push.getOverStream() || push.getPatch());
+        return reversible ? version : version.clearPreviousPush();
     }
 
-    /** Gives a push's version its place in the history, where its base alone doesn't tell that. */
-    private static Version placed(Dataset.Builder dataset, Push push, Version version) {
-        Version current = States.currentVersion(dataset);
-        boolean grouped = !dataset.getGroup().isEmpty();
-        long first = grouped || version.getPatchesCount() > 0 ? version.getNumber() : 0;
-        long group = PushKind.of(push) != PushKind.FULL ? current.getGroupNumber() : grouped ? version.getNumber() : 0;
-        return version.toBuilder().setFirstNumber(first).setGroupNumber(group).build();
+    static boolean hasLayers(Version version) {
+        return version.getPushId() != 0 || version.getPatchesCount() > 0;
     }
 
     /** Dates a version that the record at this offset made current. */
@@ -199,7 +198,7 @@ public final class VersionRules {
         return restored;
     }
 
-    private static Version numbered(Version.Builder version, long offset, Version before) {
+    static Version numbered(Version.Builder version, long offset, Version before) {
         List<Long> minPosition = highest(version.getMinPositionList(), before.getMinPositionList());
         return version.setNumber(before.getNumber() + 1)
                 .setActivatedOffset(offset)

@@ -512,10 +512,10 @@ class ControlFoldTest {
                 .containsExactly(0, 254, 255, 256);
         assertThat(dataset().getTrim(0)).isEqualTo(101);
         run(begin(501, 344, 344));
-        finish(501);
+        finish(501, 1001);
         assertThat(current().getPatchesList()).hasSize(14).startsWith(345L);
         run(begin(502, 600, 600));
-        finish(502);
+        finish(502, 1002);
         assertThat(current().getPatchesList()).isEmpty();
         assertThat(States.neededPushes(dataset())).hasSize(16);
     }
@@ -693,7 +693,11 @@ class ControlFoldTest {
     }
 
     private void finish(long push) {
-        run(seal(push, 1000));
+        finish(push, 1000);
+    }
+
+    private void finish(long push, long keys) {
+        run(seal(push, keys));
         state.getRegionsMap().keySet().forEach(region -> heartbeat(region, push));
         activate(push);
     }

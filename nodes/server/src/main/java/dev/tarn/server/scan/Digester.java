@@ -11,6 +11,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.feed.StreamWriter;
 import dev.tarn.server.host.HostedReplica;
@@ -39,6 +40,9 @@ public final class Digester {
     private final Digest request;
     private final CompletableFuture<DigestResult> result = new CompletableFuture<>();
     private final Budget budget;
+    /** Servers of 0.4.0 sum up the stored bytes, which differ between a version's layers before and after a checkpoint. */
+    private final boolean ofValues;
+
     private boolean done;
     private long keys;
     private long sum;
@@ -50,6 +54,7 @@ public final class Digester {
         resources = replica.host().resources();
         activity = replica.activity();
         writer = replica.writer();
+        ofValues = States.inFormat(replica.host().state().get(), 5);
     }
 
     public CompletableFuture<DigestResult> run() {
@@ -124,10 +129,11 @@ public final class Digester {
                     done = true;
                     break;
                 }
-                count(row.key(), row.stored());
-                bytes += row.stored().length;
+                byte[] value = ofValues ? rows.value(row) : row.stored();
+                count(row.key(), value);
+                bytes += value.length;
             } catch (RowCursor.Oversized row) {
-                count(row.key(), Long.toString(row.offset()).getBytes(UTF_8));
+                count(row.key(), Long.toString(ofValues ? 0 : row.offset()).getBytes(UTF_8));
             }
         }
         return bytes;

@@ -28,6 +28,7 @@ import dev.tarn.protocol.control.Discards;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.protocol.control.Restores;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.push.AsOf;
@@ -163,6 +164,7 @@ public final class ExportCommand extends Subcommand {
                 // The latest clock is the safe one: a push of older data is then refused.
                 long endMs = Math.max(now.getMax(), System.currentTimeMillis());
                 age.setAsOfMs(Math.max(version.getAsOfMs(), streamed ? endMs : 0))
+                        .setStreamed(streamed || age.getStreamed())
                         .clearEnds()
                         .addAllEnds(scan.rowsEnds())
                         .getWritesBuilder()
@@ -326,7 +328,9 @@ public final class ExportCommand extends Subcommand {
 
     /** The rows of a version with patches have events up to different times, which one time in a file can't say. */
     private static Exported.Builder age(ClusterState state, Dataset dataset, Version version) {
-        Exported.Builder age = age(state, dataset, version.getPushId(), version.getAsOfMs());
+        Exported.Builder age = age(state, dataset, version.getPushId(), version.getAsOfMs())
+                .setVersion(version.getNumber())
+                .setStreamed(dataset.getStreamed() || Restores.holdsStreamedWrites(dataset));
         if (Patches.of(dataset, version).stream().anyMatch(patch -> patch.hasEventsFromMs() || age.hasEventsFromMs())) {
             age.setEventsUnknownBeforeMs(Math.max(age.getEventsUnknownBeforeMs(), version.getAsOfMs()));
         }

@@ -13,6 +13,7 @@ import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SavedLedger;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.DurationKeys;
@@ -37,6 +38,9 @@ final class BackupRows {
     private final Set<KeyPrint> erased = ConcurrentHashMap.newKeySet();
     private final LongAdder keys = new LongAdder();
     private final LongAdder rows = new LongAdder();
+    /** The stored deltas differ with each restore, so the backup's own bytes tell a repeat. */
+    private final LongAdder deltasChecksum = new LongAdder();
+
     private @Nullable Deltas deltas;
 
     private record Deltas(PushJob job, TaskWriter task) {
@@ -92,7 +96,10 @@ final class BackupRows {
             Deltas layer = deltas();
 
             job.countKeysWithoutRows(keys.sum() - rows.sum());
-            await(layer.job().seal(List.of(await(layer.task().finish())), PushJob.Option.CONFIRM));
+            await(layer.job()
+                    .seal(
+                            List.of(await(layer.task().finish()).withRowsChecksum(deltasChecksum.sum())),
+                            PushJob.Option.CONFIRM));
         }
         return await(task.finish());
     }
@@ -121,6 +128,7 @@ final class BackupRows {
                 columns.note(key.getDelta());
                 beyondRows = beyondRows == null ? deltas().newWriter() : beyondRows;
                 beyondRows.add(key);
+                deltasChecksum.add(KeyHash.of(key.toByteArray()));
             }
         }
         if (beyondRows != null) {

@@ -1,0 +1,42 @@
+package dev.tarn.protocol.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.Command;
+import dev.tarn.proto.TryPush;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CanaryColumnsTest {
+    private final Operator tarn = new Operator();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCanarysSchemaShowsOnlyInItsRegionUntilItIsActivated(boolean activated) {
+        tarn.run("a", Command.newBuilder().setAddSchema("narrow"));
+        tarn.push("a", "good", 100);
+        long id = tarn.begin("a", 200, begin -> {});
+        tarn.run(
+                "a",
+                Command.newBuilder().setAddSchema("wide").setSchemasChecked(1).setSchemaOfPush(id));
+        tarn.seal("a", id, "stray", seal -> {});
+        tarn.run(
+                "a",
+                Command.newBuilder()
+                        .setTryPush(TryPush.newBuilder().setPushId(id).setRegion("east")));
+        tarn.load("a", List.of(id));
+        assertThat(List.of(shownIn("east"), shownIn("west"))).containsExactly(2, 1);
+
+        if (activated) {
+            tarn.serve("a", id);
+        } else {
+            tarn.run("a", Operator.abort(id));
+        }
+        assertThat(List.of(shownIn("east"), shownIn("west"))).containsOnly(activated ? 2 : 1);
+    }
+
+    private int shownIn(String region) {
+        return PushSchemas.newestShown(States.asServedIn(tarn.dataset("a"), region));
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tarn.protocol.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GroupRulesTest {
+    private final Operator tarn = new Operator();
+
+    GroupRulesTest() {
+        tarn.createGroup();
+        tarn.rollOut("m1", 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "east"})
+    void aRollbackPutsALoadingPushBackOnHold(String canary) {
+        tarn.rollOut("m2", 200);
+        List<Long> fresh = List.of(tarn.hold("a", "fresh", 300, begin -> begin.setLabel("m2")));
+        tarn.release(fresh, canary);
+        tarn.rollBack("a");
+        tarn.load("a", fresh);
+
+        assertThat(tarn.stateOf("a", fresh.get(0))).isEqualTo(PushState.HELD);
+        assertThat(List.of(tarn.served("a"), tarn.served("b"))).containsOnly("m1");
+        assertThatThrownBy(() -> tarn.release(fresh, canary)).hasMessageContaining("the same label");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyARollbackByNameEmptiesTheMembers(boolean repeated) {
+        if (repeated) {
+            tarn.patch("a", "fix", 150);
+            tarn.rollOut("m1", 100);
+        }
+        assertThatThrownBy(() -> tarn.rollBack("a")).hasMessageContaining("no earlier push");
+        tarn.rollBack("a", command -> command.setRollBackTo(1));
+        assertThat(tarn.served("b")).isEqualTo("nothing");
+    }
+
+    @Test
+    void onlyACommandThatNamesAllMembersEndsTheirTrial() {
+        List<Long> ids = tarn.holdModel("m2", 200);
+        tarn.release(ids, "east");
+        tarn.load("a", ids);
+
+        assertThatThrownBy(() -> tarn.run("a", Operator.abort(ids.get(0)))).hasMessageContaining("release 0.4.0");
+        assertThat(tarn.stateOf("b", ids.get(1))).isEqualTo(PushState.ON_TRIAL);
+
+        tarn.inGroup(Operator.abort(ids.get(0)));
+        tarn.inGroup(Operator.abort(ids.get(0)));
+        assertThat(tarn.stateOf("b", ids.get(1))).isEqualTo(PushState.ABORTED);
+        assertThat(List.of(tarn.version("a"), tarn.version("b"))).containsOnly(4L);
+    }
+
+    @Test
+    void aRestoreIsServedInAllMembersOrInNone() {
+        long backup =
+                tarn.hold("a", "backup", 200, begin -> begin.setLabel("m1").setOfRestore(true));
+        long fresh = tarn.hold("b", "fresh", 300, begin -> begin.setLabel("m1"));
+        assertThatThrownBy(() -> tarn.release(List.of(backup, fresh), "")).hasMessageContaining("unfinished restore");
+        assertThatThrownBy(() -> tarn.release(List.of(backup), "east")).hasMessageContaining("unfinished restore");
+        tarn.deleteGroup();
+        assertThat(tarn.stateOf("a", backup)).isEqualTo(PushState.ABORTED);
+    }
+}

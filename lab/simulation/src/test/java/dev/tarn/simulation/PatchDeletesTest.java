@@ -1,0 +1,98 @@
+package dev.tarn.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.Session;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Exported;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushOptions;
+import dev.tarn.push.TaskResult;
+import dev.tarn.push.TaskWriter;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.verify.history.Keys;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A patch's ordered delete outlasts full pushes, though nothing has been streamed yet. */
+class PatchDeletesTest {
+    private static final long KEY = 1;
+    private static final long DELETED_AT = 10;
+    private static final long OLDER = 5;
+
+    @Test
+    void laterPushesRememberIt() {
+        assertOlderPutReads(Quiet.ABSENT, quiet -> {
+            delete(quiet, beginPatch(quiet));
+            pushAnotherKey(quiet, quiet.begin(AsOf.DEFAULT));
+            pushAnotherKey(quiet, quiet.begin(AsOf.DEFAULT));
+        });
+    }
+
+    @Test
+    void aPushThatWasHeldMeanwhileRemembersIt() {
+        assertOlderPutReads(Quiet.ABSENT, quiet -> {
+            PushJob patch = beginPatch(quiet);
+            pushAnotherKey(quiet, quiet.begin(AsOf.DEFAULT), PushJob.Option.HOLD);
+            delete(quiet, patch);
+            activate(quiet);
+        });
+    }
+
+    @Test
+    void aHeldPushForgetsItIfThePatchIsRolledBack() {
+        assertOlderPutReads(OLDER, quiet -> {
+            delete(quiet, beginPatch(quiet));
+            pushAnotherKey(quiet, quiet.begin(AsOf.DEFAULT), PushJob.Option.HOLD);
+            quiet.await(quiet.admin().rollBack(Rows.DATASET));
+            activate(quiet);
+        });
+    }
+
+    @Test
+    void aRestoreForgetsIt() {
+        assertOlderPutReads(OLDER, quiet -> {
+            delete(quiet, beginPatch(quiet));
+            pushAnotherKey(
+                    quiet,
+                    quiet.begin(
+                            AsOf.restoring(Exported.newBuilder().setAsOfMs(0).build())));
+        });
+    }
+
+    private static void assertOlderPutReads(long expected, Consumer<Quiet> steps) {
+        Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
+            quiet.push(AsOf.DEFAULT, 1);
+            steps.accept(quiet);
+            Session session = new Session();
+            quiet.tryPut(KEY, OLDER, session).requireSaved();
+            assertThat(quiet.read(KEY, ReadOptions.in(session))).isEqualTo(expected);
+        });
+    }
+
+    private static PushJob beginPatch(Quiet quiet) {
+        return quiet.await(
+                PushJob.begin(quiet.client.tarn(), Rows.DATASET, AsOf.DEFAULT, 0, PushOptions.DEFAULT.asPatch()));
+    }
+
+    private static void delete(Quiet quiet, PushJob patch) {
+        TaskWriter task = patch.newTask(1 << 20);
+        task.delete(Keys.bytes(KEY), DELETED_AT);
+        quiet.await(patch.commit(List.of(quiet.await(task.finish()))));
+    }
+
+    private static void pushAnotherKey(Quiet quiet, PushJob job, PushJob.Option... options) {
+        TaskWriter task = job.newTask(1 << 20);
+        task.put(Keys.bytes(KEY + 1), DatasetCodec.of(job.dataset()).values().fromJava(Rows.fields(2)));
+        TaskResult written = quiet.await(task.finish());
+        quiet.await(job.commit(List.of(written), options));
+    }
+
+    private static void activate(Quiet quiet) {
+        quiet.await(quiet.admin().versions(Rows.DATASET, Duration.ofMinutes(1)).activate(null, null, null));
+    }
+}
