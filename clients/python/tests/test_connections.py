@@ -5,11 +5,13 @@ import socket
 import ssl
 import subprocess
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import httpx
 import pytest
 
 import tarn
@@ -52,7 +54,7 @@ class Server:
             while CLOSE not in pieces and (first := requests.readline()):
                 head = first + b"".join(iter(requests.readline, b"\r\n"))
                 self.heads.append(head.decode())
-                requests.read(int(head.rpartition(b"content-length: ")[2]))
+                requests.read(int(head.lower().rpartition(b"content-length: ")[2].split()[0]))
                 pieces = self.script.pop(0)
                 for piece in pieces:
                     if piece not in (CLOSE, SILENCE):
@@ -79,7 +81,11 @@ def connect(request: pytest.FixtureRequest) -> Iterator[Callable[..., Run]]:
         loop.run_until_complete(asyncio.sleep(0.01))
         return loop.run_until_complete(result)
 
-    def make(*urls: str, **options: Any) -> Run:
+    def make(*urls: str, through_httpx: bool = False, **options: Any) -> Run:
+        if through_httpx:
+            login = options.pop("credentials").httpx_options() if "credentials" in options else {}
+            http = httpx.Client if request.param == "blocking" else httpx.AsyncClient
+            options = {"http": http(trust_env=False, **login, **options)}
         clients.append((tarn.Client if request.param == "blocking" else tarn.AsyncClient)(urls, **options))
         dataset = clients[-1].records("d")
         return lambda method, *arguments: finish(getattr(dataset, method)(*arguments))
@@ -192,3 +198,82 @@ def test_a_farewell_after_an_answer_is_not_taken_for_it(server: Server, connect:
     run("delete", 1)
     assert run("get", 1).value == {"n": 2}
     assert server.connections == 2
+
+
+@pytest.mark.parametrize("through_httpx", [False, True])
+def test_a_retired_authority_is_no_longer_trusted(
+    server: Server, connect: Callable[..., Run], tmp_path: Path, through_httpx: bool
+) -> None:
+    old, new = certificate(tmp_path, "old"), certificate(tmp_path, "new")
+    trusted, password = tmp_path / "ca.pem", tmp_path / "password"
+    trusted.write_text(old.read_text() + new.read_text())
+    password.write_text("first")
+    server.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server.tls.load_cert_chain(old, old.with_suffix(".key"))
+    server.script = [[ok()]] * 3
+    credentials = tarn.Credentials(password, trusted)
+    run = connect(server.url.replace("http", "https"), credentials=credentials, through_httpx=through_httpx)
+    run("get", 1)
+
+    trusted.write_text(new.read_text())
+    if through_httpx:
+        run("get", 1)  # It ends the kept connection.
+    with pytest.raises(tarn.TarnError, match="CERTIFICATE_VERIFY_FAILED"):
+        run("get", 1)
+
+
+@pytest.mark.parametrize("through_httpx", [False, True])
+def test_a_write_has_a_deadline_by_the_gateways_clock(
+    server: Server, connect: Callable[..., Run], through_httpx: bool
+) -> None:
+    started_ms = int(time.time() * 1000)
+    gateway_ms = started_ms + 3_600_000
+    late = b'{"error":{"code":"DEADLINE_PASSED","message":"Late"}}'
+    refusal = b"HTTP/1.1 408 Timeout\r\nTarn-Time: %d\r\ncontent-length: %d\r\n\r\n%b" % (gateway_ms, len(late), late)
+    server.script = [[refusal], [ok()]]
+
+    connect(server.url, timeout=20, through_httpx=through_httpx)("delete", 1)
+
+    took_ms = time.time() * 1000 - started_ms + 1
+    for head, clock_ms in zip(server.heads, (started_ms, gateway_ms), strict=True):
+        assert -1 <= int(head.split("tarn-deadline: ")[1].split()[0]) - clock_ms - 20_000 <= took_ms
+
+
+@pytest.mark.parametrize("headers", [b"tarn-request: other\r\n", b"tarn-time: 1\r\n"])
+def test_an_answer_to_another_request_of_a_shared_httpx_client_is_refused(
+    server: Server, connect: Callable[..., Run], headers: bytes
+) -> None:
+    server.script = [[ok(1, headers)]]
+    with pytest.raises(tarn.TarnError, match="another request"):
+        connect(server.url, through_httpx=True)("get", 1)
+
+
+def test_a_read_that_is_cancelled_at_any_step_leaves_httpx_its_connection(server: Server) -> None:
+    server.script = [[ok()]] * 1000
+
+    async def read() -> None:
+        http = httpx.AsyncClient(limits=httpx.Limits(max_connections=1, keepalive_expiry=0), trust_env=False)
+        async with tarn.AsyncClient(server.url, http=http) as client:
+            for steps in range(60):
+                cancelled = asyncio.ensure_future(client.records("d").get(1))
+                for _ in range(steps):
+                    await asyncio.sleep(0)
+                cancelled.cancel()
+                await client.records("d").get(1)
+
+    asyncio.run(read())
+
+
+def test_a_cancelled_write_closes_its_httpx_connection(server: Server) -> None:
+    server.script = [[SILENCE]]
+
+    async def write() -> None:
+        async with tarn.AsyncClient(server.url, http=httpx.AsyncClient(timeout=60, trust_env=False)) as client:
+            cancelled = asyncio.ensure_future(client.records("d").delete(1))
+            while server.script:
+                await asyncio.sleep(0.01)
+            cancelled.cancel()
+            await asyncio.wait([cancelled])
+            assert server.closed.wait(20)
+
+    asyncio.run(write())

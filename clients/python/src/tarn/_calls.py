@@ -83,7 +83,8 @@ class Request:
         accept = ARROW if first.read_arrow else JSON
         method = _METHODS.get(first.action, "POST")
         content = b"" if method == "GET" else self._content()
-        return Message(method, self._path(), accept, content, first.revision and f'"{first.revision}"')
+        condition = first.revision and f'"{first.revision}"'
+        return Message(method, self._path(), accept, content, condition, self.writes or first.needs_revision)
 
     def _path(self) -> str:
         first = self.calls[0]

@@ -2,10 +2,14 @@
 
 import os
 import ssl
+import time
 from pathlib import Path
 from typing import Any
 
 import httpx
+
+# Longer than httpx keeps an idle connection.
+_RECONNECT_S = 6.0
 
 
 class Credentials:
@@ -16,18 +20,24 @@ class Credentials:
         self._ca_file = Path(ca_file)
         self._trusted = self._ca_file.read_text()
         self.tls = ssl.create_default_context(cadata=self._trusted)
+        self._reconnect_until = 0.0
 
     def httpx_options(self) -> dict[str, Any]:
         """For building an httpx client of your own."""
-        return {"verify": self.tls, "auth": self._sign}
+        tls = _CurrentTls(ssl.PROTOCOL_TLS_CLIENT)
+        tls.credentials = self
+        return {"verify": tls, "auth": self._sign}
 
     def authorization(self, url: str) -> str:
         """The header's value for a request to this gateway."""
         if not url.startswith("https://"):
             raise ValueError(f"A password is sent only to https:// URLs, not to {url}")
-        trusted = self._ca_file.read_text()
+        # The file is empty for a moment while it is copied over.
+        trusted = self._ca_file.read_text() or self._trusted
         if trusted != self._trusted:
-            self.tls.load_verify_locations(cadata=trusted)
+            # A context can gain authorities, but never lose one.
+            self.tls = ssl.create_default_context(cadata=trusted)
+            self._reconnect_until = time.monotonic() + _RECONNECT_S
             self._trusted = trusted
         password = self._password_file.read_text().strip()
         if not password.isprintable():
@@ -36,4 +46,18 @@ class Credentials:
 
     def _sign(self, request: httpx.Request) -> httpx.Request:
         request.headers["authorization"] = self.authorization(str(request.url))
+        if time.monotonic() < self._reconnect_until:
+            request.headers["connection"] = "close"
         return request
+
+
+class _CurrentTls(ssl.SSLContext):
+    """httpx keeps the context that it was made with, so this one passes each handshake on to the newest."""
+
+    credentials: Credentials
+
+    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
+        return self.credentials.tls.wrap_socket(*arguments, **options)
+
+    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        return self.credentials.tls.wrap_bio(*arguments, **options)

@@ -11,7 +11,7 @@ from ._errors import OutcomeUnknownError, TarnError
 from ._http import Address, NoAnswerError, Response
 
 # These say nothing against the gateway's next answer.
-_PASSING = ("OVERLOADED", "SESSION_AHEAD")
+_PASSING = ("OVERLOADED", "SESSION_AHEAD", "DEADLINE_PASSED")
 _SILENCE_S = 1.0
 _SHORTEST_REST_S = 2.0
 _LONGEST_REST_S = 60.0
@@ -54,7 +54,7 @@ class Attempt:
                 f"HTTP {response.status} from {self.gateway.address.url}: {response.content[:200]!r}",
             )
         refused = response.status // 100 == 4
-        if refused and code != "OVERLOADED":
+        if refused and code not in _PASSING:
             self.gateway.rest(0)
             raise TarnError(code, message)
         raise _Failed(code, message, maybe_taken=not refused)
@@ -111,4 +111,8 @@ class Gateways:
         for gateway in sorted(self._all, key=lambda gateway: gateway.rests_until > now):
             gateway.rest(gateway.rest_s)
             yield Attempt(gateway, request, failures)
+            if failures[-1].code == "DEADLINE_PASSED":
+                # The caller still waits, so the deadline was by a wrong clock. The refusal has told the right time.
+                failures.pop()
+                yield Attempt(gateway, request, failures)
         raise failures[0]

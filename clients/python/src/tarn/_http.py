@@ -22,6 +22,7 @@ from ._credentials import Credentials
 
 CONNECT_S = 2.0
 _KEEP_S = 5.0
+_LONGEST_DEADLINE_S = 86_400.0
 _READ_BYTES = 256 << 10
 _ASYNC_CONNECTIONS = 100
 
@@ -46,6 +47,17 @@ class Address:
         self.prefix = parts.path.rstrip("/")
         login = unquote(f"{parts.username}:{parts.password or ''}").encode()
         self.authorization = None if parts.username is None else f"Basic {base64.b64encode(login).decode()}"
+        # At least this far is the gateway's clock ahead of the monotonic one.
+        self._ahead_s: float | None = None
+
+    def hear_time(self, header: str | bytes) -> None:
+        with suppress(ValueError):
+            self._ahead_s = int(header) / 1000 - time.monotonic()
+
+    def deadline_ms(self, timeout_s: float) -> int:
+        """By the gateway's clock, or until that has answered by this machine's."""
+        now_s = time.time() if self._ahead_s is None else time.monotonic() + self._ahead_s
+        return int((now_s + min(timeout_s, _LONGEST_DEADLINE_S)) * 1000)
 
 
 class Message(NamedTuple):
@@ -56,6 +68,7 @@ class Message(NamedTuple):
     accept: str
     content: bytes
     if_match: str | None = None
+    changes: bool = False
 
 
 class Response(NamedTuple):
@@ -72,8 +85,9 @@ class NoAnswerError(Exception):
 class _Answer:
     """Parses one response. The `on_` methods are the parser's callbacks."""
 
-    def __init__(self) -> None:
+    def __init__(self, address: Address) -> None:
         self.keep_alive = False
+        self._address = address
         self._pieces: list[bytes] = []
         self._status = 0
         self.on_body = self._pieces.append
@@ -82,6 +96,10 @@ class _Answer:
     def on_message_begin(self) -> None:
         if self._status:
             raise ConnectionError("A second response")
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if name.lower() == b"tarn-time":
+            self._address.hear_time(value)
 
     def on_message_complete(self) -> None:
         self._status = self._parser.get_status_code()
@@ -115,6 +133,7 @@ def _hang_up(connected: socket.socket) -> None:
 class _Socket:
     def __init__(self, connected: socket.socket) -> None:
         self._socket = connected
+        self.tls = connected.context if isinstance(connected, ssl.SSLSocket) else None
         self._buffer = memoryview(bytearray(_READ_BYTES))
 
     def exchange(self, request: bytes, answer: _Answer) -> Response:
@@ -139,6 +158,7 @@ class _Socket:
 
 
 class _Stream(asyncio.Protocol):
+    tls: ssl.SSLContext | None
     _transport: asyncio.Transport
     _awaited: tuple[_Answer, asyncio.Future[Response]] | None = None
 
@@ -156,6 +176,7 @@ class _Stream(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self.tls = transport.get_extra_info("sslcontext")
 
     def data_received(self, data: bytes) -> None:
         if not self._awaited or self._awaited[1].done():
@@ -203,9 +224,10 @@ class _Pool(Generic[C]):
         authorization = self._credentials.authorization(address.url) if self._credentials else address.authorization
         login = f"authorization: {authorization}\r\n" if authorization else ""
         condition = f"if-match: {message.if_match}\r\n" if message.if_match else ""
+        deadline = f"tarn-deadline: {address.deadline_ms(self._timeout_s)}\r\n" if message.changes else ""
         head = (
             f"{message.method} {address.prefix}{message.path} HTTP/1.1\r\nhost: {address.authority}\r\n{login}"
-            f"{condition}"
+            f"{condition}{deadline}"
             f"accept: {message.accept}\r\ncontent-type: application/json\r\ncontent-length: {len(message.content)}"
         )
         return b"%b\r\n\r\n%b" % (head.encode(), message.content)
@@ -220,7 +242,8 @@ class _Pool(Generic[C]):
                 idle.popleft()[1].close()
             while idle:
                 connection = idle.pop()[1]
-                if connection.is_open():
+                # One from before the authorities changed may be to a gateway that is no longer trusted.
+                if connection.is_open() and (not address.secure or connection.tls is self._tls()):
                     return connection
                 connection.close()
         return None
@@ -244,7 +267,7 @@ class Connections(_Pool[_Socket]):
     """One for each thread that is waiting for an answer."""
 
     def send(self, address: Address, message: Message) -> Response:
-        request, answer = self._encode(address, message), _Answer()
+        request, answer = self._encode(address, message), _Answer(address)
         connection = self._take(address) or self._connect(address)
         try:
             return connection.exchange(request, answer)
@@ -276,7 +299,7 @@ class AsyncConnections(_Pool[_Stream]):
         self._places: dict[Address, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_ASYNC_CONNECTIONS))
 
     async def send(self, address: Address, message: Message) -> Response:
-        request, answer = self._encode(address, message), _Answer()
+        request, answer = self._encode(address, message), _Answer(address)
         deadline = time.monotonic() + self._timeout_s
         async with self._places[address]:
             if time.monotonic() >= deadline:

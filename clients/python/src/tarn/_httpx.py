@@ -1,8 +1,11 @@
 """Requests through the caller's own httpx client, as for a proxy."""
 
+import asyncio
+import math
+import secrets
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -12,6 +15,8 @@ from ._http import Address, Message, NoAnswerError, Response
 from ._owners import Owner, this_process
 
 H = TypeVar("H", httpx.Client, httpx.AsyncClient)
+
+_ID = "tarn-request"
 
 # Several of Tarn's clients may be given the same one.
 _users: WeakKeyDictionary[httpx.Client | httpx.AsyncClient, Owner] = WeakKeyDictionary()
@@ -41,8 +46,8 @@ class HttpxConnections:
 
     def send(self, address: Address, message: Message) -> Response:
         with _failures():
-            response = self.http.request(**_arguments(address, message))
-        return Response(response.status_code, response.content)
+            response = self.http.request(**_arguments(address, message, self.http.timeout))
+        return _own_answer(address, response)
 
     def close(self) -> None:
         self.http.close()
@@ -51,21 +56,70 @@ class HttpxConnections:
 @dataclass
 class AsyncHttpxConnections:
     http: httpx.AsyncClient
+    # An event loop keeps no task alive.
+    _running: set[asyncio.Task[httpx.Response]] = field(default_factory=set)
 
     async def send(self, address: Address, message: Message) -> Response:
-        with _failures():
-            response = await self.http.request(**_arguments(address, message))
-        return Response(response.status_code, response.content)
+        progress = _Progress()
+        arguments = _arguments(address, message, self.http.timeout)
+        request = asyncio.create_task(self.http.request(**arguments, extensions={"trace": progress.note}))
+        self._running.add(request)
+        request.add_done_callback(self._forget)
+        try:
+            with _failures():
+                return _own_answer(address, await asyncio.shield(request))
+        except asyncio.CancelledError:
+            progress.abandoned = True
+            if progress.exchanging:
+                request.cancel()
+                # The gateway must see the connection close before the caller writes anything newer.
+                await asyncio.wait([request])
+            raise
 
     async def close(self) -> None:
         await self.http.aclose()
 
+    def _forget(self, request: asyncio.Task[httpx.Response]) -> None:
+        self._running.discard(request)
+        if not request.cancelled():
+            request.exception()
 
-def _arguments(address: Address, message: Message) -> dict[str, Any]:
-    headers = {"content-type": "application/json", "accept": message.accept}
+
+class _Progress:
+    """httpx loses a place in its pool for good if it is cancelled while it connects or tidies up.
+
+    So a request is cancelled only while it is sent or awaits its answer, and otherwise stops before it is sent.
+    """
+
+    abandoned = False
+    exchanging = False
+
+    async def note(self, event: str, details: object) -> None:
+        if event.endswith("send_request_headers.started"):
+            if self.abandoned:
+                raise asyncio.CancelledError
+            self.exchanging = True
+        elif event.endswith(("receive_response_headers.complete", ".failed")):
+            self.exchanging = False
+
+
+def _arguments(address: Address, message: Message, timeout: httpx.Timeout) -> dict[str, Any]:
+    headers = {"content-type": "application/json", "accept": message.accept, _ID: secrets.token_hex(8)}
     if message.if_match:
         headers["if-match"] = message.if_match
+    if message.changes:
+        headers["tarn-deadline"] = str(address.deadline_ms(timeout.read or math.inf))
     return {"method": message.method, "url": address.url + message.path, "content": message.content, "headers": headers}
+
+
+def _own_answer(address: Address, response: httpx.Response) -> Response:
+    """A gateway that tells its time also repeats the request's id, unless it has refused the request unread."""
+    address.hear_time(response.headers.get("tarn-time", ""))
+    repeats_id = _ID in response.headers or ("tarn-time" in response.headers and response.is_success)
+    if repeats_id and response.headers.get(_ID) != response.request.headers[_ID]:
+        mixed = ConnectionError("The answer is to another request. Was the httpx client used before a fork?")
+        raise NoAnswerError(mixed, maybe_sent=True)
+    return Response(response.status_code, response.content)
 
 
 @contextmanager

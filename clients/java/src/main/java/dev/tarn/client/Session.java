@@ -8,6 +8,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.HorizonRules;
 import dev.tarn.protocol.control.Partitions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a reader has seen of one dataset, so that no key goes backward for it: the highest version, and per partition
@@ -25,6 +26,7 @@ public sealed class Session permits TentativeSession {
 
     private Horizon horizon = Horizon.getDefaultInstance();
     private long horizonsDatasetId;
+    private @Nullable Session shared;
 
     public Session() {
         this(new SessionToken(0, 0, 0, new Positions()), true);
@@ -53,6 +55,38 @@ public sealed class Session permits TentativeSession {
 
     /** A URL-safe string for {@link #fromToken}. */
     public synchronized String token() {
+        Session common = sharedFor(datasetId);
+        if (common == null) {
+            return ownToken();
+        }
+        Session both = new Session(new SessionToken(0, 0, horizonFloor, new Positions()), true);
+        addTo(both);
+        common.addTo(both);
+        return both.ownToken();
+    }
+
+    /** From now on it also keeps to what the other has seen, and adds to that. The other must share with none. */
+    @Internal
+    public synchronized void shareWith(@Nullable Session other) {
+        shared = other;
+    }
+
+    /** Around a dataset's deletion, the two may be of different ones. */
+    private @Nullable Session sharedFor(long id) {
+        return shared == null || id == 0 || shared.datasetId() == id ? shared : null;
+    }
+
+    private synchronized void addTo(Session sum) {
+        sum.datasetId = datasetId == 0 ? sum.datasetId : datasetId;
+        sum.versionFloor = Math.max(sum.versionFloor, versionFloor);
+        for (int partition : positions.partitions()) {
+            sum.positions.raise(partition, positions.get(partition));
+        }
+        sum.horizon = horizon;
+        sum.horizonsDatasetId = horizonsDatasetId;
+    }
+
+    private String ownToken() {
         if (horizon.getOffset() == 0
                 || horizonsDatasetId != datasetId
                 || positions.size() <= HorizonRules.POSITIONS_ALWAYS_NAMED) {
@@ -72,6 +106,9 @@ public sealed class Session permits TentativeSession {
     public synchronized void offer(Dataset dataset, Horizon usable) {
         horizon = usable;
         horizonsDatasetId = dataset.getId();
+        if (shared != null) {
+            shared.offer(dataset, usable);
+        }
     }
 
     /** The id of the dataset that it has read or written, or 0. */
@@ -107,7 +144,16 @@ public sealed class Session permits TentativeSession {
             int partition = Partitions.inStream(dataset, partitions[i]);
             minPositions[i] = Math.max(position(partition), HorizonRules.position(leftOut, partition));
         }
-        return versionFloor;
+        Session common = sharedFor(dataset.getId());
+        if (common == null) {
+            return versionFloor;
+        }
+        long[] commonPositions = new long[partitions.length];
+        long commonVersion = common.floors(dataset, partitions, commonPositions);
+        for (int i = 0; i < partitions.length; i++) {
+            minPositions[i] = Math.max(minPositions[i], commonPositions[i]);
+        }
+        return Math.max(versionFloor, commonVersion);
     }
 
     private Horizon leftOut(Dataset dataset) {
@@ -135,12 +181,25 @@ public sealed class Session permits TentativeSession {
         for (int i = 0; i < partitions.length; i++) {
             positions.raise(Partitions.inStream(dataset, partitions[i]), seenPositions[i]);
         }
+        Session common = sharedFor(datasetId);
+        if (common != null) {
+            common.observe(dataset, version, partitions, seenPositions);
+        }
     }
 
     /** For a session that is bound, and a write that must not be looked for below that version. */
     @Internal
     public synchronized void observe(long version, int partition, long position) {
         versionFloor = Math.max(versionFloor, version);
+        positions.raise(partition, position);
+        Session common = sharedFor(datasetId);
+        if (common != null) {
+            common.observe(version, partition, position);
+        }
+    }
+
+    /** Its reads wait for this position. That isn't shared, since the log may stop before any replica has it. */
+    synchronized void demand(int partition, long position) {
         positions.raise(partition, position);
     }
 
@@ -155,6 +214,13 @@ public sealed class Session permits TentativeSession {
     public synchronized void bind(Dataset dataset) {
         check(dataset);
         datasetId = dataset.getId();
+        if (shared != null) {
+            shared.bindIfNew(datasetId);
+        }
+    }
+
+    private synchronized void bindIfNew(long id) {
+        datasetId = datasetId == 0 ? id : datasetId;
     }
 
     @Internal

@@ -26,7 +26,7 @@ public final class StreamEnds {
                     .distinct()
                     .map(partition -> client.log()
                             .append(Topic.stream(found), partition, heartbeat)
-                            .thenAccept(offset -> session.observe(0, partition, offset + 1)))
+                            .thenAccept(offset -> session.demand(partition, offset + 1)))
                     .toList();
             return StreamMarks.all(marks).handle((done, failure) -> {
                 if (failure != null) {

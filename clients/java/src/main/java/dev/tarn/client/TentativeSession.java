@@ -4,6 +4,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Horizon;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import org.jspecify.annotations.Nullable;
 
 /** Stands in for a session during one read whose answer may yet be discarded. The real session sees nothing until it is accepted. It has no
  * state of its own, and so overrides every method. */
@@ -69,6 +70,16 @@ final class TentativeSession extends Session {
     @Override
     public synchronized long position(int partition) {
         return real.position(partition);
+    }
+
+    @Override
+    public synchronized void shareWith(@Nullable Session other) {
+        real.shareWith(other);
+    }
+
+    @Override
+    synchronized void demand(int partition, long position) {
+        real.demand(partition, position);
     }
 
     @Override

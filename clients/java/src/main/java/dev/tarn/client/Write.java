@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.AppendWindow;
 import dev.tarn.proto.FieldUpdates;
@@ -28,6 +29,10 @@ public final class Write {
             bytes += write.record.getSerializedSize();
             Limits.check("The size in bytes of a request's writes so far", bytes, maxBytes);
             return write;
+        }
+
+        public long bytes() {
+            return bytes;
         }
     }
 
@@ -90,18 +95,26 @@ public final class Write {
 
     /** The same write, which changes nothing if its key has had one with this id within {@link Limits#ID_WINDOW_MS}. */
     public Write withId(String id) {
-        if (id.isEmpty()) {
-            throw new TarnException(ErrorCode.INVALID, "A write's id can't be empty");
-        }
-        return new Write(record.toBuilder().setId(id));
+        return new Write(record.toBuilder().setId(checked("id", id)));
     }
 
     /** The same write, which counts only in versions that were pushed with this label, later ones included. */
     public Write withLabel(String label) {
-        if (label.isEmpty()) {
-            throw new TarnException(ErrorCode.INVALID, "A write's label can't be empty");
+        return new Write(record.toBuilder().setLabel(checked("label", label)));
+    }
+
+    /** UTF-8 has a question mark for each unpaired surrogate, so different texts would be stored alike. */
+    private static String checked(String what, String text) {
+        if (text.isEmpty()) {
+            throw new TarnException(ErrorCode.INVALID, "A write's " + what + " can't be empty");
         }
-        return new Write(record.toBuilder().setLabel(label));
+        try {
+            int unused = Utf8.encodedLength(text);
+        } catch (IllegalArgumentException e) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "A write's " + what + " must be valid Unicode. " + e.getMessage(), e);
+        }
+        return text;
     }
 
     /**

@@ -17,6 +17,7 @@ public final class ValueReader {
     /** How to read the values of one schema, whose bodies hold the given fields. */
     private record Plan(List<Schema.Field> body, RecordResolution resolution, boolean isIdentity) {}
 
+    private final Object identity = new Object();
     private final Schemas schemas;
     private final Supplier<Schema> reader;
     private final PerSchema<Plan> plans;
@@ -36,6 +37,11 @@ public final class ValueReader {
     /** Of the records that it gives. */
     public Schema schema() {
         return reader.get();
+    }
+
+    /** Stands for this reader in a cache that must not keep it alive. */
+    public Object identity() {
+        return identity;
     }
 
     public boolean hasLists() {

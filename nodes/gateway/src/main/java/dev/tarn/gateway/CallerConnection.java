@@ -98,6 +98,9 @@ abstract class CallerConnection<R> {
     /** Whether it has taken a part of something, such as a request's head, and must see the rest to answer. */
     abstract boolean isMidway();
 
+    /** What a request of unusually many parts takes beyond its bytes. */
+    abstract long overheadBytes(R request);
+
     /** Whether the request may change something, which it must not do for a caller that has gone. */
     abstract boolean mayChange(R request);
 
@@ -141,7 +144,8 @@ abstract class CallerConnection<R> {
     final void receive(R request) {
         if (!ending) {
             waiting.add(request);
-            long size = partialBytes + (waiting.size() > MAX_WAITING ? REQUEST_OVERHEAD_BYTES : 0);
+            long size =
+                    partialBytes + overheadBytes(request) + (waiting.size() > MAX_WAITING ? REQUEST_OVERHEAD_BYTES : 0);
             noteRead(size - partialBytes);
             sizes.add(size);
             waitingBytes += size;

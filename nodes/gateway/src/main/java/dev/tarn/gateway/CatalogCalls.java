@@ -26,8 +26,10 @@ import dev.tarn.security.Caller;
 import dev.tarn.security.Right;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,9 @@ record CatalogCalls(
         @Nullable String ifMatch) {
     /** Avro allows comments in a schema. */
     private static final ObjectMapper SCHEMAS = new ObjectMapper().enable(JsonParser.Feature.ALLOW_COMMENTS);
+
+    /** For which a proxy or the network may have held a request. */
+    private static final Duration LONGEST_HOLD = Duration.ofMinutes(10);
 
     /** Even a name without a dataset has a revision. */
     CompletableFuture<HttpReply> describe(String name) {
@@ -85,14 +90,19 @@ record CatalogCalls(
                 .setOrderBy(body.has("order_by") ? body.text("order_by") : "")
                 .build();
         String schema = body.has("schema") ? body.get("schema").toString() : null;
-        // Without a revision it may only create, and only if the name has lost no dataset since the request came.
-        String revision =
-                ifMatch != null ? revision(ifMatch) : Revisions.absentFrom(catalog.offsetAt(peer.heardNanos()));
+        String revision = ifMatch != null ? revision(ifMatch) : Revisions.absentFrom(catalog.offsetAt(sentNanos()));
         return change(
                         dataset,
                         () -> requireSameSettings(dataset, body)
-                                .thenCompose(_ -> catalog.define(spec, schema, revision)))
+                                .thenCompose(_ -> catalog.define(spec, schema, revision))
+                                // Another caller may have created it in between.
+                                .thenAccept(defined -> requireSameSettings(defined, body)))
                 .thenApply(done -> member("dataset", dataset));
+    }
+
+    /** Without a revision a PUT may only create, and only if the name has lost no dataset since this time. */
+    private long sentNanos() {
+        return peer.heardNanos() - (peer.hasDeadline() ? 0 : LONGEST_HOLD.toNanos());
     }
 
     CompletableFuture<Json.Content> set(String dataset, JsonNode json) {
@@ -110,19 +120,26 @@ record CatalogCalls(
 
     /** A definition sets them only for a new dataset, and must not seem to have changed them. */
     private CompletableFuture<?> requireSameSettings(String dataset, JsonObject body) {
-        if (Arrays.stream(JsonSettings.membersAnd("ttl_ms")).noneMatch(body::has)) {
+        if (!givesSettings(body)) {
             return CompletableFuture.completedFuture(true);
         }
-        return catalog.currentState().thenAccept(state -> {
-            Dataset found = state.getDatasetsMap().get(dataset);
-            if (found != null
-                    && !withSettings(body, found.getSpec().toBuilder()).build().equals(found.getSpec())) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT,
-                        "Dataset " + dataset + " has other settings. Change them with POST /v1/datasets/" + dataset
-                                + "/settings. The time to live can't change");
-            }
-        });
+        return catalog.currentState()
+                .thenAccept(state -> Optional.ofNullable(state.getDatasetsMap().get(dataset))
+                        .ifPresent(found -> requireSameSettings(found, body)));
+    }
+
+    private static void requireSameSettings(Dataset found, JsonObject body) {
+        DatasetSpec spec = found.getSpec();
+        if (givesSettings(body) && !withSettings(body, spec.toBuilder()).build().equals(spec)) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Dataset " + spec.getName() + " has other settings. Change them with POST /v1/datasets/"
+                            + spec.getName() + "/settings. The time to live can't change");
+        }
+    }
+
+    private static boolean givesSettings(JsonObject body) {
+        return Arrays.stream(JsonSettings.membersAnd("ttl_ms")).anyMatch(body::has);
     }
 
     CompletableFuture<Json.Content> delete(String dataset, JsonNode json) {
@@ -142,9 +159,6 @@ record CatalogCalls(
     }
 
     private CompletableFuture<?> change(String dataset, Supplier<CompletableFuture<?>> change) {
-        peer.refusalIfGone().ifPresent(gone -> {
-            throw gone;
-        });
         return change.get().exceptionally(thrown -> {
             TarnException failure = TarnException.from(thrown);
             throw failure instanceof OutdatedRevisionException ? refusal(dataset) : failure;
@@ -159,16 +173,23 @@ record CatalogCalls(
                     "REVISION_OUTDATED",
                     Revisions.outdated(dataset) + ". If the change is still wanted," + wayOn);
         }
-        return datasets.known(dataset).getId() != 0
-                ? new HttpReply.Refusal(
-                        PRECONDITION_REQUIRED,
-                        "REVISION_REQUIRED",
-                        "Deleting or changing a dataset needs its revision, so that a late request can't undo a newer one."
-                                + wayOn)
-                : new TarnException(
+        if (datasets.known(dataset).getId() != 0) {
+            return required(
+                    "Deleting or changing a dataset needs its revision, so that a late request can't undo a newer one."
+                            + wayOn);
+        }
+        return catalog.mayHaveBeenDeleted(dataset, peer.heardNanos())
+                ? new TarnException(
                         ErrorCode.CONFLICT,
                         "Dataset " + dataset + " may have been deleted after this request reached the gateway."
-                                + " If it is still wanted, send it again");
+                                + " If it is still wanted," + wayOn)
+                : required("A dataset named " + dataset
+                        + " may have been deleted lately, and this request may be older than that."
+                        + " To create it again," + wayOn);
+    }
+
+    private static TarnException required(String message) {
+        return new HttpReply.Refusal(PRECONDITION_REQUIRED, "REVISION_REQUIRED", message);
     }
 
     /** A proxy that compresses marks an ETag as weak. */

@@ -15,6 +15,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.SetSettings;
+import dev.tarn.protocol.control.Revisions;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
@@ -72,12 +73,17 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletion
     }
 
     @Override
+    public boolean mayHaveBeenDeleted(String dataset, long nanos) {
+        return !Revisions.holds(client.admin().state(), dataset, Revisions.absentFrom(offsetAt(nanos)));
+    }
+
+    @Override
     public long offsetAt(long nanos) {
         return deletions.offsetAt(nanos);
     }
 
     @Override
-    public CompletableFuture<?> define(DatasetSpec spec, @Nullable String schema, String revision) {
+    public CompletableFuture<Dataset> define(DatasetSpec spec, @Nullable String schema, String revision) {
         return client.admin().defineDataset(spec, schema, revision);
     }
 

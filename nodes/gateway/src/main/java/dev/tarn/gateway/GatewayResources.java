@@ -31,7 +31,13 @@ final class GatewayResources implements AutoCloseable {
 
     final ConnectionLimit connections;
     final BufferBudget requests;
+    /** For parsed JSON. A call takes from each budget after the one before, so no two calls can wait for each other. */
+    final BufferBudget trees;
+
     final BufferBudget replies;
+    /** By user. */
+    final Map<String, SessionTable> redisSessions = new ConcurrentHashMap<>();
+
     final ExecutorService largeReplies = Executors.newFixedThreadPool(
             Runtime.getRuntime().availableProcessors(), new DefaultThreadFactory("tarn-gateway-encoder", true));
 
@@ -48,9 +54,13 @@ final class GatewayResources implements AutoCloseable {
         this.keyring = keyring;
         connections = new ConnectionLimit(limits.connections(), limits.idleWhenFull());
         requests = new BufferBudget(limits);
+        trees = new BufferBudget(limits);
         replies = new BufferBudget(limits);
         metrics.gauge("tarn.gateway.connections", connections, ConnectionLimit::count);
-        metrics.gauge("tarn.gateway.buffered.bytes", this, all -> all.requests.heldBytes() + all.replies.heldBytes());
+        metrics.gauge(
+                "tarn.gateway.buffered.bytes",
+                this,
+                all -> all.requests.heldBytes() + all.trees.heldBytes() + all.replies.heldBytes());
     }
 
     /** A large request is parsed off the event loop, which other connections share. */
@@ -60,6 +70,7 @@ final class GatewayResources implements AutoCloseable {
 
     void sweep() {
         requests.sweep();
+        trees.sweep();
         replies.sweep();
     }
 

@@ -18,7 +18,6 @@ import dev.tarn.records.KeyCodec;
 import dev.tarn.records.ValueCodec;
 import dev.tarn.records.ValueReader;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -130,11 +129,12 @@ public final class GetDocument implements Json.Content {
         json.writeEndArray();
     }
 
-    void writeArrow(OutputStream out, long maxBytes) throws IOException {
+    void writeArrow(ReplyBuffer out) throws IOException {
         DatasetCodec codec = DatasetCodec.of(result.dataset());
         ArrowStream stream = codec.isBytes()
-                ? ArrowStream.ofBytes(result.values(), maxBytes)
-                : ArrowStream.ofRecords(result.values(), codec.schemas().currentId() == 0 ? null : reader(), maxBytes);
+                ? ArrowStream.ofBytes(result.values(), out::reserveAside)
+                : ArrowStream.ofRecords(
+                        result.values(), codec.schemas().currentId() == 0 ? null : reader(), out::reserveAside);
         ImmutableMap.Builder<String, String> metadata = ImmutableMap.<String, String>builder()
                 .put("version", Long.toString(result.version()))
                 .put("lag_ms", Long.toString(result.lagMs()))

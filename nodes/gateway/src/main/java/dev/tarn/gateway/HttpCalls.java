@@ -5,7 +5,6 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadTrace;
 import dev.tarn.client.Session;
 import dev.tarn.client.Together;
-import dev.tarn.client.Write;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,19 +69,19 @@ record HttpCalls(Datasets datasets) {
         return new ScoreCall(datasets, dataset, keys, view, topK, fields(body), quotesLongs(body), options(body)).run();
     }
 
-    CompletableFuture<Json.Content> write(String dataset, JsonNode json, CallerSocket peer) {
+    CompletableFuture<Json.Content> write(
+            String dataset, JsonNode json, CallerSocket peer, ReplyRoom room, Executor parser) {
         JsonObject body = new JsonObject(json, "writes", "session");
         List<JsonNode> writes = body.array("writes");
         int count = writes.size();
         Session session = session(body);
-        return datasets.write(
-                        dataset,
-                        codec -> {
-                            Write.Room room = new Write.Room(GatewayLimits.DEFAULT.requestBytes());
-                            return each("writes", writes, write -> room.take(JsonWrites.parse(write, codec)));
-                        },
-                        session,
-                        peer)
+        WriteEncodings.Encoder encoder =
+                (codec, counted) -> each("writes", writes, write -> counted.apply(JsonWrites.parse(write, codec)));
+        return room.run(
+                        0,
+                        () -> CompletableFuture.supplyAsync(
+                                () -> new WriteEncodings(room).prepare(datasets.known(dataset), encoder), parser))
+                .thenCompose(encoded -> datasets.write(dataset, encoded, session, peer))
                 .thenApply(saved -> out -> {
                     out.writeStartObject();
                     out.writeNumberField("saved", count);
@@ -134,6 +134,7 @@ record HttpCalls(Datasets datasets) {
         try {
             items.forEach(item -> converted.add(convert.apply(item)));
         } catch (TarnException e) {
+            ReplyRoom.passOnShortage(e);
             throw new TarnException(e.code(), array + "[" + converted.size() + "]: " + e.getMessage(), e);
         }
         return converted;

@@ -31,6 +31,7 @@ final class HttpConnection extends CallerConnection<HttpConnection.Request> {
     /** Without a body, it stands for a client that waits for leave to send one. */
     record Request(HttpRequest head, byte @Nullable [] body) {}
 
+    private static final long HEADER_BYTES = 160;
     private static final String DEADLINE = "tarn-deadline";
     private static final Pattern MILLISECONDS = Pattern.compile("[0-9]{1,18}");
     /** An answer repeats it, so that a client can tell that it has the answer to its own request. */
@@ -101,6 +102,11 @@ final class HttpConnection extends CallerConnection<HttpConnection.Request> {
     @Override
     boolean mayChange(Request request) {
         return !request.head().method().equals(HttpMethod.GET);
+    }
+
+    @Override
+    long overheadBytes(Request request) {
+        return HEADER_BYTES * (2 + request.head().headers().size());
     }
 
     /** Few callers do, and the others' large requests shouldn't wait. */

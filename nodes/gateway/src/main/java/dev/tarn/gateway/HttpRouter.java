@@ -20,7 +20,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -34,6 +36,8 @@ final class HttpRouter {
     private static final Pattern ERASURE_PATH = Pattern.compile("/v1/datasets/([^/]+)/erasures/([0-9]{1,18})");
     private static final Map<HttpMethod, String> ON_A_DATASET =
             Map.of(HttpMethod.GET, "describe", HttpMethod.PUT, "define", HttpMethod.DELETE, "delete");
+
+    private static final Set<String> CHANGE_NOTHING = Set.of("get", "get_several", "score", "describe", "cut");
 
     private record Content(String type, Encoder encoder) {
         static Content json(Json.Content content) {
@@ -49,6 +53,7 @@ final class HttpRouter {
     private final CallerSocket peer;
     private final GatewayResources resources;
     private final ReplyRoom room;
+    private final BufferBudget.Account tree;
     private final Datasets datasets;
     private final Management catalog;
     private final BrowserGuard guard;
@@ -67,6 +72,8 @@ final class HttpRouter {
         this.peer = peer;
         this.resources = resources;
         this.room = room;
+        // It never waits for the client, so it is never ended as slow.
+        tree = resources.trees.open(() -> 0, channel::close);
         this.datasets = room.metered(datasets);
         this.guard = guard;
     }
@@ -146,15 +153,40 @@ final class HttpRouter {
         } else {
             return completedFuture(HttpReply.wrongMethod("POST"));
         }
-        return completedFuture(body)
-                .thenComposeAsync(text -> invoke(caller, dataset, parse(text), head), resources.parserFor(body.length));
+        Executor parser = resources.parserFor(body.length);
+        long treeBytes = treeBytes(body);
+        CompletableFuture<Void> held = tree.tryHold(treeBytes)
+                ? completedFuture(null)
+                : tree.awaitHold(treeBytes).whenCompleteAsync((_, _) -> {}, channel.eventLoop());
+        return held.thenComposeAsync(_ -> invoke(caller, dataset, parse(body), head, parser), parser)
+                .whenComplete((_, _) -> tree.hold(0));
+    }
+
+    /** About the most that the JSON takes once it is parsed. A call keeps that until it ends. */
+    private static long treeBytes(byte[] json) {
+        long bytes = json.length;
+        for (byte character : json) {
+            bytes += switch (character) {
+                case '{' -> 160;
+                case '[', ':' -> 64;
+                case ',', '"' -> 32;
+                default -> 0;
+            };
+        }
+        return bytes;
     }
 
     private static JsonNode parse(byte[] body) {
         return body.length == 0 ? JsonNodeFactory.instance.objectNode() : Inputs.withBytes(Json.parse(body));
     }
 
-    private CompletableFuture<HttpReply> invoke(Caller caller, String dataset, JsonNode body, HttpRequest head) {
+    private CompletableFuture<HttpReply> invoke(
+            Caller caller, String dataset, JsonNode body, HttpRequest head, Executor parser) {
+        if (!CHANGE_NOTHING.contains(call)) {
+            peer.refusalIfGone().ifPresent(gone -> {
+                throw gone;
+            });
+        }
         boolean arrow = wantsArrow(head);
         HttpCalls calls = new HttpCalls(new PermittedDatasets(datasets, () -> caller));
         CatalogCalls changes =
@@ -168,22 +200,15 @@ final class HttpRouter {
             case "cut" -> change(changes.cut(dataset, body));
             case "activate_group" -> change(new GroupCalls(catalog, caller).activate(dataset, body));
             case "rollback_group" -> change(new GroupCalls(catalog, caller).rollBack(dataset, body));
-            case "activate" -> change(whileWanted(caller).activate(dataset, body));
-            case "abort" -> change(whileWanted(caller).abort(dataset, body));
-            case "grow" -> change(whileWanted(caller).grow(dataset, body));
-            case "rollback" -> change(whileWanted(caller).rollBack(dataset, body));
+            case "activate" -> change(new VersionCalls(catalog, caller).activate(dataset, body));
+            case "abort" -> change(new VersionCalls(catalog, caller).abort(dataset, body));
+            case "grow" -> change(new VersionCalls(catalog, caller).grow(dataset, body));
+            case "rollback" -> change(new VersionCalls(catalog, caller).rollBack(dataset, body));
             case "describe" -> changes.describe(dataset);
             case "define" -> change(changes.define(dataset, body));
             case "delete" -> change(changes.delete(dataset, body));
-            default -> change(calls.write(dataset, body, peer));
+            default -> change(calls.write(dataset, body, peer, room, parser));
         };
-    }
-
-    private VersionCalls whileWanted(Caller caller) {
-        peer.refusalIfGone().ifPresent(gone -> {
-            throw gone;
-        });
-        return new VersionCalls(catalog, caller);
     }
 
     /** What has been saved must never be answered with a 4xx, so its reply asks for no room. */
@@ -196,7 +221,7 @@ final class HttpRouter {
     }
 
     private HttpReply encode(Content content) {
-        ReplyBuffer body = new ReplyBuffer(channel.alloc(), resources.limits.replyBytes());
+        ReplyBuffer body = new ReplyBuffer(channel.alloc(), resources.limits.replyBytes(), room::reserveSoFar);
         try {
             content.encoder().writeTo(body);
             room.reserve(body.size());
@@ -212,7 +237,7 @@ final class HttpRouter {
     private Content arrow(List<GetDocument> gets) {
         return new Content(ArrowStream.MEDIA_TYPE, out -> {
             for (GetDocument get : gets) {
-                get.writeArrow(out, resources.limits.replyBytes() - out.size());
+                get.writeArrow(out);
             }
         });
     }

@@ -4,6 +4,7 @@ import dev.tarn.client.ErasureAdmin;
 import dev.tarn.client.GroupAdmin;
 import dev.tarn.client.VersionAdmin;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.SetSettings;
 import dev.tarn.security.Caller;
@@ -18,8 +19,11 @@ interface Management {
     /** See {@link HeardDeletions#offsetAt}. */
     long offsetAt(long nanos);
 
+    /** Whether the name may have lost a dataset since that {@link System#nanoTime}. */
+    boolean mayHaveBeenDeleted(String dataset, long nanos);
+
     /** See {@link dev.tarn.client.Admin#defineDataset(DatasetSpec, String, String)}. */
-    CompletableFuture<?> define(DatasetSpec spec, @Nullable String schema, String revision);
+    CompletableFuture<Dataset> define(DatasetSpec spec, @Nullable String schema, String revision);
 
     /** See {@link dev.tarn.client.Admin#deleteDataset(String, String)}. */
     CompletableFuture<?> delete(String dataset, String revision);

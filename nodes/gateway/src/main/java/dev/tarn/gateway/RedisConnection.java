@@ -33,6 +33,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
     /** Until a connection has read something, nobody knows how large its values are. */
     private static final int FIRST_RUN_KEYS = 4;
 
+    private static final long ARGUMENT_BYTES = 24;
     private static final long MAX_RUN_BYTES = 4 << 20;
     private static final Set<String> BEFORE_LOGIN = Set.of("AUTH", "HELLO", "QUIT");
     private static final Resp.Line ABORTED =
@@ -56,7 +57,9 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
         handshake = new RedisHandshake(
                 resources.keyring,
                 new RedisCluster(ownHost, channel.localAddress().getPort()));
-        sessions = new RedisSessions(datasets);
+        sessions = new RedisSessions(
+                datasets,
+                () -> resources.redisSessions.computeIfAbsent(handshake.userName(), _ -> new SessionTable(datasets)));
         reads = new RedisReads(handshake.permitted(room.metered(datasets)), sessions);
         Datasets permitted = handshake.permitted(datasets);
         writes = new RedisWrites(
@@ -105,6 +108,11 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
         return kind == Kind.WRITE
                 || kind == Kind.READ_THEN_WRITE
                 || command.name().equals("EXEC");
+    }
+
+    @Override
+    long overheadBytes(RedisCommand command) {
+        return ARGUMENT_BYTES * Math.max(0, command.size() - 3);
     }
 
     @Override
@@ -158,6 +166,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
                 yield open == null ? Inputs.invalid(command.name() + " without MULTI") : Resp.OK;
             }
             case "TARN.SESSION" -> sessions.answer(command);
+            case "TARN.UNSHARE" -> sessions.unshare(command);
             case "TARN.LAG" -> reads.takeLagMs(command);
             default -> handshake.answer(command);
         };
@@ -177,7 +186,12 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
 
     private CompletableFuture<ByteBuf> writeRun(Deque<RedisCommand> commands) {
         List<RedisCommand> run = new ArrayList<>();
+        long bytes = 0;
         while (run.size() < MAX_RUN && !commands.isEmpty() && kindOf(commands.getFirst()) == Kind.WRITE) {
+            bytes += commands.getFirst().heapBytes();
+            if (bytes > MAX_RUN_BYTES && !run.isEmpty()) {
+                break;
+            }
             run.add(commands.remove());
         }
         return write(run, UnaryOperator.identity());
@@ -246,7 +260,8 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
     private CompletableFuture<ByteBuf> read(List<RedisRead> run, UnaryOperator<List<Object>> shape) {
         int keys = run.stream().mapToInt(read -> read.keys().size()).sum();
         Function<List<Object>, ByteBuf> encoder = results -> {
-            try (RedisReplies replies = replies("read")) {
+            try (RedisReplies replies =
+                    new RedisReplies(resources, channel.alloc(), room::reserveSoFar, "read", turnStartNanos)) {
                 shape.apply(results).forEach(reply -> replies.add(reply, handshake.resp3()));
                 room.reserve(replies.bytes());
                 bytesPerKey = 1 + room.neededBytes() / Math.max(1, keys);
@@ -273,6 +288,6 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
     }
 
     private RedisReplies replies(String call) {
-        return new RedisReplies(resources, channel.alloc(), call, turnStartNanos);
+        return new RedisReplies(resources, channel.alloc(), _ -> {}, call, turnStartNanos);
     }
 }

@@ -27,6 +27,7 @@ final class RedisHandshake {
     private final @Nullable Keyring keyring;
     private final RedisCluster cluster;
     private Login login = Login.NONE;
+    private volatile String userName = "";
     private boolean resp3;
     private @Nullable String clientName;
 
@@ -51,6 +52,11 @@ final class RedisHandshake {
         if (keyring != null) {
             login.identify(keyring);
         }
+    }
+
+    /** Empty on a plain cluster. */
+    String userName() {
+        return userName;
     }
 
     boolean resp3() {
@@ -83,7 +89,7 @@ final class RedisHandshake {
             throw invalid("AUTH called without any password configured for the default user");
         }
         Login offered = new Login(user.equals("default") ? null : user, password);
-        offered.identify(keyring);
+        userName = offered.identify(keyring).name();
         login = offered;
         return Resp.OK;
     }

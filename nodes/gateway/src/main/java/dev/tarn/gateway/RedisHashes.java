@@ -40,11 +40,13 @@ final class RedisHashes {
                 command.requireSyntax(option.equals("COUNT") && ++i < command.size() && command.integer(i) > 0);
             }
         }
-        return scan(new Glob(pattern), withValues);
+        return scan(pattern, withValues);
     }
 
-    private static Function<Map<String, Object>, @Nullable Object> scan(Glob pattern, boolean withValues) {
+    private static Function<Map<String, Object>, @Nullable Object> scan(byte[] text, boolean withValues) {
         return fields -> {
+            // Only now, since it takes 75 times the size of its text.
+            Glob pattern = new Glob(text);
             List<Object> found = new ArrayList<>();
             for (String name : fields.keySet()) {
                 if (pattern.matches(name.getBytes(UTF_8))) {

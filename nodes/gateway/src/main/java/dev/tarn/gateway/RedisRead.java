@@ -19,6 +19,7 @@ import dev.tarn.records.ValueReader;
 import dev.tarn.records.ViewFunction;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -177,14 +178,16 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
 
     private static RedisRead someFields(
             RedisCommand command, List<String> names, BiFunction<Found, List<?>, @Nullable Object> reply) {
-        return hash(
-                command,
-                new View.Fields(names),
-                found -> reply.apply(
-                        found,
-                        found.spell(names).stream()
-                                .map(Maps.filterKeys(fields(found), found::shows)::get)
-                                .toList()));
+        return hash(command, new View.Fields(names), found -> {
+            Map<String, Object> shown = Maps.filterKeys(fields(found), found::shows);
+            // Each look-up copies the field, and a name may be repeated thousands of times.
+            Map<String, Object> copied = new HashMap<>();
+            return reply.apply(
+                    found,
+                    found.spell(names).stream()
+                            .map(name -> copied.computeIfAbsent(name, shown::get))
+                            .toList());
+        });
     }
 
     /** Redis's codes for what is absent, and what never expires. A server doesn't say when a streamed write will. */
@@ -205,8 +208,17 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
 
     private static RedisRead score(RedisCommand command) {
         List<byte[]> keys = command.from(3);
-        View view = Inputs.score(command.text(0), command.text(1), Json.parse(command.bytes(2)));
+        View view = command.bytes(2).length > BufferBudget.OWN_BYTES ? largeScoring(command) : scoring(command);
         return described(keys, view, "scores", found -> Scores.decode(found.value()));
+    }
+
+    /** One at a time, since the query takes many times its size while it is parsed. */
+    private static synchronized View largeScoring(RedisCommand command) {
+        return scoring(command);
+    }
+
+    private static View scoring(RedisCommand command) {
+        return Inputs.score(command.text(0), command.text(1), Json.parse(command.bytes(2)));
     }
 
     /** A reply with the version, lag and session of the read. */

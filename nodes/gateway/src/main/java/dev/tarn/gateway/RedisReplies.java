@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,16 @@ final class RedisReplies implements AutoCloseable {
     private final ReplyBuffer out;
     private final List<@Nullable TarnException> outcomes = new ArrayList<>();
 
-    RedisReplies(GatewayResources resources, ByteBufAllocator allocator, String call, long startNanos) {
+    RedisReplies(
+            GatewayResources resources,
+            ByteBufAllocator allocator,
+            LongConsumer reserve,
+            String call,
+            long startNanos) {
         this.resources = resources;
         this.call = call;
         this.startNanos = startNanos;
-        out = new ReplyBuffer(allocator, resources.limits.replyBytes());
+        out = new ReplyBuffer(allocator, resources.limits.replyBytes(), reserve);
     }
 
     /** The result, or the failure as a reply. */
@@ -41,6 +47,7 @@ final class RedisReplies implements AutoCloseable {
             resp.write(reply);
             outcomes.add(reply instanceof TarnException failure ? failure : null);
         } catch (RuntimeException e) {
+            ReplyRoom.passOnShortage(e);
             TarnException failure = TarnException.from(e);
             out.truncate(start);
             resp.write(failure);

@@ -1,21 +1,21 @@
 package dev.tarn.gateway;
 
 import dev.tarn.client.Session;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.function.Supplier;
 
-/** The sessions of one Redis connection, one for each dataset. */
+/**
+ * The sessions of one Redis connection. A pool is one client to its user, so each shares all that it sees and writes with the
+ * user's other connections to this gateway. A token stays with the connection, as it could be ahead of every replica in reach.
+ */
 final class RedisSessions {
-    private static final int PRUNE_ABOVE = 64;
+    private final SessionTable own;
+    private final Supplier<SessionTable> users;
+    private volatile boolean shares = true;
 
-    /** @param ahead the session is of that dataset, which this gateway has yet to know by its name */
-    private record Entry(Session session, long datasetId, boolean ahead) {}
-
-    private final Datasets datasets;
-    private final Map<String, Entry> entries = new HashMap<>();
-
-    RedisSessions(Datasets datasets) {
-        this.datasets = datasets;
+    /** @param users gives the table of whoever is logged in */
+    RedisSessions(Datasets datasets, Supplier<SessionTable> users) {
+        own = new SessionTable(datasets);
+        this.users = users;
     }
 
     /** TARN.SESSION DATASET [TOKEN] */
@@ -24,33 +24,20 @@ final class RedisSessions {
         if (command.size() == 1) {
             return get(command.text(0)).token();
         }
-        give(command.text(0), Session.fromToken(command.text(1)));
+        own.give(command.text(0), Session.fromToken(command.text(1)));
         return Resp.OK;
     }
 
-    void give(String dataset, Session session) {
-        long id = datasets.known(dataset).getId();
-        boolean ahead = session.datasetId() != 0 && session.datasetId() != id;
-        put(dataset, new Entry(session, ahead ? session.datasetId() : id, ahead));
+    /** TARN.UNSHARE */
+    Object unshare(RedisCommand command) {
+        command.require(command.size() == 0);
+        shares = false;
+        return Resp.OK;
     }
 
-    /** A dataset that takes a deleted one's name gets a new session, since a pooled connection can't ask for one. */
     Session get(String dataset) {
-        long id = datasets.known(dataset).getId();
-        Entry entry = entries.get(dataset);
-        if (entry != null && (entry.ahead() ? entry.datasetId() != id : entry.datasetId() == id)) {
-            return entry.session();
-        }
-        Session session = entry != null && (entry.ahead() || entry.datasetId() == 0) ? entry.session() : new Session();
-        put(dataset, new Entry(session, id, false));
+        Session session = own.get(dataset);
+        session.shareWith(shares ? users.get().get(dataset) : null);
         return session;
-    }
-
-    private void put(String dataset, Entry entry) {
-        Inputs.checkName(dataset);
-        if (entries.size() > PRUNE_ABOVE) {
-            entries.keySet().removeIf(name -> datasets.known(name).getId() == 0);
-        }
-        entries.put(dataset, entry);
     }
 }

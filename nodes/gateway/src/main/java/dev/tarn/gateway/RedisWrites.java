@@ -11,6 +11,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Untyped;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,10 +33,12 @@ record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions,
      */
     private record Change(
             String dataset,
-            Function<DatasetCodec, List<Write>> writes,
+            WriteEncodings.Encoder writes,
             List<RedisKey> counted,
             Set<String> fields,
             Function<RedisRows, Object> follow) {}
+
+    private record Encoded(Change change, Function<DatasetCodec, List<Write>> writes) {}
 
     /** Reads what the counts need, and then sends all at once, in order. Gives each one's reply or failure. */
     CompletableFuture<List<Object>> run(List<RedisCommand> commands, Executor parser) {
@@ -49,16 +52,27 @@ record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions,
                 .map(command -> RedisReplies.attempt(() -> parse(command)))
                 .toList();
         return readCounted(parsed)
-                .thenComposeAsync(
-                        before -> {
-                            List<CompletableFuture<Object>> saves = parsed.stream()
-                                    .map(one ->
-                                            one instanceof Change change ? send(change, before) : completedFuture(one))
-                                    .toList();
-                            return CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
-                                    .thenApplyAsync(done -> replies(saves, before), parser);
-                        },
-                        parser);
+                .thenCompose(before -> rows.room()
+                        .run(0, () -> CompletableFuture.supplyAsync(() -> encode(parsed), parser))
+                        .exceptionally(noRoom -> Collections.nCopies(parsed.size(), TarnException.from(noRoom)))
+                        .thenComposeAsync(encoded -> sendAll(encoded, before, parser), parser));
+    }
+
+    private List<Object> encode(List<Object> parsed) {
+        WriteEncodings encodings = new WriteEncodings(rows.room());
+        return parsed.stream()
+                .map(one -> one instanceof Change change
+                        ? new Encoded(change, encodings.prepare(datasets.known(change.dataset()), change.writes()))
+                        : one)
+                .toList();
+    }
+
+    private CompletableFuture<List<Object>> sendAll(List<Object> run, Map<String, Object> before, Executor parser) {
+        List<CompletableFuture<Object>> saves = run.stream()
+                .map(one -> one instanceof Encoded encoded ? send(encoded, before) : completedFuture(one))
+                .toList();
+        return CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(done -> replies(saves, before), parser);
     }
 
     /** By dataset: its rows, or why they couldn't be read. */
@@ -85,11 +99,12 @@ record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions,
     }
 
     /** Completes with the change once it is saved, or with its failure. One that can't be counted is not sent. */
-    private CompletableFuture<Object> send(Change change, Map<String, Object> before) {
+    private CompletableFuture<Object> send(Encoded encoded, Map<String, Object> before) {
+        Change change = encoded.change();
         return !change.counted().isEmpty() && before.get(change.dataset()) instanceof TarnException unread
                 ? completedFuture(unread)
                 : completedFuture(change)
-                        .thenCompose(_ -> save(change.dataset(), change, change.writes()))
+                        .thenCompose(_ -> save(change.dataset(), change, encoded.writes()))
                         .exceptionally(TarnException::from);
     }
 
@@ -132,13 +147,13 @@ record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions,
         List<List<byte[]>> pairs = Lists.partition(command.from(0), 2);
         return new Change(
                 RedisKey.oneDataset(RedisKey.parseAll(Lists.transform(pairs, List::getFirst))),
-                codec -> pairs.stream()
+                (codec, counted) -> pairs.stream()
                         .map(pair -> Write.put(
                                 RedisKey.parse(pair.getFirst()).encode(codec.keys()),
                                 codec.isBytes()
                                         ? pair.getLast()
                                         : codec.values().putFromJson(Json.parse(pair.getLast()))))
-                        .map(new Write.Room(GatewayLimits.DEFAULT.requestBytes())::take)
+                        .map(counted)
                         .toList(),
                 List.of(),
                 Set.of(),
@@ -157,8 +172,8 @@ record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions,
         RedisKey key = RedisKey.parse(command.bytes(0));
         return new Change(
                 key.dataset(),
-                codec -> List.of(
-                        Write.set(key.encode(codec.keys()), codec.updates().fromJava(fields))),
+                (codec, counted) -> List.of(counted.apply(
+                        Write.set(key.encode(codec.keys()), codec.updates().fromJava(fields)))),
                 command.name().equals("HSET") ? List.of(key) : List.of(),
                 fields.keySet(),
                 known -> known.set(key, fields.keySet()));
@@ -168,8 +183,9 @@ record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions,
         List<RedisKey> keys = RedisKey.parseAll(command.from(0));
         return new Change(
                 RedisKey.oneDataset(keys),
-                codec -> keys.stream()
+                (codec, counted) -> keys.stream()
                         .map(key -> Write.delete(key.encode(codec.keys())))
+                        .map(counted)
                         .toList(),
                 keys,
                 Set.of(),

@@ -25,7 +25,7 @@ final class RenderedValues {
     private static final int ENTRY_BYTES = 128;
     private static final byte[] TOO_LONG = {};
 
-    private record Key(ValueReader reader, byte[] value, int hash) {
+    private record Key(Object reader, byte[] value, int hash) {
         @Override
         public boolean equals(@Nullable Object other) {
             return other instanceof Key key && reader.equals(key.reader) && Arrays.equals(value, key.value);
@@ -55,7 +55,7 @@ final class RenderedValues {
             return null;
         }
         int hash = (int) KeyHash.of(value);
-        Key key = new Key(reader, value, hash);
+        Key key = new Key(reader.identity(), value, hash);
         byte[] text = texts.getIfPresent(key);
         if (text == null) {
             int slot = hash & (seen.length - 1);

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * A reply that grows by pieces, which are small enough to be pooled. One large buffer would be copied each time it
@@ -18,10 +19,13 @@ final class ReplyBuffer extends OutputStream {
 
     private final ByteBufAllocator allocator;
     private final int maxBytes;
+    private final LongConsumer reserve;
     private final List<ByteBuf> pieces = new ArrayList<>();
     private int size;
 
-    ReplyBuffer(ByteBufAllocator allocator, int maxBytes) {
+    /** @param reserve hears the size that it is about to grow to, and may throw */
+    ReplyBuffer(ByteBufAllocator allocator, int maxBytes, LongConsumer reserve) {
+        this.reserve = reserve;
         this.allocator = allocator;
         this.maxBytes = maxBytes;
     }
@@ -31,8 +35,14 @@ final class ReplyBuffer extends OutputStream {
     }
 
     /** Throws unless so many more bytes are within the limit. */
-    void checkRoom(int length) {
-        Limits.check("The reply's size in bytes so far", (long) size + length, maxBytes);
+    void checkRoom(long length) {
+        Limits.check("The reply's size in bytes so far", size + length, maxBytes);
+    }
+
+    /** For so many bytes that are built elsewhere, and will then be written here. */
+    void reserveAside(long length) {
+        checkRoom(length);
+        reserve.accept(size + length);
     }
 
     @Override
@@ -60,7 +70,7 @@ final class ReplyBuffer extends OutputStream {
 
     /** An empty buffer with the room that this one has left. */
     ReplyBuffer rest() {
-        return new ReplyBuffer(allocator, Math.max(0, maxBytes - size));
+        return new ReplyBuffer(allocator, Math.max(0, maxBytes - size), bytes -> reserve.accept(size + bytes));
     }
 
     /** Appends its bytes to another, and leaves this empty. It copies, so that small values don't take a piece each. */
@@ -100,6 +110,7 @@ final class ReplyBuffer extends OutputStream {
 
     private ByteBuf room(int wanted) {
         if (pieces.isEmpty() || !pieces.getLast().isWritable()) {
+            reserve.accept((long) size + wanted);
             pieces.add(allocator.ioBuffer(Math.clamp((long) size + wanted, FIRST_PIECE_BYTES, MAX_PIECE_BYTES)));
         }
         return pieces.getLast();

@@ -11,7 +11,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
- * Finds memory for the reply that one connection is making. A tiny request can fetch a great deal, and the size isn't
+ * Finds memory for the reply that one connection is making, or for the rows that it writes.
+ * A tiny request can fetch a great deal, and the size isn't
  * known until the values are here. If there is no room then, they are dropped, and the read runs again once there is.
  */
 final class ReplyRoom {
@@ -69,6 +70,22 @@ final class ReplyRoom {
         neededBytes = Math.max(neededBytes, bytes);
         if (bytes > account.bytes() && !account.tryHold(bytes)) {
             throw new NoRoom();
+        }
+    }
+
+    /** The same before each step of something that grows. It waits for twice as much, so that it begins again only a few times. */
+    synchronized void reserveSoFar(long bytes) {
+        neededBytes = Math.max(neededBytes, bytes);
+        if (bytes > Math.max(account.bytes(), BufferBudget.OWN_BYTES) && !account.tryHold(bytes + bytes / 8)) {
+            neededBytes = 2 * bytes;
+            throw new NoRoom();
+        }
+    }
+
+    /** For code within {@link #run} that catches failures. */
+    static void passOnShortage(RuntimeException failure) {
+        if (failure instanceof NoRoom) {
+            throw failure;
         }
     }
 

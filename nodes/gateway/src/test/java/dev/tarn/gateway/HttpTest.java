@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpTest {
     private static final String PUT = "{'writes':[{'key':17,'value':{'connections':3,'embedding':[1,0]}}]}";
@@ -24,6 +25,15 @@ class HttpTest {
 
     @AutoClose
     private final TestGateway gateway = new TestGateway();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "label"})
+    void textThatWouldBeStoredLikeAnotherIsRefused(String member) throws IOException {
+        String write = "{'writes':[{'key':1,'delete':true,'" + member + "':'caf\\udce9'}]}";
+        assertThat(gateway.http(post("members/write", write)))
+                .startsWith("HTTP/1.1 400")
+                .contains("valid Unicode");
+    }
 
     @Test
     void aRankingNamesEachKeyOnceHoweverItIsSpelled() throws IOException {

@@ -22,8 +22,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests within the limits. They are too small to fill the heap, so the tests count the memory that they take. */
 class LargeRequestsTest {
@@ -42,7 +45,7 @@ class LargeRequestsTest {
         long limit = 2 << 20;
 
         long before = THREADS.getCurrentThreadAllocatedBytes();
-        ArrowStream.ofRecords(values, codec.reader(), limit);
+        ArrowStream.ofRecords(values, codec.reader(), bytes -> assertThat(bytes).isLessThan(limit));
 
         assertThat(THREADS.getCurrentThreadAllocatedBytes() - before)
                 .as("bytes allocated for the columns")
@@ -93,12 +96,21 @@ class LargeRequestsTest {
 
         // The stand-in has no limit of its own. A real client applies one, but only once it has all the rows.
         Throwable refusal = catchThrowable(() -> new HttpCalls(datasets)
-                .write("d", Json.parse("{\"writes\":[" + writes + "]}"), new CallerSocket(null) {
-                    @Override
-                    Optional<TarnException> refusalIfGone() {
-                        return Optional.empty();
-                    }
-                }));
+                .write(
+                        "d",
+                        Json.parse("{\"writes\":[" + writes + "]}"),
+                        new CallerSocket(null) {
+                            @Override
+                            Optional<TarnException> refusalIfGone() {
+                                return Optional.empty();
+                            }
+                        },
+                        new ReplyRoom(
+                                new BufferBudget(GatewayLimits.DEFAULT).open(() -> 0, () -> {}),
+                                Runnable::run,
+                                Runnable::run),
+                        Runnable::run)
+                .join());
 
         assertThat(refusal).as("a write whose rows come to 80 MB").isNotNull();
         assertThat(TarnException.from(refusal).code()).isEqualTo(ErrorCode.TOO_LARGE);
@@ -117,6 +129,75 @@ class LargeRequestsTest {
                     .as("sending the pipeline")
                     .doesNotThrowAnyException();
         }
+    }
+
+    @Test
+    void aFieldThatIsNamedManyTimesIsCopiedOnce() throws IOException {
+        try (TestGateway gateway = new TestGateway()) {
+            gateway.datasets.putDataset("d", "{'name':'f','type':'string'}");
+            assertThat(gateway.redis(command("HSET", "d:1", "f", "x".repeat(200_000))))
+                    .isEqualTo(":1");
+
+            long before = THREADS.getTotalThreadAllocatedBytes();
+            assertThat(gateway.redis("HMGET d:1" + " f".repeat(1000) + "\n")).startsWith("-TOO_LARGE");
+            assertThat(gateway.redis("HTTL d:1 FIELDS 1000" + " f".repeat(1000) + "\n"))
+                    .startsWith("*1000 :-1");
+
+            assertThat(THREADS.getTotalThreadAllocatedBytes() - before).isLessThan(64L * TestGateway.BUFFER_BYTES);
+        }
+    }
+
+    @Test
+    void queuedPatternsTakeLittleMoreThanTheirText() throws IOException {
+        try (TestGateway gateway = new TestGateway()) {
+            String queued =
+                    command("HSCAN", "any:k", "0", "MATCH", "?".repeat(1024)).repeat(700);
+            assertThat(gateway.redis("PING\n")).isEqualTo("+PONG");
+
+            long before = THREADS.getTotalThreadAllocatedBytes();
+            assertThat(gateway.redis("MULTI\n" + queued)).endsWith("+QUEUED");
+
+            assertThat(THREADS.getTotalThreadAllocatedBytes() - before).isLessThan(40L * queued.length());
+        }
+    }
+
+    /** Each request is small, and grows to over half the budget: by its rows' defaults, or as parsed JSON. */
+    @ParameterizedTest
+    @ValueSource(strings = {"HTTP rows", "MSET", "pipeline", "HTTP tree"})
+    void writesThatGrowWaitForRoomAndAreThenSaved(String kind) throws Exception {
+        try (TestGateway gateway = new TestGateway()) {
+            gateway.datasets.putDataset("d", "{'name':'text','type':'string','default':'" + "x".repeat(10_000) + "'}");
+            gateway.datasets.saving = new CompletableFuture<>();
+            String request = switch (kind) {
+                case "MSET" -> "MSET" + " d:1 {}".repeat(60) + "\nQUIT\n";
+                case "pipeline" -> "SET d:1 {}\n".repeat(60) + "QUIT\n";
+                case "HTTP rows" -> writes(60, "{'key':1,'value':{}}");
+                default -> writes(1300, "{'key':1,'delete':true}");
+            };
+            int batchesEach = kind.equals("pipeline") ? 60 : 1;
+            List<Socket> callers = new ArrayList<>();
+            for (int i = 0; i < 8; i++) {
+                callers.add(TestGateway.send(kind.startsWith("HTTP") ? gateway.httpPort : gateway.redisPort, request));
+            }
+            Thread.sleep(1_000);
+            assertThat(gateway.datasets.writeSessions.size()).isLessThanOrEqualTo(2 * batchesEach);
+
+            gateway.datasets.saving.complete(null);
+            for (Socket caller : callers) {
+                try (caller) {
+                    assertThat(caller.getInputStream())
+                            .asString(ISO_8859_1)
+                            .contains("OK")
+                            .doesNotContain("OVERLOADED");
+                }
+            }
+            assertThat(gateway.datasets.writeSessions).hasSize(8 * batchesEach);
+        }
+    }
+
+    private static String writes(int count, String write) {
+        String all = String.join(",", Collections.nCopies(count, write));
+        return TestGateway.post("d/write", "{'writes':[" + all + "]}", "Connection: close");
     }
 
     private static String nullableFields(int count, String prefix) {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -89,7 +90,60 @@ class LateChangesTest {
         assertThat(gateway.datasets.known("brief").getId())
                 .as("the dataset that was deleted")
                 .isZero();
-        assertThat(call("PUT", "brief", null)).startsWith("HTTP/1.1 200");
+        assertThat(call("PUT", "brief", etag("brief"))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void aNameThatWasDeletedLatelyTakesNoDefinitionThatAProxyMayHaveHeld() throws Exception {
+        comeAndGo("brief");
+        Thread.sleep(50);
+
+        assertThat(call("PUT", "brief", null)).startsWith("HTTP/1.1 428").contains("deleted lately", "If-Match");
+        assertThat(call("PUT", "other", null)).startsWith("HTTP/1.1 200");
+        assertThat(withDeadline(60_000, request("PUT", "brief", null))).startsWith("HTTP/1.1 200");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "datasets/blobs/write",
+                "datasets/blobs/erase",
+                "datasets/blobs/settings",
+                "datasets/blobs/activate",
+                "datasets/blobs/abort",
+                "datasets/blobs/rollback",
+                "datasets/blobs/grow",
+                "groups/g/activate",
+                "groups/g/rollback"
+            })
+    void nothingIsChangedPastTheDeadline(String path) throws IOException {
+        String request = post("blobs/write", "{'writes':[{'key':'k','value':'eA=='}]}", "Connection: close");
+
+        assertThat(withDeadline(-1, request.replace("datasets/blobs/write", path)))
+                .startsWith("HTTP/1.1 408")
+                .contains("DEADLINE_PASSED", "tarn-time: ");
+        assertThat(gateway.datasets.writeSessions).isEmpty();
+        assertThat(withDeadline(60_000, request)).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void aDefinitionThatLosesARaceIsNotConfirmedWithTheOthersSettings() throws IOException {
+        gateway.datasets.createdByARival = Dataset.newBuilder()
+                .setId(9)
+                .setSpec(DatasetSpec.newBuilder().setTtlMs(2_000))
+                .build();
+        String put = post("raced", "{'key':['id'],'ttl_ms':9000}", "Connection: close")
+                .replace("POST", "PUT");
+
+        assertThat(withDeadline(60_000, put)).startsWith("HTTP/1.1 409").contains("other settings");
+        assertThat(withDeadline(60_000, put.replace("9000", "2000"))).startsWith("HTTP/1.1 200");
+    }
+
+    private String withDeadline(long inMs, String request) throws IOException {
+        String header = "\r\nTarn-Deadline: " + (System.currentTimeMillis() + inMs) + "\r\n";
+        try (Socket socket = TestGateway.send(gateway.httpPort, request.replaceFirst("\r\n", header))) {
+            return answer(socket);
+        }
     }
 
     @Test

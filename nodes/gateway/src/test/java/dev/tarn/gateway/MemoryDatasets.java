@@ -62,6 +62,12 @@ final class MemoryDatasets implements Datasets, Management {
     /** It shows only to a caller that catches up. */
     volatile Runnable unheardChange = () -> {};
 
+    /** What the next definition finds, though its caller has just seen none. */
+    volatile Dataset createdByARival;
+
+    /** Writes end only once this has. */
+    volatile CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
+
     volatile Overview overview = LargeCluster.overview(1);
 
     private final Map<String, Dataset> datasets = new ConcurrentHashMap<>(Map.of(
@@ -145,7 +151,7 @@ final class MemoryDatasets implements Datasets, Management {
                 default -> null;
             });
         }
-        return CompletableFuture.runAsync(() -> {}, soon());
+        return saving.thenRunAsync(() -> {}, soon());
     }
 
     @Override
@@ -178,17 +184,26 @@ final class MemoryDatasets implements Datasets, Management {
     }
 
     @Override
+    public boolean mayHaveBeenDeleted(String dataset, long nanos) {
+        return !Revisions.holds(state(), dataset, Revisions.absentFrom(offsetAt(nanos)));
+    }
+
+    @Override
     public long offsetAt(long nanos) {
         return heard.offsetAt(nanos);
     }
 
     /** Each definition is a change. */
     @Override
-    public CompletableFuture<?> define(DatasetSpec spec, String schema, String revision) {
-        return at(spec.getName(), revision)
-                .thenRun(() -> put(
-                        spec.getName(),
-                        Dataset.newBuilder().setId(4).setSpec(spec).build()));
+    public CompletableFuture<Dataset> define(DatasetSpec spec, String schema, String revision) {
+        if (createdByARival != null) {
+            put(spec.getName(), createdByARival);
+            return CompletableFuture.completedFuture(createdByARival);
+        }
+        return at(spec.getName(), revision).thenApply(_ -> {
+            put(spec.getName(), Dataset.newBuilder().setId(4).setSpec(spec).build());
+            return known(spec.getName());
+        });
     }
 
     @Override

@@ -3,27 +3,60 @@ package dev.tarn.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.Session;
+import dev.tarn.client.session.SessionToken;
 import dev.tarn.proto.Dataset;
-import java.lang.reflect.Proxy;
+import dev.tarn.proto.DatasetSpec;
+import java.io.IOException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The gateway learns late that a dataset was deleted and made again. */
+/** Each exchange has a connection of its own, as in a pool. */
 class RedisSessionsTest {
-    private long knownId = 1;
-    private final RedisSessions sessions = new RedisSessions((Datasets) Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {Datasets.class},
-            (_, _, _) -> Dataset.newBuilder().setId(knownId).build()));
+    private static final Dataset BLOBS = Dataset.newBuilder()
+            .setId(2)
+            .setSpec(DatasetSpec.newBuilder().setPartitions(2))
+            .build();
+
+    @AutoClose
+    private final TestGateway gateway = new TestGateway();
+
+    @BeforeEach
+    void define() {
+        gateway.datasets.put("blobs", BLOBS);
+    }
 
     @Test
-    void aTokenOfTheSuccessorIsKeptUntilThatIsDeletedToo() {
-        Session given = Session.fromToken("AZFkpWjajDVLAAAJTAMP1Q");
-        sessions.give("d", given);
-        for (long id : new long[] {1, 0, given.datasetId(), given.datasetId()}) {
-            knownId = id;
-            assertThat(sessions.get("d")).as("with the id %d", id).isSameAs(given);
-        }
-        knownId = 3;
-        assertThat(sessions.get("d").datasetId()).isZero();
+    void aConnectionKeepsToWhatTheUsersOthersWroteAndSaw() throws IOException {
+        connect("").observe(0, 0, 5);
+        connect("").observe(BLOBS, 3, new int[] {1}, new long[] {7});
+
+        assertThat(floors(connect(""))).containsExactly(5, 7, 3);
+        assertThat(floors(Session.fromToken(connect("").token()))).containsExactly(5, 7, 3);
+        assertThat(floors(connect("TARN.UNSHARE\n"))).containsExactly(0, 0, 0);
+    }
+
+    @Test
+    void aTokenBindsOnlyItsConnectionWhichGoesOnSharing() throws IOException {
+        Session given = connect("TARN.SESSION blobs " + new SessionToken(2, 9, new long[] {100}).encode() + "\n");
+        given.observe(0, 0, 5);
+        connect("").observe(0, 1, 7);
+
+        assertThat(floors(given)).containsExactly(100, 7, 9);
+        assertThat(floors(connect(""))).containsExactly(5, 7, 0);
+    }
+
+    private Session connect(String commands) throws IOException {
+        assertThat(gateway.redis(commands + "SET blobs:k v\n")).doesNotContain("-");
+        Session session = gateway.datasets.writeSessions.getLast();
+        session.bind(BLOBS);
+        return session;
+    }
+
+    /** Those of the two partitions, and then the version's. */
+    private static long[] floors(Session session) {
+        long[] positions = new long[2];
+        long version = session.floors(BLOBS, new int[] {0, 1}, positions);
+        return new long[] {positions[0], positions[1], version};
     }
 }

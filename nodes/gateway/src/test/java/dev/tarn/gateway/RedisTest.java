@@ -16,6 +16,12 @@ class RedisTest {
     private final TestGateway gateway = new TestGateway();
 
     @Test
+    void aDatasetsNameMayBeAHashTag() throws IOException {
+        assertThat(gateway.redis("MSET {blobs}:a 1 {blobs}:b 2\nMGET blobs:a {blobs}:b\n"))
+                .isEqualTo("+OK *2 $1 1 $1 2");
+    }
+
+    @Test
     void hashesAreFields() throws IOException {
         assertThat(gateway.redis("""
                         SET members:1 '{"connections": 3}'

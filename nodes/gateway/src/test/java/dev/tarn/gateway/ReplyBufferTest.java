@@ -16,7 +16,7 @@ class ReplyBufferTest {
         byte[] source = new byte[4 << 20];
         random.nextBytes(source);
         UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
-        ReplyBuffer buffer = new ReplyBuffer(allocator, source.length);
+        ReplyBuffer buffer = new ReplyBuffer(allocator, source.length, _ -> {});
         for (int round = 0; round < 100; round++) {
             for (int step = 0; step < 10; step++) {
                 buffer.write(source, buffer.size(), random.nextInt(1 << random.nextInt(19)));

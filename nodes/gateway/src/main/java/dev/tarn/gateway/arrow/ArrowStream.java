@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.apache.arrow.flatbuf.Endianness;
 import org.apache.arrow.flatbuf.FieldNode;
 import org.apache.arrow.flatbuf.KeyValue;
@@ -44,8 +45,8 @@ public final class ArrowStream {
     }
 
     /** A dataset of bytes has the one field, named "value". */
-    public static ArrowStream ofBytes(List<byte @Nullable []> values, long maxBytes) {
-        Buffer.Allocator allocator = new Buffer.Allocator(maxBytes, values);
+    public static ArrowStream ofBytes(List<byte @Nullable []> values, LongConsumer reserve) {
+        Buffer.Allocator allocator = new Buffer.Allocator(reserve, values);
         Layouts.Bytes column = new ArrowColumns(allocator).binary("value");
         for (byte[] value : values) {
             if (value == null) {
@@ -59,9 +60,9 @@ public final class ArrowStream {
     }
 
     /** The reader is null if the dataset has no schema yet, and so no rows */
-    public static ArrowStream ofRecords(List<byte @Nullable []> values, @Nullable ValueReader reader, long maxBytes)
-            throws IOException {
-        Buffer.Allocator allocator = new Buffer.Allocator(maxBytes, values);
+    public static ArrowStream ofRecords(
+            List<byte @Nullable []> values, @Nullable ValueReader reader, LongConsumer reserve) throws IOException {
+        Buffer.Allocator allocator = new Buffer.Allocator(reserve, values);
         if (reader == null) {
             return new ArrowStream(List.of(), values, allocator);
         }

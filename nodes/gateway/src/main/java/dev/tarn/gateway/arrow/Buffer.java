@@ -1,11 +1,11 @@
 package dev.tarn.gateway.arrow;
 
-import dev.tarn.protocol.Limits;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.apache.avro.io.Decoder;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +13,18 @@ import org.jspecify.annotations.Nullable;
 final class Buffer {
     /** Makes the buffers of one batch, and bounds them together. A null takes a byte in Avro, and up to 32 here. */
     static final class Allocator {
-        private final long maxBytes;
+        private static final int RESERVE_STEP_BYTES = 16 << 10;
+
+        private final LongConsumer reserve;
         private final long inputBytes;
         private long bytes;
+        private long reservedBytes;
         private long inputTaken;
         private long guessedBytes;
 
-        Allocator(long maxBytes, List<byte @Nullable []> values) {
-            this.maxBytes = maxBytes;
+        /** @param reserve hears the size that they are about to grow to, and may throw */
+        Allocator(LongConsumer reserve, List<byte @Nullable []> values) {
+            this.reserve = reserve;
             long sum = 0;
             for (byte[] value : values) {
                 sum += value == null ? 0 : value.length;
@@ -44,6 +48,14 @@ final class Buffer {
             return guess;
         }
 
+        private void count(long more) {
+            bytes += more;
+            if (bytes - reservedBytes > RESERVE_STEP_BYTES) {
+                reserve.accept(bytes);
+                reservedBytes = bytes;
+            }
+        }
+
         Buffer newBuffer() {
             return new Buffer(this);
         }
@@ -63,8 +75,7 @@ final class Buffer {
 
     /** The buffer to put exactly so many more bytes into. */
     ByteBuffer grow(long more) {
-        allocator.bytes += more;
-        Limits.check("The reply's size in bytes so far", allocator.bytes, allocator.maxBytes);
+        allocator.count(more);
         if (bytes.remaining() < more) {
             int capacity =
                     (int) Math.max(Math.max(size() + more, allocator.expected(size() + more)), 2L * bytes.capacity());

@@ -1,0 +1,51 @@
+package dev.tarn.gateway;
+
+import dev.tarn.client.Session;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A session for each dataset, by name. Thread-safe. */
+final class SessionTable {
+    private static final int PRUNE_ABOVE = 64;
+
+    /** @param ahead the session is of that dataset, which this gateway has yet to know by its name */
+    private record Entry(Session session, long datasetId, boolean ahead) {}
+
+    private final Datasets datasets;
+    private final Map<String, Entry> entries = new HashMap<>();
+
+    SessionTable(Datasets datasets) {
+        this.datasets = datasets;
+    }
+
+    synchronized void give(String dataset, Session session) {
+        long id = datasets.known(dataset).getId();
+        boolean ahead = session.datasetId() != 0 && session.datasetId() != id;
+        put(dataset, new Entry(session, ahead ? session.datasetId() : id, ahead));
+    }
+
+    /** A dataset that takes a deleted one's name gets a new session, since a pooled connection can't ask for one. */
+    synchronized Session get(String dataset) {
+        long id = datasets.known(dataset).getId();
+        Entry entry = entries.get(dataset);
+        if (entry != null && (entry.ahead() ? entry.datasetId() != id : entry.datasetId() == id)) {
+            return entry.session();
+        }
+        Session session = entry != null && goesOn(entry, id) ? entry.session() : new Session();
+        put(dataset, new Entry(session, id, false));
+        return session;
+    }
+
+    private static boolean goesOn(Entry entry, long id) {
+        long usedWith = entry.session().datasetId();
+        return usedWith == 0 || usedWith == id;
+    }
+
+    private void put(String dataset, Entry entry) {
+        Inputs.checkName(dataset);
+        if (entries.size() > PRUNE_ABOVE) {
+            entries.keySet().removeIf(name -> datasets.known(name).getId() == 0);
+        }
+        entries.put(dataset, entry);
+    }
+}
