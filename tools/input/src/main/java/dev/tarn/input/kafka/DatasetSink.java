@@ -30,6 +30,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -168,6 +169,11 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     @Override
     public void read(TopicPartition source, long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
         topic.forEach(source, from, to, reader);
+    }
+
+    @Override
+    public void peekAtLatest(int partition, BiConsumer<ConsumerRecord<byte[], byte[]>, List<Change>> reader) {
+        topic.forEachLatest(partition, message -> reader.accept(message, screen.peek(message)));
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a key's messages in order when its topic gains partitions. Producers then move keys, among the old partitions
@@ -46,6 +47,7 @@ final class Growth {
     /** For how many partitions all that the group has yet to read was produced. */
     private int settled;
 
+    private @Nullable Partitioners partitioners;
     private boolean doubted;
     private int partitions;
     private int passed;
@@ -99,6 +101,7 @@ final class Growth {
                 && committed.values().stream()
                         .map(start -> start.note().origin())
                         .anyMatch(origin -> origin != null && origin.moved());
+        partitioners = partitions == this.partitions ? partitioners : null;
         this.partitions = partitions;
         committed.forEach((source, start) -> written.put(
                 source, Math.max(start.position().offset(), start.note().sentTo())));
@@ -165,21 +168,33 @@ final class Growth {
      * Kafka keeps no record of a growth from before the group began, but a key in two partitions shows it. That matters
      * if any of its messages needs order, whichever is read first.
      */
-    void requireOnePartition(byte[] key, int partition, boolean needsOrder) {
+    void requireOnePartition(Partitioners.Keyed message, int partition, Partitioners.Tails tails) {
         if (confirmed.has(Check.MOVED_KEYS)) {
             return;
         }
-        long hash = KeyHash.of(key);
+        long hash = KeyHash.of(message.rowKey());
         Seen seen = sample.merge(
-                Math.floorMod(hash, SAMPLED_KEYS), new Seen(hash, partition, partition, needsOrder), Seen::and);
+                Math.floorMod(hash, SAMPLED_KEYS),
+                new Seen(hash, partition, partition, message.needsOrder()),
+                Seen::and);
         if (seen.hash == hash && seen.needsOrder && seen.first != seen.other) {
-            throw new MovedKey("its key is also in partition " + (seen.first == partition ? seen.other : seen.first)
-                    + ", as after a topic has gained"
-                    + " partitions, so older messages can overwrite newer ones. With Kafka's tools, move the group back"
-                    + " to before that growth, and add " + OFFSETS
-                    + ". If the order doesn't matter, add " + Check.MOVED_KEYS.flag() + " --grown-at "
-                    + String.join(",", Collections.nCopies(partitions, "0")));
+            throw moved("is also in partition " + (seen.first == partition ? seen.other : seen.first));
         }
+        // A growth that is known has its own checks.
+        if (switches.isEmpty() && settled >= partitions) {
+            partitioners = partitioners != null ? partitioners : new Partitioners(partitions, tails);
+            partitioners.movedTo(message, partition).ifPresent(other -> {
+                throw moved("now goes to partition " + other);
+            });
+        }
+    }
+
+    private MovedKey moved(String sign) {
+        return new MovedKey("its key " + sign
+                + ", as after a topic has gained partitions, so older messages can overwrite"
+                + " newer ones. With Kafka's tools, move the group back to before that growth, and add " + OFFSETS
+                + ". If the order doesn't matter, add " + Check.MOVED_KEYS.flag() + " --grown-at "
+                + String.join(",", Collections.nCopies(partitions, "0")));
     }
 
     /** Makes the next run stop too, though it may not meet a moved key at once. */

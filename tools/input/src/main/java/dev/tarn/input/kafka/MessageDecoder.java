@@ -110,11 +110,15 @@ final class MessageDecoder {
         return new EmptyRows(parse(message), known.unknown(), codec().schemas(), orderBy);
     }
 
+    List<Change> decodeKnown(ConsumerRecord<byte[], byte[]> message) {
+        KnownFields known = knownFields(message);
+        return known == null ? decode(message) : decode(message, known);
+    }
+
     /** Why the message can't be written even without its unknown fields. */
     Optional<TarnException> fault(ConsumerRecord<byte[], byte[]> message) {
         try {
-            KnownFields known = knownFields(message);
-            var _ = known == null ? decode(message) : decode(message, known);
+            var _ = decodeKnown(message);
             return Optional.empty();
         } catch (TarnException fault) {
             return Optional.of(fault);

@@ -140,6 +140,15 @@ final class Screen {
         return changes;
     }
 
+    /** For a message whose turn hasn't come. Empty if it doesn't fit, which is reported when that comes. */
+    List<Change> peek(ConsumerRecord<byte[], byte[]> message) {
+        try {
+            return decoder.decodeKnown(message);
+        } catch (TarnException misfit) {
+            return List.of();
+        }
+    }
+
     private List<Schema> newSchemas(ConsumerRecord<byte[], byte[]> message) {
         if (!adopted.containsAll(schemas.unregistered())) {
             return message.value() != null || shownSchema == 0 ? schemas.unregistered() : List.of();

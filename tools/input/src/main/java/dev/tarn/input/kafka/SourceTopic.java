@@ -151,6 +151,11 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
                 action);
     }
 
+    void forEachLatest(int partition, java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
+        long end = end(partition);
+        forEach(new TopicPartition(topic, partition), Math.max(0, end - NEIGHBOURS), end, action);
+    }
+
     /** The same for those in {@code [from, to)}. */
     void forEach(
             TopicPartition source,
@@ -163,8 +168,10 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
         try (Consumer<byte[], byte[]> consumer = newConsumer(alone)) {
             consumer.assign(List.of(source));
             long end = Math.min(to, consumer.endOffsets(List.of(source)).getOrDefault(source, 0L));
-            consumer.seek(source, from);
-            for (long position = -1; position < end; ) {
+            long start =
+                    Math.max(from, consumer.beginningOffsets(List.of(source)).getOrDefault(source, 0L));
+            consumer.seek(source, start);
+            for (long position = start < end ? -1 : end; position < end; ) {
                 consumer.poll(PATIENCE).records(source).stream()
                         .filter(message -> message.offset() < to)
                         .forEach(action);

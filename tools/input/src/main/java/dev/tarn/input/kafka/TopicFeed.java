@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -67,6 +68,9 @@ final class TopicFeed {
                 long from,
                 long to,
                 java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> reader);
+
+        /** Shows a partition's latest messages with their writes, or with none if they don't fit. */
+        void peekAtLatest(int partition, BiConsumer<ConsumerRecord<byte[], byte[]>, List<Change>> reader);
 
         /** Waits until no more writes of an {@link OldBatch} can count, and tells which did. */
         Predicate<Change> counted(List<Change> changes, Intent batch);
@@ -271,13 +275,25 @@ final class TopicFeed {
         Screen.locating(message, () -> {
             changes.replaceAll(ids::scoped);
             if (!changes.isEmpty() && message.key() != null) {
-                growth.requireOnePartition(
-                        changes.getFirst().key(),
-                        message.partition(),
-                        changes.stream().anyMatch(change -> needsOrder(change, message)));
+                growth.requireOnePartition(keyed(message, changes), message.partition(), this::readTail);
             }
         });
         return changes;
+    }
+
+    private void readTail(int partition, java.util.function.Consumer<Partitioners.Keyed> reader) {
+        sink.peekAtLatest(partition, (message, changes) -> {
+            if (!changes.isEmpty() && message.key() != null) {
+                reader.accept(keyed(message, changes));
+            }
+        });
+    }
+
+    private Partitioners.Keyed keyed(ConsumerRecord<byte[], byte[]> message, List<Change> changes) {
+        return new Partitioners.Keyed(
+                message.key(),
+                changes.getFirst().key(),
+                changes.stream().anyMatch(change -> needsOrder(change, message)));
     }
 
     /** Additions commute, and an order column decides between whole rows. It drops a late set, and doesn't merge it. */

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -46,6 +47,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -318,6 +320,21 @@ class TopicFeedTest {
     }
 
     @Test
+    void aNewGroupStopsAtAKeyThatHasMovedToAPartitionWhichItHasNotRead() {
+        World world = new World(1, true, true) {
+            @Override
+            public void peekAtLatest(int partition, BiConsumer<ConsumerRecord<byte[], byte[]>, List<Change>> reader) {
+                read(PARTITIONS.get(1 - partition), 0, MESSAGES, message -> {
+                    if (BuiltInPartitioner.partitionForKey(message.key(), 2) == partition) {
+                        reader.accept(message, decode(message));
+                    }
+                });
+            }
+        };
+        assertThatThrownBy(world::run).hasMessageContaining("--grown-at");
+    }
+
+    @Test
     void aGroupThatIsPastTheSwitchInOnePartitionWritesNothingFromBeforeItInAnother() {
         World world = new Grown(1);
         world.commitAll("tarn-3 dataset d 1 topic id of 1 pass 7 caught up 0");
@@ -364,6 +381,8 @@ class TopicFeedTest {
         assertThat(feed.hasSaved(all)).as("a partition that another member has").isFalse();
         world.commits.put(others, new OffsetAndMetadata(1));
         assertThat(feed.hasSaved(all)).isTrue();
+        world.commits.put(others, new OffsetAndMetadata(1, "tarn-3 dataset e 2 topic id of 3 pass 7 caught up 0"));
+        assertThatThrownBy(() -> feed.hasSaved(all)).hasMessageContaining("belongs to the feed of e");
     }
 
     @Test
@@ -662,6 +681,9 @@ class TopicFeedTest {
         public void read(TopicPartition source, long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> reader) {
             LongStream.range(from, to).forEach(offset -> reader.accept(message(source, offset)));
         }
+
+        @Override
+        public void peekAtLatest(int partition, BiConsumer<ConsumerRecord<byte[], byte[]>, List<Change>> reader) {}
 
         ConsumerRecord<byte[], byte[]> message(TopicPartition source, long offset) {
             return new ConsumerRecord<>(
