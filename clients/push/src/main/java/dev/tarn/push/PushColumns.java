@@ -38,6 +38,7 @@ public final class PushColumns {
     private final Schemas known;
     private final Schemas planned;
     private final Set<String> lacked = new TreeSet<>();
+    private Manifest inputSigns = Manifest.getDefaultInstance();
     private final Consumer<List<String>> requireUnstreamed;
     /** Those that have passed that check, which reads the log. */
     private final Set<String> unstreamed = new TreeSet<>();
@@ -148,8 +149,14 @@ public final class PushColumns {
         lacked.addAll(paths);
     }
 
+    /** What else the manifest should say of the input, for the next push to compare its own with. */
+    public void noteInput(Manifest signs) {
+        inputSigns = signs;
+    }
+
     Manifest describe(Manifest manifest) {
         return manifest.toBuilder()
+                .mergeFrom(inputSigns)
                 .setSchemaId(planned.currentId())
                 .addAllLackedColumns(lacked.stream().limit(MAX_LISTED).toList())
                 .build();

@@ -8,6 +8,10 @@ public enum Check {
     SKIPPED_PART,
     MISSING_SHARD,
     CUT_SHARD,
+    NO_MARKER,
+    OPEN_LINE,
+    SPARE_CELLS,
+    SECOND_HEADER,
     DELETE_FLAG,
 
     // Pushes

@@ -9,17 +9,22 @@ import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import dev.tarn.input.CsvLines.Line;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroTypes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The first line of a CSV file, and what it tells about later lines that aren't the rows they seem to be. */
 final class CsvHeader {
     /** A file that was appended to another may bring its byte order mark along. */
     private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.anyOf("\uFEFF\""));
+
+    /** How a header's cell starts. */
+    private static final Pattern NAME = Pattern.compile("[\\p{L}_]|$");
 
     private final List<String> names;
     private final List<String> folded;
@@ -66,7 +71,7 @@ final class CsvHeader {
     }
 
     /** Whether the line is this header again, as in files that were joined. Refuses another header that is like it. */
-    boolean isRepeatedIn(Line line, Warnings warnings) {
+    boolean isRepeatedIn(Line line, InputOptions options) {
         int probe = keyPositions.isEmpty() ? 0 : keyPositions.getFirst();
         if (probe >= line.cells().length || !foldedNames.contains(fold(line.cells()[probe]))) {
             return false;
@@ -92,10 +97,20 @@ final class CsvHeader {
                             + " by itself. If it is a row, use another format than CSV");
         }
         if (cells.get(probe).equals(folded.get(probe)) && !cells.get(probe).isEmpty()) {
-            warnings.once(
-                    "header",
-                    () -> line.place() + " may be a second header, since '" + names.get(probe)
-                            + "' holds its own name. It is read as a row");
+            if (names.size() > 1
+                    && cells.stream().allMatch(cell -> NAME.matcher(cell).lookingAt())
+                    && !options.confirmed().has(Check.SECOND_HEADER)) {
+                throw line.place()
+                        .refuse("this looks like a second header, since '" + names.get(probe)
+                                + "' holds its own name. Load"
+                                + " the files that were joined, each by itself. If it is a row, add "
+                                + Check.SECOND_HEADER.flag());
+            }
+            options.warnings()
+                    .once(
+                            "header",
+                            () -> line.place() + " may be a second header, since '" + names.get(probe)
+                                    + "' holds its own name. It is read as a row");
         }
         return false;
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import dev.tarn.input.CsvLines.Line;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
@@ -21,7 +22,7 @@ final class CsvRows implements ChunkReader<ObjectNode> {
     private final @Nullable CsvHeader header;
     private final boolean doubtsQuotes;
     private final NullMarkers nulls;
-    private final Warnings warnings;
+    private final InputOptions options;
     /** The first row that fits the header, perhaps with empty cells past it. */
     private @Nullable Line firstFitting;
     /** That row has such cells, and no other has shown yet whether all do, or whether it is shifted. */
@@ -31,9 +32,9 @@ final class CsvRows implements ChunkReader<ObjectNode> {
 
     CsvRows(String name, TextStream in, Columns columns, InputOptions options) throws IOException {
         this.in = in;
-        warnings = options.warnings();
+        this.options = options;
         doubtsQuotes = options.quotes() == null;
-        nulls = new NullMarkers(options.nulls(), warnings);
+        nulls = new NullMarkers(options.nulls(), options.warnings());
         lines = new CsvLines(name, in, options.quotes());
         Line first = lines.next();
         header = first == null ? null : new CsvHeader(first, columns);
@@ -84,7 +85,7 @@ final class CsvRows implements ChunkReader<ObjectNode> {
 
     private @Nullable Line nextRow(CsvHeader header) {
         Line line = lines.next();
-        while (line != null && header.isRepeatedIn(line, warnings)) {
+        while (line != null && header.isRepeatedIn(line, options)) {
             line = lines.next();
         }
         if (line != null && line.spansLines() && doubtsQuotes && header.swallowsRows(line, lines.delimiter())) {
@@ -94,6 +95,8 @@ final class CsvRows implements ChunkReader<ObjectNode> {
         }
         if (line != null) {
             checkPadding(line, header.names().size());
+        } else {
+            settlePadding();
         }
         return line;
     }
@@ -118,6 +121,18 @@ final class CsvRows implements ChunkReader<ObjectNode> {
                     .refuse("the row has more cells than the header, and than line "
                             + (longer ? first : line).place().number()
                             + ". Quote a cell that holds the delimiter, or end all rows alike");
+        }
+        settlePadding();
+    }
+
+    /** Rows that all end in a delimiter look just like rows that are all shifted and have an empty last column. */
+    private void settlePadding() {
+        Line first = firstFitting;
+        if (firstInDoubt && first != null && !options.confirmed().has(Check.SPARE_CELLS)) {
+            throw first.place()
+                    .refuse(
+                            "the row has more cells than the header. Quote a cell that holds the delimiter. If all rows just"
+                                    + " end in a delimiter, end the header alike, or add " + Check.SPARE_CELLS.flag());
         }
         firstInDoubt = false;
     }

@@ -242,6 +242,10 @@ public final class InputFiles implements AutoCloseable {
         below.asMap().forEach(Manifests::requireAll);
     }
 
+    public InputEnds ends() {
+        return new InputEnds(found);
+    }
+
     /** As {@link #requireAllShards}, but a file that is named by itself may be one of many that are loaded in turn. */
     public void requireWholeParts(Confirmed confirmed) {
         if (paths.stream().anyMatch(Files::isDirectory)) {

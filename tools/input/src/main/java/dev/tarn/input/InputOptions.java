@@ -1,5 +1,6 @@
 package dev.tarn.input;
 
+import dev.tarn.protocol.Confirmed;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -12,9 +13,13 @@ import org.slf4j.LoggerFactory;
  * @param nullItems whether a list of floats that is new to the dataset may hold nulls
  */
 public record InputOptions(
-        @Nullable Quotes quotes, @Nullable List<String> nulls, boolean nullItems, Warnings warnings) {
+        @Nullable Quotes quotes,
+        @Nullable List<String> nulls,
+        boolean nullItems,
+        Confirmed confirmed,
+        Warnings warnings) {
     public InputOptions(@Nullable Quotes quotes, @Nullable List<String> nulls, Warnings warnings) {
-        this(quotes, nulls, false, warnings);
+        this(quotes, nulls, false, Confirmed.NONE, warnings);
     }
 
     /** Nothing is said, and warnings are logged. */

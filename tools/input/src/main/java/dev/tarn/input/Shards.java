@@ -108,7 +108,7 @@ final class Shards {
         }
     }
 
-    private static boolean endsWithLineBreak(Folders.Found file) throws IOException {
+    static boolean endsWithLineBreak(Folders.Found file) throws IOException {
         try (InputStream content = Files.newInputStream(file.path())) {
             content.skipNBytes(Math.max(0, file.bytes() - 2));
             int before = content.read();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.input.InputOptions.Quotes;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Limits;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -75,9 +76,21 @@ class AwkwardTextTest {
             assertThatThrownBy(() -> load("id,city,tier\na,b,c\n" + other + "\nd,e,f\n"))
                     .hasMessageContainingAll("line 3", "second header");
         }
-        Loaded renamed = load("id,city\na,b\nid,town\n");
+        assertThat(load("id,n\na,1\nid,5\n").rows()).containsEntry("id", "{'n':5}");
+        String joined = "id,city\na,b\nid,town\n";
+        assertThatThrownBy(() -> load(joined)).hasMessageContainingAll("line 3", "--confirm=second-header");
+        Loaded renamed = Loaded.confirming(Check.SECOND_HEADER, Files.writeString(dir.resolve("joined.csv"), joined));
         assertThat(renamed.rows()).containsEntry("id", "{'city':'town'}");
         assertThat(renamed.warnings()).singleElement().asString().contains("line 3", "second header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,name,score\n1,Zoë,1.5,\n", "id,name,score\n1,Zoë,1.5,\n2,,2,\n"})
+    void asksWhetherRowsWithSpareCellsAreAllShifted(String text) throws IOException {
+        assertThatThrownBy(() -> load(text)).hasMessageContainingAll("line 2", "--confirm=spare-cells");
+        assertThat(Loaded.confirming(Check.SPARE_CELLS, Files.writeString(dir.resolve("spare.csv"), text))
+                        .rows())
+                .isEqualTo(load(text.replace(",\n", "\n")).rows());
     }
 
     @Test

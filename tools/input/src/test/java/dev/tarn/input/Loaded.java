@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.input.InputOptions.Quotes;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
@@ -33,8 +34,17 @@ record Loaded(Dataset dataset, Map<String, String> rows, List<String> warnings) 
     }
 
     static Loaded from(Dataset before, List<Path> paths, Quotes quotes, List<String> nulls) {
+        return from(before, paths, quotes, nulls, Confirmed.NONE);
+    }
+
+    static Loaded confirming(Check check, Path path) {
+        return from(keyedBy("id"), List.of(path), null, null, Confirmed.of(check));
+    }
+
+    private static Loaded from(
+            Dataset before, List<Path> paths, Quotes quotes, List<String> nulls, Confirmed confirmed) {
         List<String> warnings = new ArrayList<>();
-        InputOptions options = new InputOptions(quotes, nulls, new Warnings(warnings::add));
+        InputOptions options = new InputOptions(quotes, nulls, false, confirmed, new Warnings(warnings::add));
         try (InputFiles files = new InputFiles(paths, options).open(false)) {
             files.requireAllShards(Confirmed.NONE);
             Input input = new Input(files, before);

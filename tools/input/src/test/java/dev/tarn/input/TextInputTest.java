@@ -44,7 +44,6 @@ class TextInputTest {
                 "id\tname\tscore\n1\tZoë\t1.5\n2\t\t2\n",
                 "\n\nid,name,score\n\n1,Zoë,1.5\n,,\n2,,2\n\n",
                 "ID,name,score,\n1,Zoë,1.5,\n2,,2,\n",
-                "id,name,score\n1,Zoë,1.5,\n2,,2,\n",
                 "id, name, score\n1, Zoë, 1.5\n2, , 2\n",
                 "\"id\",\"name\",\"score\"\n\"1\",\"Zoë\",\"1.5\"\n\"2\",,\"2\"\n",
                 "{\"id\":1,\"name\":\"Zoë\",\"score\":1.5}\n{\"id\":2,\"score\":2}",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.SchemaPlan;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +54,7 @@ class VectorsTest {
     }
 
     private static Dataset withNullItems(Path path) {
-        InputOptions options = new InputOptions(null, null, true, new Warnings(_ -> {}));
+        InputOptions options = new InputOptions(null, null, true, Confirmed.NONE, new Warnings(_ -> {}));
         try (InputFiles files = new InputFiles(List.of(path), options).open(false)) {
             return new SchemaPlan(keyedBy("id"), new Input(files, keyedBy("id")).schemas()).dataset();
         }

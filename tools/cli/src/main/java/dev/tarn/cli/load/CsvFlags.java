@@ -3,6 +3,7 @@ package dev.tarn.cli.load;
 import dev.tarn.input.InputOptions;
 import dev.tarn.input.InputOptions.Quotes;
 import dev.tarn.input.Warnings;
+import dev.tarn.protocol.Confirmed;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,12 @@ final class CsvFlags {
                     "Let the lists of floats or doubles that are new to the dataset hold nulls, at a byte for each item.")
     boolean nullItems;
 
-    InputOptions options(Consumer<String> notes) {
+    InputOptions options(Confirmed confirmed, Consumer<String> notes) {
         return new InputOptions(
-                quotes, nulls, nullItems, new Warnings(warning -> notes.accept("Warning: " + warning + ".")));
+                quotes,
+                nulls,
+                nullItems,
+                confirmed,
+                new Warnings(warning -> notes.accept("Warning: " + warning + ".")));
     }
 }

@@ -174,6 +174,9 @@ public final class FilePush {
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
         FilledColumns unserved = unservedIn(files, codec);
         Confirmed confirmed = PushJob.Option.of(options).confirmed();
+        if (!job.target().patch() && files.exported().isEmpty()) {
+            columns.noteInput(files.ends().requireLikeServed(job.dataset(), confirmed));
+        }
         if (!confirmed.has(Check.REMOVED_COLUMN)) {
             schemas.requireShown();
             codec = codec.newestOnly();

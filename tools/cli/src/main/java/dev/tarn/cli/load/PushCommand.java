@@ -163,7 +163,7 @@ public final class PushCommand extends Subcommand {
     }
 
     private InputFiles list() {
-        InputFiles files = new InputFiles(paths, csv.options(this::note));
+        InputFiles files = new InputFiles(paths, csv.options(confirm.checks(), this::note));
         files.requireAllShards(confirm.checks());
         return files;
     }

@@ -73,7 +73,7 @@ public final class WriteCommand extends Subcommand {
     }
 
     private InputFiles list() {
-        InputOptions options = csv.options(this::note);
+        InputOptions options = csv.options(confirm.checks(), this::note);
         try {
             InputFiles files = new InputFiles(List.of(path), options);
             files.requireWholeParts(confirm.checks());

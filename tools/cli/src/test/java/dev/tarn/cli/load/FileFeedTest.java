@@ -53,7 +53,7 @@ class FileFeedTest {
     }
 
     private boolean begins(Path file, String run, boolean confirmed) {
-        try (InputFiles files = new InputFiles(List.of(file), csv.options(_ -> {}))) {
+        try (InputFiles files = new InputFiles(List.of(file), csv.options(Confirmed.NONE, _ -> {}))) {
             return FileFeed.begin(
                     feed,
                     new FileFeed.Name("f", run).of(files, WriteRules.WHOLE_ROWS),

@@ -1,0 +1,93 @@
+package dev.tarn.input;
+
+import dev.tarn.input.Folders.Found;
+import dev.tarn.input.s3.S3Files;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Notices a copy that stopped early by comparing it with the served push. Many jobs write no marker or no last line break, but a job
+ * that did so last time does it again.
+ */
+public final class InputEnds {
+    /** A smaller file is written in one piece, and is more likely to have been edited by hand. */
+    private static final long BLOCK_BYTES = 4096;
+
+    private record Csv(Found file, boolean endsItsLine) {}
+
+    private final List<Found> files;
+
+    InputEnds(List<Found> files) {
+        this.files = files;
+    }
+
+    /** Returns what this push's manifest should say of its input. */
+    public Manifest requireLikeServed(Dataset dataset, Confirmed confirmed) {
+        Manifest served = States.pushBeneath(
+                        dataset, States.currentVersion(dataset).getPushId())
+                .orElse(Push.getDefaultInstance())
+                .getManifest();
+        List<Path> folders = files.stream()
+                .filter(file -> Shards.isNumbered(file.path()))
+                .map(file -> file.path().toAbsolutePath().getParent())
+                .distinct()
+                .toList();
+        Optional<Path> unmarked =
+                folders.stream().filter(folder -> !isMarked(folder)).findFirst();
+        if (served.getInputWasMarked()) {
+            refuse(unmarked, " has no " + JobMarkers.SUCCESS, Check.NO_MARKER, confirmed);
+        }
+        List<Csv> tables = S3Files.lookAtEach(files, Found::path, InputEnds::csv).stream()
+                .flatMap(Optional::stream)
+                .toList();
+        if (served.getInputEndedLines()) {
+            Optional<Path> open = tables.stream()
+                    .filter(table -> !table.endsItsLine && table.file.bytes() >= BLOCK_BYTES)
+                    .map(table -> table.file.path())
+                    .findFirst();
+            refuse(open, " ends within a line", Check.OPEN_LINE, confirmed);
+        }
+        return Manifest.newBuilder()
+                .setInputWasMarked(!folders.isEmpty() && unmarked.isEmpty())
+                .setInputEndedLines(!tables.isEmpty() && tables.stream().allMatch(Csv::endsItsLine))
+                .build();
+    }
+
+    /** A partitioned job keeps its marker above the name=value folders. */
+    private static boolean isMarked(Path folder) {
+        Path above = folder.getParent();
+        return Files.exists(folder.resolve(JobMarkers.SUCCESS))
+                || (Shards.isPartition(folder) && above != null && isMarked(above));
+    }
+
+    private static Optional<Csv> csv(Found file) {
+        try {
+            return file.bytes() > 0 && Format.ofPlain(file.path()) == Format.CSV
+                    ? Optional.of(new Csv(file, Shards.endsWithLineBreak(file)))
+                    : Optional.empty();
+        } catch (IOException e) {
+            throw InputSource.unreadable(file.path().toString(), e);
+        }
+    }
+
+    private static void refuse(Optional<Path> path, String fault, Check check, Confirmed confirmed) {
+        if (path.isPresent() && !confirmed.has(check)) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    path.get() + fault
+                            + ", unlike the input of the served push, so it seems cut short. Copy it again, or to"
+                            + " load it as it is, add " + check.flag());
+        }
+    }
+}

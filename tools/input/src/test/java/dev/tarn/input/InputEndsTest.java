@@ -1,0 +1,72 @@
+package dev.tarn.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.tarn.known.KnownBug;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InputEndsTest {
+    private final Dataset.Builder dataset = Dataset.newBuilder()
+            .addVersions(Version.newBuilder().setPushId(1))
+            .addPushes(Push.newBuilder().setId(1));
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void partsWithoutTheMarkerThatTheServedPushHadNeedOneConfirmation() throws IOException {
+        Files.writeString(Files.createDirectory(dir.resolve("day=1")).resolve("part-00000.jsonl"), "{\"id\":1}\n");
+        Path marker = Files.createFile(dir.resolve("_SUCCESS"));
+        push(dir);
+        push(dir);
+        Files.delete(marker);
+        assertThatThrownBy(() -> push(dir)).hasMessageContainingAll("has no _SUCCESS", "--confirm=no-marker");
+        push(dir, Check.NO_MARKER);
+        assertThatCode(() -> push(dir)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void soDoesAFileWithoutItsLastLineBreakUnlessItIsSmall() throws IOException {
+        String rows = "id,n\n" + "k,12345\n".repeat(1_000);
+        Path whole = Files.writeString(dir.resolve("whole.csv"), rows);
+        Path cut = Files.writeString(dir.resolve("cut.csv"), rows.substring(0, rows.length() - 3));
+        push(whole);
+        push(Files.writeString(dir.resolve("edited.csv"), "id,n\nk,1"));
+        push(whole);
+        assertThatThrownBy(() -> push(cut))
+                .hasMessageContainingAll("cut.csv ends within a line", "--confirm=open-line");
+        push(cut, Check.OPEN_LINE);
+        assertThatCode(() -> push(cut)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug(value = "W662", failsWith = "text that was cut at the end of a line")
+    void textThatLacksItsLastLinesIsRefused() throws IOException {
+        String line = "{\"id\":1}\n";
+        push(Files.writeString(dir.resolve("whole.jsonl"), line.repeat(1_000)));
+        Path cut = Files.writeString(dir.resolve("cut.jsonl"), line.repeat(600));
+        assertThat(catchThrowable(() -> push(cut)))
+                .as("the refusal of text that was cut at the end of a line")
+                .isNotNull();
+    }
+
+    private void push(Path path, Check... confirmed) {
+        try (InputFiles files = InputFiles.find(List.of(path))) {
+            var manifest = files.ends().requireLikeServed(dataset.build(), Confirmed.of(confirmed));
+            dataset.getPushesBuilder(0).setManifest(manifest);
+        }
+    }
+}
