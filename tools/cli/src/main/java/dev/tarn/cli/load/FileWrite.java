@@ -7,6 +7,7 @@ import dev.tarn.client.WriteSequence;
 import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
 import dev.tarn.input.Receiver;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
@@ -17,6 +18,7 @@ import dev.tarn.push.write.Change;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.RowWrites;
+import dev.tarn.push.write.Sendable;
 import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.Row;
 import java.util.Collections;
@@ -77,6 +79,7 @@ public final class FileWrite {
         try {
             FileFeed.Identity identity = feedName == null ? null : feedName.of(files, rules);
             write = prepare(
+                    client,
                     dataset,
                     files,
                     rules,
@@ -107,7 +110,7 @@ public final class FileWrite {
     }
 
     private static FileWrite prepare(
-            Dataset dataset, InputFiles files, WriteRules rules, IdRules ids, Confirmed confirmed) {
+            TarnClient client, Dataset dataset, InputFiles files, WriteRules rules, IdRules ids, Confirmed confirmed) {
         boolean needsInference =
                 PushSchemas.newestShown(dataset) == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
         ids.requireSafe();
@@ -118,7 +121,7 @@ public final class FileWrite {
         }
         FileWrite write = new FileWrite(input, dataset, rules, ids, flag);
         if (files.canBeReadAgain()) {
-            write = write.checked(dataset, rules);
+            write = write.checked(dataset, rules, client.admin().state());
             flag.requireNoDoubt();
             files.requireUnchanged();
         }
@@ -148,21 +151,20 @@ public final class FileWrite {
     }
 
     /** This, or the same with first types for columns that have had only nulls. */
-    private FileWrite checked(Dataset dataset, WriteRules rules) {
+    private FileWrite checked(Dataset dataset, WriteRules rules, ClusterState state) {
         try {
-            check();
+            check(state);
             return this;
         } catch (TarnException e) {
             FileWrite typed = new FileWrite(input.withNewTypes(false).orElseThrow(() -> e), dataset, rules, ids, flag);
-            typed.check();
+            typed.check(state);
             return typed;
         }
     }
 
-    private void check() {
-        Receiver<Row> encode = (row, place) -> {
-            var _ = changes(row);
-        };
+    private void check(ClusterState state) {
+        Sendable sendable = new Sendable(state, schemas.dataset());
+        Receiver<Row> encode = (row, place) -> changes(row).forEach(sendable::require);
         input.read(Collections.nCopies(Input.threads(), encode), bytes -> {});
     }
 }
