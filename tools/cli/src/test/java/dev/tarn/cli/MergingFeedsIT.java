@@ -122,6 +122,35 @@ class MergingFeedsIT {
     }
 
     @Test
+    void aLateTombstoneDeletesNoRowOfAnotherWriterUnasked() throws Exception {
+        create("merge-late-tombstone", "--order-by", "seen");
+        send(1, "{'views':1,'seen':'2026-01-01T00:00:00Z'}");
+        cluster.tarn(ingest("--replace", "--once"));
+        cluster.tarn("write", name, file("again.csv", "id,views,seen\n1,2,2026-01-03T00:00:00Z\n"), "--replace");
+        send(1, null);
+        assertThat(cluster.run(ingest("--replace", "--once")).stderr())
+                .contains("other writers", "--confirm=tombstone-times");
+        assertRows("{'id':1,'views':2,'recent':null,'seen':'2026-01-03T00:00:00Z'}");
+        cluster.tarn(ingest("--replace", "--once", "--confirm=tombstone-times"));
+        assertRows();
+    }
+
+    @Test
+    void aFileWithAnEventThatTheClientWouldRefuseSavesNothing() throws Exception {
+        create("merge-late-event");
+        cluster.tarn("write", name, file("first.csv", "id,views\n1,1\n"), "--replace");
+        String export = dir.resolve("export.jsonl").toString();
+        cluster.tarn("export", name, export);
+        cluster.tarn("push", name, export, "--as-of", "now");
+        String events = "id,views,time\n" + ("1,1," + Instant.now().plusSeconds(60) + "\n").repeat(5_000)
+                + "1,1,2020-01-01T00:00:00Z\n";
+        assertThat(cluster.run("write", name, file("late.csv", events), "--add", "views", "--at", "time")
+                        .stderr())
+                .contains("line 5002", "Nothing was saved");
+        assertRows("{'id':1,'views':1,'recent':null,'seen':null}");
+    }
+
+    @Test
     void aKilledIngestCountsEachMessageOnce() throws Exception {
         create("merge-crash");
         int messages = 60_000;

@@ -236,6 +236,7 @@ public final class Writer {
         Command.Builder open = writes.hasIds()
                 ? Command.newBuilder().setTakeIds(Nothing.getDefaultInstance())
                 : Command.newBuilder().setOpenStream(Nothing.getDefaultInstance());
+        open.setPlainRows(bringsFirstPlainRow(writes, writes.dataset));
         Command.Builder timed = Command.newBuilder().setTakeEventTimes(Nothing.getDefaultInstance());
         return commands.submit(writes.dataset, open, deadlineMs - loop.nowMs())
                 .thenCompose(opened -> bringsFirstEventTime(writes, opened)
@@ -249,10 +250,19 @@ public final class Writer {
                 && writes.earliestEventMs().isPresent();
     }
 
+    /** A feed of tombstones must learn that it isn't the dataset's only writer. */
+    private boolean bringsFirstPlainRow(EncodedWrites writes, Dataset dataset) {
+        return !dataset.getTakesPlainRows()
+                && writes.hasPlainRows()
+                && !dataset.getSpec().getOrderBy().isEmpty()
+                && States.inFormat(control.state(), 5);
+    }
+
     private boolean isOpenFor(EncodedWrites writes, Dataset dataset) {
         return dataset.getStreamed()
                 && (dataset.getTakesIds() || !writes.hasIds())
                 && !bringsFirstEventTime(writes, dataset)
+                && !bringsFirstPlainRow(writes, dataset)
                 && (States.inFormat(control.state(), StreamRecords.FORMAT)
                         || States.inFormat(control.state(), writes.format()));
     }

@@ -201,10 +201,11 @@ public final class ControlFold {
                 }
             }
             case RENEW_REVISION -> Revisions.renew(state, dataset);
-            case OPEN_STREAM -> PushSchemas.openStream(dataset);
+            case OPEN_STREAM -> PushSchemas.openStream(FeedRules.notePlainRows(state, dataset, command));
             case TAKE_IDS -> {
                 States.requireUpgraded(state, "A write with an id");
-                PushSchemas.openStream(dataset.setTakesIds(true));
+                PushSchemas.openStream(
+                        FeedRules.notePlainRows(state, dataset, command).setTakesIds(true));
             }
             case TAKE_EVENT_TIMES -> {
                 States.requireFormat(state, 4, "Recording that a dataset takes event times");

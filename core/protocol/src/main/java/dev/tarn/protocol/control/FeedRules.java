@@ -1,6 +1,7 @@
 package dev.tarn.protocol.control;
 
 import dev.tarn.proto.ClusterStateOrBuilder;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Feed;
@@ -90,5 +91,9 @@ public final class FeedRules {
             throw Rejections.conflict("The stream can't be trimmed to where these marks were noted");
         }
         dataset.clearTrim().addAllTrim(note.getTrimList()).clearMarkNotes().addAllMarkNotes(note.getMarkNotesList());
+    }
+
+    static Dataset.Builder notePlainRows(ClusterStateOrBuilder state, Dataset.Builder dataset, Command command) {
+        return command.getPlainRows() && States.inFormat(state, 5) ? dataset.setTakesPlainRows(true) : dataset;
     }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -181,11 +182,12 @@ final class Screen {
         }
     }
 
-    private static boolean hasOtherWriters(Dataset dataset) {
-        return dataset.getFeedsList().stream()
-                        .filter(feed -> !feed.getName().isEmpty())
-                        .count()
-                > 1;
+    /** An earlier group of this topic has written only the topic's own rows. */
+    private boolean hasOtherWriters(Dataset dataset) {
+        return dataset.getTakesPlainRows()
+                || dataset.getFeedsList().stream()
+                        .map(Feed::getName)
+                        .anyMatch(name -> !name.isEmpty() && !name.startsWith(options.topic() + "@"));
     }
 
     /** The topic orders a tombstone among its own rows, but not among another writer's. */

@@ -39,13 +39,15 @@ class MisreadMessagesTest implements Screen.Schemas {
         dataset = dataset("at", ID + N + AT);
         send("a", null);
         dataset = dataset.toBuilder()
-                .addFeeds(Feed.newBuilder().setName("own"))
+                .addFeeds(Feed.newBuilder().setName("t@group"))
                 .addFeeds(Feed.getDefaultInstance())
                 .build();
         assertThat(feed()).containsExactly("a");
         dataset =
                 dataset.toBuilder().addFeeds(Feed.newBuilder().setName("other")).build();
         assertThatThrownBy(this::feed).hasMessageContainingAll("--delete-if", "--confirm=tombstone-times");
+        dataset = dataset.toBuilder().clearFeeds().setTakesPlainRows(true).build();
+        assertThatThrownBy(this::feed).hasMessageContaining("other writers");
         assertThat(feed("tombstone-times")).containsExactly("a");
     }
 
