@@ -15,6 +15,7 @@ import dev.tarn.store.FeedChunk;
 import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.StreamErasures;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -192,7 +193,7 @@ final class ChangeFeed implements Runnable {
             return true;
         }
         tellKeys(serving, partition, Lists.transform(chunk.entries(WRITES), StreamEntry::key));
-        if (!chunk.entries(Set.of(Kind.ERASURE)).isEmpty()) {
+        if (chunk.entries(Set.of(Kind.ERASURE)).stream().anyMatch(StreamErasures::erases)) {
             erasuresUntold = true;
         }
         positions[partition] = chunk.to();

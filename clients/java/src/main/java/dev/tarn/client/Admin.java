@@ -17,6 +17,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
+import dev.tarn.proto.FindDuplicate;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
@@ -43,6 +44,7 @@ import dev.tarn.protocol.runtime.Transport;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -54,6 +56,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Admin {
     private static final long MARKS_TIMEOUT_MS = 5_000;
+    private static final long DUPLICATE_TIMEOUT_MS = 10_000;
     private static final Nothing NOTHING = Nothing.getDefaultInstance();
     private static final Duration SERVED_TIMEOUT = Duration.ofMinutes(1);
 
@@ -201,6 +204,24 @@ public final class Admin {
                 dataset,
                 Command.newBuilder()
                         .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure)));
+    }
+
+    /** The key over which a push has failed, if a controller still has it in memory. */
+    @Internal
+    public CompletableFuture<Optional<byte[]>> duplicateKey(long datasetId, long pushId) {
+        Call call = Call.newBuilder()
+                .setFindDuplicate(
+                        FindDuplicate.newBuilder().setDatasetId(datasetId).setPushId(pushId))
+                .build();
+        return StreamMarks.all(control.controllers().stream()
+                        .map(address -> transport
+                                .call(address, call, DUPLICATE_TIMEOUT_MS)
+                                .exceptionally(failure -> Reply.getDefaultInstance()))
+                        .toList())
+                .thenApply(replies -> replies.stream()
+                        .filter(Reply::hasDuplicateKey)
+                        .findFirst()
+                        .map(reply -> reply.getDuplicateKey().toByteArray()));
     }
 
     /** Has one region serve a held push, and completes with its version once that region does. */

@@ -3,6 +3,8 @@ package dev.tarn.client;
 import com.google.common.collect.Lists;
 import dev.tarn.client.control.CommandSender;
 import dev.tarn.proto.Call;
+import dev.tarn.proto.CheckLedgers;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DescribeErasure;
 import dev.tarn.proto.Erase;
@@ -10,8 +12,11 @@ import dev.tarn.proto.ErasureReport;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.KeyPrints;
 import dev.tarn.proto.Reply;
+import dev.tarn.proto.TakeOverLedger;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import java.util.ArrayList;
@@ -95,7 +100,56 @@ public final class ErasureAdmin {
 
     /** No erasure that was saved before this call has a higher number. The dataset of that id may have been deleted. */
     public CompletableFuture<Long> ledgerEnd(long datasetId) {
-        return call(Call.newBuilder().setFindLedgerEnd(datasetId)).thenApply(ErasureReport::getNumber);
+        return call(Call.newBuilder().setFindLedgerEnd(datasetId).setKnownFormat(ControlFold.FORMAT))
+                .thenApply(ErasureReport::getNumber);
+    }
+
+    /** Erases all that the dataset of that id has erased, and completes with the number of keys and prefixes that were new. */
+    public CompletableFuture<Long> takeOver(long ledger) {
+        return admin.describe(name)
+                .thenCompose(dataset -> {
+                    States.requireFormat(admin.state(), 5, "Taking over another dataset's erasures");
+                    return call(Call.newBuilder()
+                            .setTakeOverLedger(TakeOverLedger.newBuilder()
+                                    .setDatasetId(dataset.getId())
+                                    .setSourceId(ledger)
+                                    .setNamesake(OtherLedgers.named(admin.state(), name)
+                                            .contains(ledger))));
+                })
+                .thenApply(ErasureReport::getKeys);
+    }
+
+    /** Lets loads go on without the erasures of the dataset of that id. Its own backups and Avro exports still bring them. */
+    public CompletableFuture<Dataset> leave(long ledger) {
+        return admin.describe(name)
+                .thenCompose(
+                        dataset -> admin.change(dataset, Command.newBuilder().setSettleLedger(ledger)));
+    }
+
+    /** Saves the erasures that the log has lost and replicas still know. Accepting a loss does that too, but doesn't report on it. */
+    @Internal
+    public CompletableFuture<ErasureReport> recover(Dataset dataset) {
+        return dataset.hasLedger() && States.inFormat(admin.state(), 5)
+                ? call(Call.newBuilder().setRecoverErasures(dataset.getId()))
+                : CompletableFuture.completedFuture(ErasureReport.getDefaultInstance());
+    }
+
+    /** Fails with CONFLICT if an operator must first take over or leave a ledger. */
+    @Internal
+    public CompletableFuture<?> check(CheckLedgers load) {
+        return call(Call.newBuilder().setCheckLedgers(load));
+    }
+
+    /** Saves keys that are erased only if the push comes to be served. */
+    @Internal
+    public CompletableFuture<?> propose(Dataset dataset, long pushId, List<KeyPrint> prints) {
+        // An earlier release's controller would erase them at once.
+        States.requireFormat(admin.state(), 5, "Restoring a backup's erasures");
+        return call(Call.newBuilder()
+                .setErase(Erase.newBuilder()
+                        .setDatasetId(dataset.getId())
+                        .setPushId(pushId)
+                        .setKeys(KeyPrints.newBuilder().addAllPrints(prints))));
     }
 
     private CompletableFuture<ErasureReport> call(Call.Builder call) {

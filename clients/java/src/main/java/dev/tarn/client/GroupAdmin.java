@@ -11,6 +11,7 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.ReleaseGroup;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.Groups;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.PushState;
@@ -133,8 +134,7 @@ public final class GroupAdmin {
                                     .setPushId(States.pushOnTrial(tried)
                                             .orElseThrow()
                                             .getId())
-                                    .setFailure(
-                                            PushFailure.newBuilder().setMessage("The trial of its group was aborted")));
+                                    .setFailure(PushFailure.newBuilder().setMessage(AbortReasons.WITH_GROUP)));
                 })
                 .thenCompose(aborted -> awaitCurrent(admin.state()));
     }

@@ -22,9 +22,11 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,7 @@ public final class PartitionScan {
     private final List<Server> replicas;
     private ScanRows probe;
     private @Nullable List<Source> surveyed;
+    private final Set<String> unheard = new ConcurrentSkipListSet<>();
     private TarnException failure = new TarnException(ErrorCode.UNAVAILABLE, "It has no replica");
 
     PartitionScan(
@@ -153,6 +156,11 @@ public final class PartitionScan {
         throw noReplica();
     }
 
+    /** The servers whose replicas didn't say how far they have come. After a loss, those may have more than any other. */
+    public Set<String> unheard() {
+        return unheard;
+    }
+
     /** Whether the page's replica takes no more of the log, so that it needs {@link Pages#since}. */
     public static boolean haltedOverLoss(RowPage page) {
         return page.getBeforeLoss() || page.getMayLackLost();
@@ -210,11 +218,13 @@ public final class PartitionScan {
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .handle((none, anyFailure) -> {
                     List<Source> sources = new ArrayList<>();
+                    unheard.clear();
                     for (int i = 0; i < replicas.size(); i++) {
                         try {
                             sources.add(
                                     new Source(replicas.get(i), answers.get(i).join()));
                         } catch (CompletionException | CancellationException e) {
+                            unheard.add(replicas.get(i).getName());
                             failure = failure.code() == ErrorCode.FORBIDDEN ? failure : TarnException.from(e);
                         }
                     }

@@ -2,6 +2,7 @@ package dev.tarn.push;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import dev.tarn.client.Admin;
 import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
@@ -10,14 +11,17 @@ import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Groups;
@@ -30,8 +34,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
@@ -74,6 +80,7 @@ public final class PushJob {
     private final Dataset dataset;
     private final BlockSender sender;
     private volatile @Nullable PushJob deltas;
+    private final Set<Long> inherits = new ConcurrentSkipListSet<>();
     private volatile boolean doubtfulKeys;
     private volatile long keysWithoutRows;
     /** By the seal that was asked for. A repeat must not carry them again, which would make another manifest. */
@@ -203,6 +210,22 @@ public final class PushJob {
                         target.erased()));
     }
 
+    /** Has the push leave out its input's erased keys, and take those erasures over if it comes to be served. Call it before any task. */
+    @Internal
+    public void inherit(Inheritance erasures) {
+        inherits.addAll(erasures.sources());
+        target = target.alsoOmitting(erasures.keys());
+    }
+
+    /** Has these erased if the push comes to be served. It blocks. */
+    @Internal
+    public void propose(Collection<KeyPrint> prints) {
+        for (List<KeyPrint> some : Iterables.partition(prints, Limits.KEYS_PER_REQUEST)) {
+            TarnClient.await(admin.erasures(name()).propose(dataset, target.pushId(), some));
+            inherits.add(dataset.getId());
+        }
+    }
+
     /** Starts an attempt at a task in this process, which buffers up to about {@code bufferBytes}. */
     public TaskWriter newTask(long bufferBytes) {
         return new TaskWriter(sender, target, admin.newId(), bufferBytes);
@@ -311,6 +334,7 @@ public final class PushJob {
                 .setPushId(target.pushId())
                 .setManifest(checked == null ? manifest : checked.describe(manifest))
                 .setAddedKeys(keysWithoutRows)
+                .addAllInherits(inherits)
                 .setHold(Option.of(options).hold)
                 .build();
         CompletableFuture<Void> counted = CompletableFuture.completedFuture(
@@ -371,6 +395,7 @@ public final class PushJob {
      */
     public CompletableFuture<PushResult> awaitDone() {
         return orUnknown(admin.awaitState(this::loaded, LOAD_TIMEOUT), "is not loaded yet, but may still be served")
+                .exceptionallyCompose(this::withDuplicateKey)
                 .thenCompose(state -> {
                     Push push = push(state);
                     Manifest manifest = push.getManifest();
@@ -386,6 +411,20 @@ public final class PushJob {
                             admin.awaitServed(name(), result.version(), SERVE_TIMEOUT)
                                     .thenApply(served -> result),
                             "is version " + result.version() + ", but some healthy region doesn't serve it yet");
+                });
+    }
+
+    private CompletableFuture<ClusterState> withDuplicateKey(Throwable abort) {
+        PushFailure failure = States.dataset(admin.state(), target.datasetId())
+                .flatMap(now -> States.push(now, target.pushId()))
+                .orElse(Push.getDefaultInstance())
+                .getFailure();
+        return !failure.getWithholdsDuplicate()
+                ? CompletableFuture.failedFuture(abort)
+                : admin.duplicateKey(target.datasetId(), target.pushId()).thenApply(key -> {
+                    throw key.isPresent()
+                            ? new DuplicateKeyException(failure.getMessage(), key.get())
+                            : TarnException.from(abort);
                 });
     }
 

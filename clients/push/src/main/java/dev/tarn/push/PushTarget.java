@@ -40,6 +40,10 @@ public record PushTarget(
         return erased.contains(placement, key);
     }
 
+    PushTarget alsoOmitting(ErasedKeys more) {
+        return new PushTarget(datasetId, pushId, placement, dictionary, patch, takesDeletes, erased.and(more));
+    }
+
     Coding coding() {
         return dictionary == null ? Coding.PLAIN : Coding.zstd(dictionary);
     }

@@ -135,6 +135,7 @@ record PushWrite(WriteOptions options) implements V1Write {
         try (StageRetries retries = new StageRetries(rows.sparkSession(), options.deterministic());
                 AbortWatch unused = new AbortWatch(rows.sparkSession().sparkContext(), push.job.whenStopped())) {
             JavaRDD<Row> entries = rows.queryExecution().toRdd().toJavaRDD().mapPartitions(encoder);
+            ExportedInputs.check(rows, entries, push, options.toSeal().confirmed());
             if (options.compress()) {
                 await(push.job.compress(sample(entries)));
             }

@@ -5,6 +5,7 @@ import static dev.tarn.client.TarnClient.await;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
@@ -116,6 +117,6 @@ public final class TarnPush implements AutoCloseable {
     /** Aborts the push unless it has been written. */
     @Override
     public void close() {
-        abort("The Spark job ended without writing it");
+        abort(AbortReasons.UNWRITTEN);
     }
 }

@@ -132,6 +132,27 @@ class SparkWriteIT {
     }
 
     @Test
+    void aJobThatReadsAnExportStopsAtAKeyThatWasErasedSince() throws IOException {
+        Dataset<Row> rows = spark.range(2).selectExpr("id member", "'old' text");
+        for (String name : List.of("erased-source", "erased-copy")) {
+            cluster.tarn("dataset", "create", name, "--key", "member", "--partitions", "1");
+        }
+        writer(rows, "erased-source").save();
+        String file = dir.resolve("members.jsonl").toString();
+        cluster.tarn("export", "erased-source", file);
+        cluster.tarn("erase", "erased-source", "0");
+
+        DataFrameWriter<Row> copy = writer(spark.read().json(file), "erased-copy");
+        Throwable refusal = assertThatThrownBy(copy::save)
+                .hasMessageContaining("--take-over")
+                .actual();
+        cluster.tarn(
+                "erase", "erased-copy", "--take-over", refusal.getMessage().replaceAll("(?s).*--leave (\\w+).*", "$1"));
+        copy.save();
+        assertThat(export("erased-copy")).containsExactly("{\"member\":1,\"text\":\"old\"}");
+    }
+
+    @Test
     void aPatchReplacesOnlyItsKeys() throws IOException {
         create("patched-by-spark");
         writer(spark.range(2).selectExpr("id", "'old' text"), "patched-by-spark")

@@ -2,6 +2,7 @@ package dev.tarn.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.LedgerRecord;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A dataset's erasures, in the order in which they were saved. No method blocks. */
 public record Ledger(Log log, Topic topic) {
@@ -39,9 +41,16 @@ public record Ledger(Log log, Topic topic) {
 
     /** The keys of the erasures up to a number. */
     public CompletableFuture<ErasedKeys> keys(long through) {
+        return keys(through, print -> true);
+    }
+
+    public CompletableFuture<ErasedKeys> keys(long through, Predicate<KeyPrint> wanted) {
         ErasedKeys.Builder keys = new ErasedKeys.Builder();
         return read(0, through, entries -> {
-                    entries.forEach(entry -> keys.addAll(entry.record().getErasure()));
+                    entries.stream()
+                            .flatMap(entry -> entry.record().getErasure().getPrintsList().stream())
+                            .filter(wanted)
+                            .forEach(keys::add);
                     return CompletableFuture.completedFuture(true);
                 })
                 .thenApply(unused -> keys.build());

@@ -1,10 +1,11 @@
 package dev.tarn.protocol;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import dev.tarn.proto.KeyPrint;
-import dev.tarn.proto.KeyPrints;
 import java.io.Serializable;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -79,6 +80,28 @@ public final class ErasedKeys implements Serializable {
         return !isEmpty() && find(new Sorted(), placement, key, 0, key.length, KeyHash.of(key)) >= 0;
     }
 
+    public boolean contains(KeyPrint print) {
+        return new Sorted().find(print.getScreen(), print.getDigest()) >= 0;
+    }
+
+    /** How many of these keys and prefixes the others lack. */
+    public long countBeyond(ErasedKeys others) {
+        return IntStream.range(0, wholes.length)
+                .filter(i ->
+                        (i == 0 || wholes[i] != wholes[i - 1]) && Arrays.binarySearch(others.wholes, wholes[i]) < 0)
+                .count();
+    }
+
+    public ErasedKeys and(ErasedKeys others) {
+        return others.isEmpty() ? this : new ErasedKeys(joined(screens, others.screens), joined(wholes, others.wholes));
+    }
+
+    private static long[] joined(long[] first, long[] second) {
+        long[] both = Longs.concat(first, second);
+        Arrays.sort(both);
+        return both;
+    }
+
     private final class Sorted implements Index {
         @Override
         public boolean hasScreen(long screen) {
@@ -96,11 +119,9 @@ public final class ErasedKeys implements Serializable {
         private final LongStream.Builder screens = LongStream.builder();
         private final LongStream.Builder wholes = LongStream.builder();
 
-        public void addAll(KeyPrints keys) {
-            for (KeyPrint print : keys.getPrintsList()) {
-                screens.add(print.getScreen());
-                wholes.add(print.getScreen() ^ print.getDigest());
-            }
+        public void add(KeyPrint print) {
+            screens.add(print.getScreen());
+            wholes.add(print.getScreen() ^ print.getDigest());
         }
 
         public ErasedKeys build() {

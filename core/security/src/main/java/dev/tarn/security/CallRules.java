@@ -1,8 +1,10 @@
 package dev.tarn.security;
 
 import dev.tarn.proto.Call;
+import dev.tarn.proto.CheckLedgers;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.ScanRows;
+import dev.tarn.proto.TakeOverLedger;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.function.LongFunction;
@@ -26,6 +28,21 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             case SCAN_ROWS -> check(caller, call.getScanRows());
             case FIND_LEDGER_END -> checkRead(caller, call.getFindLedgerEnd());
             case ERASE -> check(caller, Right.ADMIN, call.getErase().getDatasetId());
+            case CHECK_LEDGERS -> {
+                CheckLedgers load = call.getCheckLedgers();
+                check(caller, load.getInheritsCount() > 0 ? Right.ADMIN : Right.WRITE, load.getDatasetId());
+                load.getInheritsList().forEach(source -> checkRead(caller, source));
+            }
+            case TAKE_OVER_LEDGER -> {
+                TakeOverLedger takeover = call.getTakeOverLedger();
+                check(caller, Right.ADMIN, takeover.getDatasetId());
+                if (!takeover.getNamesake()) {
+                    checkRead(caller, takeover.getSourceId());
+                }
+            }
+            case RECOVER_ERASURES -> check(caller, Right.ADMIN, call.getRecoverErasures());
+            case FIND_DUPLICATE ->
+                check(caller, Right.WRITE, call.getFindDuplicate().getDatasetId());
             case DESCRIBE_ERASURE ->
                 check(caller, Right.ADMIN, call.getDescribeErasure().getDatasetId());
             case ASK_MARKS -> {
@@ -60,7 +77,11 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
     }
 
     /** The fold finds a command's dataset by its name, so the id can't reach another. */
-    private static void check(Caller caller, Command command) {
+    private void check(Caller caller, Command command) {
+        for (long source : command.getSealPush().getInheritsList()) {
+            caller.require(Right.ADMIN, command.getDataset());
+            checkRead(caller, source);
+        }
         if (command.getMembersCount() > 0) {
             command.getMembersList()
                     .forEach(member -> caller.require(
@@ -96,7 +117,8 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     RELEASE_PUSH,
                     TRY_PUSH,
                     ABORT_PUSH -> caller.require(Right.WRITE, command.getDataset());
-            case ADVANCE_LEDGER, CARRIED_ERASURES, BEGIN_REWRITE, NOTE_MARKS -> caller.requireNode();
+            case ADVANCE_LEDGER, TOOK_OVER, REOPEN_PURGE, CARRIED_ERASURES, BEGIN_REWRITE, NOTE_MARKS ->
+                caller.requireNode();
             case CREATE_DATASET -> {
                 caller.require(Right.ADMIN, command.getDataset());
                 caller.require(Right.ADMIN, command.getCreateDataset().getSpec().getName());
@@ -109,6 +131,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     SET_REPLICAS,
                     GROW_TO,
                     SET_SETTINGS,
+                    SETTLE_LEDGER,
                     ACCEPT_LOSS -> caller.require(Right.ADMIN, command.getDataset());
             default -> caller.require(Right.ADMIN, Rights.EVERYTHING);
         }

@@ -21,6 +21,16 @@ public record StreamErasures(StreamStore store, KeyPlacement placement) implemen
         chunk.add(key, offset, Kind.ERASURE, StoredWrites.numbered(0, ByteString.EMPTY));
     }
 
+    /** Whether an entry of the kind ERASURE is one, and not a note of a {@linkplain ErasedWrites later write}. */
+    public static boolean erases(StreamEntry entry) {
+        return entry.value().length == Long.BYTES;
+    }
+
+    /** The position after the last write that this erasure has kept out of the store, or 0. */
+    public long laterWriteEnd(KeyPrint print) {
+        return find(print.getScreen(), ~print.getDigest()) + 1;
+    }
+
     /** Reads about so many bytes from an offset on, and gives the prints that no later record repeats. Returns where to go on. */
     public long scan(long from, int maxBytes, Consumer<KeyPrint> action) {
         FeedChunk chunk = store.readFeed(store.nextWith(Set.of(Kind.ERASURE), from), maxBytes);
@@ -30,7 +40,7 @@ public record StreamErasures(StreamStore store, KeyPlacement placement) implemen
         for (StreamEntry entry : chunk.entries(Set.of(Kind.ERASURE))) {
             long screen = Longs.fromByteArray(entry.key());
             long digest = StoredWrites.number(entry);
-            if (digest != 0 && find(screen, digest) == entry.offset()) {
+            if (digest != 0 && erases(entry) && find(screen, digest) == entry.offset()) {
                 action.accept(KeyPrint.newBuilder()
                         .setScreen(screen)
                         .setDigest(digest)

@@ -10,12 +10,17 @@ import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.LogNode;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.PartitionCount;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.OldPrograms;
+import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.protocol.control.Partitions;
+import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
@@ -39,6 +44,7 @@ final class Commands {
     private final Cuts cuts;
     private final StreamMarker marker;
     private final LastCopies lastCopies;
+    private final Erasures erasures;
     private final ControlLog log;
     private final LogAdmin admin;
     private final Executor schemaChecks;
@@ -51,6 +57,7 @@ final class Commands {
             Cuts cuts,
             StreamMarker marker,
             LastCopies lastCopies,
+            Erasures erasures,
             ControlLog log,
             LogAdmin admin,
             Executor schemaChecks) {
@@ -58,6 +65,7 @@ final class Commands {
         this.cuts = cuts;
         this.marker = marker;
         this.lastCopies = lastCopies;
+        this.erasures = erasures;
         this.log = log;
         this.admin = admin;
         this.schemaChecks = schemaChecks;
@@ -70,7 +78,7 @@ final class Commands {
         }
         Bounds.check(log.state(), command);
         CompletableFuture<Long> done =
-                start(withStreamPositions(command).clearTopicId().build());
+                startOnceDecided(withStreamPositions(command).clearTopicId().build());
         running++;
         return done.whenCompleteAsync((_, _) -> running--, loop);
     }
@@ -92,6 +100,41 @@ final class Commands {
         return command;
     }
 
+    /** No rows get into a dataset while another's erasures may apply to them. */
+    private CompletableFuture<Long> startOnceDecided(Command command) {
+        boolean loads = switch (command.getActionCase()) {
+            case SEAL_PUSH, OPEN_STREAM, TAKE_IDS, TAKE_EVENT_TIMES -> States.inFormat(log.state(), 5);
+            default -> false;
+        };
+        List<Long> inherits = command.getSealPush().getInheritsList();
+        if (!loads || (inherits.isEmpty() && hasNoPredecessor(command))) {
+            return start(command);
+        }
+        return log.catchUp()
+                .thenCompose(
+                        _ -> States.push(dataset(command), command.getSealPush().getPushId())
+                                        .filter(Push::hasOver)
+                                        .isPresent()
+                                ? CompletableFuture.<Void>completedFuture(null)
+                                : new LedgerTransfers(erasures).requireDecided(dataset(command), inherits, List.of()))
+                .thenComposeAsync(_ -> start(command), loop);
+    }
+
+    private boolean hasNoPredecessor(Command command) {
+        return States.dataset(log.state(), command.getDataset())
+                .filter(known -> command.getDatasetId() == 0 || command.getDatasetId() == known.getId())
+                .filter(known -> OtherLedgers.predecessors(log.state(), known).isEmpty())
+                .isPresent();
+    }
+
+    /** Servers give their own reasons, and name no state that they have seen. */
+    private static Command withScreenedReason(Command abort) {
+        Command.Builder screened = abort.toBuilder();
+        screened.getAbortPushBuilder()
+                .setFailure(AbortReasons.screened(abort.getAbortPush().getFailure()));
+        return abort.hasSeen() ? screened.build() : abort;
+    }
+
     private CompletableFuture<Long> start(Command command) {
         return switch (command.getActionCase()) {
             case CREATE_DATASET -> prepared(() -> create(command));
@@ -101,6 +144,7 @@ final class Commands {
                         ? append(command)
                         : prepared(() -> checkPositions(command, command.getSealPush()));
             case RESEAL_PUSH -> prepared(() -> checkPositions(command, command.getResealPush()));
+            case ABORT_PUSH -> append(withScreenedReason(command));
             case ACCEPT_LOSS -> acceptLoss(command);
             case ADD_SCHEMA -> addSchema(command);
             case DELETE_DATASET ->
@@ -135,8 +179,9 @@ final class Commands {
         return log.catchUp()
                 .thenCompose(_ -> {
                     States.requireFormat(log.state(), 4, "Accepting a loss");
-                    return append(command);
+                    return erasures.recover(dataset(command));
                 })
+                .thenComposeAsync(_ -> append(command), loop)
                 .thenCompose(_ -> marker.markLoss(log, dataset(command)));
     }
 
@@ -273,6 +318,12 @@ final class Commands {
                     ErrorCode.CONFLICT,
                     "Dataset " + asked.getDataset() + " takes no pushes: its log has lost records. See `tarn status`");
         }
+        long source = OtherLedgers.sourceOf(begin.getExported());
+        if (source != dataset.getId()
+                && States.inFormat(log.state(), 5)
+                && OtherLedgers.all(log.state()).containsKey(source)) {
+            OldPrograms.refuseLastRelease(asked, "push the export of a dataset with erasures");
+        }
         // Finding the cut may already make the push's topic.
         States.checkNewId(log.state(), begin.getPushId());
         CompletableFuture<Void> fits = admin.disks()
@@ -303,10 +354,11 @@ final class Commands {
                 && States.dataset(log.state(), known.getId())
                         .filter(Dataset::hasLedger)
                         .isPresent();
+        long most = begin.getPatch() ? Rewrites.omittedBeneath(known, begin.getPushId()) : Long.MAX_VALUE;
         return omits
                 ? admin.endOffsets(Topic.ledger(known.getId()), 1)
                         .thenApply(ends -> begin.toBuilder()
-                                .setOmitsThrough(ends.getFirst())
+                                .setOmitsThrough(Math.min(ends.getFirst(), most))
                                 .build())
                 : CompletableFuture.completedFuture(
                         begin.toBuilder().clearOmitsThrough().build());

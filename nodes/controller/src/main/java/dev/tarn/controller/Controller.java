@@ -70,6 +70,7 @@ public final class Controller implements CallHandler, AutoCloseable {
     private final StreamMarker marker;
     private final Erasures erasures;
     private final Purges purges;
+    private final DuplicateKeys duplicates = new DuplicateKeys();
     private final Standby standby;
     private final long notedOffset;
 
@@ -129,6 +130,7 @@ public final class Controller implements CallHandler, AutoCloseable {
                 new Cuts(cluster, environment, log),
                 marker,
                 new LastCopies(loop, environment.log()),
+                erasures,
                 log,
                 admin,
                 environment.schemaChecks());
@@ -209,7 +211,12 @@ public final class Controller implements CallHandler, AutoCloseable {
         return switch (call.getKindCase()) {
             case SYNC_STATE -> log.feed().answer(call.getSyncState());
             case COMMAND -> execute(call.getCommand());
-            case FIND_LEDGER_END -> onLoop(call.getFindLedgerEnd(), erasures::ledgerEnd);
+            case FIND_LEDGER_END -> onLoop(call, erasures::ledgerEndFor);
+            case CHECK_LEDGERS -> onLoop(call.getCheckLedgers(), new LedgerTransfers(erasures)::check);
+            case TAKE_OVER_LEDGER -> onLoop(call.getTakeOverLedger(), new LedgerTransfers(erasures)::takeOver);
+            case RECOVER_ERASURES ->
+                onLoop(call.getRecoverErasures(), id -> erasures.current(id).thenCompose(erasures::recover));
+            case FIND_DUPLICATE -> CompletableFuture.completedFuture(duplicates.find(call.getFindDuplicate()));
             case ERASE -> onLoop(call.getErase(), erasures::erase);
             case DESCRIBE_ERASURE -> onLoop(call.getDescribeErasure(), purges::describe);
             case CHECK_IN -> CompletableFuture.completedFuture(CheckIns.answer(state(), call.getCheckIn()));
@@ -276,7 +283,7 @@ public final class Controller implements CallHandler, AutoCloseable {
         }
         managing()
                 .orElseThrow(() -> new TarnException(ErrorCode.UNAVAILABLE, node.name() + " is a standby"))
-                .take(report);
+                .take(States.inFormat(state(), 5) ? duplicates.takeFrom(report) : report);
         long rate = logTurns.grant(report, report.getWantsLogTurn() ? logNodesHere() : 0, loop.nowMs());
         return rate > 0
                 ? Reply.newBuilder().setLogBytesPerSecond(rate).build()

@@ -1,9 +1,11 @@
 package dev.tarn.controller;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.tarn.log.Ledger;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.Call;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Erase;
 import dev.tarn.proto.ErasureReport;
@@ -11,6 +13,7 @@ import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.KeyPrints;
 import dev.tarn.proto.LedgerRecord;
 import dev.tarn.proto.LedgerState;
+import dev.tarn.proto.ProposedErasure;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -18,20 +21,31 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.States;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Carries out users' erasures. The ledger gets each first, so the {@link LedgerKeeper} finishes one that is cut short. Call it on the loop. */
-record Erasures(Controller.Environment world, ControlLog control) {
+record Erasures(Controller.Environment world, ControlLog control, Set<Topic> finished) {
+    Erasures(Controller.Environment world, ControlLog control) {
+        this(world, control, ConcurrentHashMap.newKeySet());
+    }
+
     CompletableFuture<ErasureReport> erase(Erase call) {
         if (call.getKeys().getPrintsCount() == 0) {
             throw new TarnException(ErrorCode.INVALID, "An erasure needs at least one key");
         }
         Limits.check("The number of an erasure's keys", call.getKeys().getPrintsCount(), Limits.KEYS_PER_REQUEST);
+        if (call.getPushId() != 0) {
+            return withLedger(call.getDatasetId()).thenCompose(dataset -> propose(dataset, call));
+        }
         return withLedger(call.getDatasetId())
                 .thenCompose(dataset -> save(dataset, call.getKeys())
                         .thenCompose(number -> announce(dataset, call.getKeys().getPrintsList().stream())
@@ -48,6 +62,62 @@ record Erasures(Controller.Environment world, ControlLog control) {
                                                             .getMessage(),
                                             failure);
                                 })));
+    }
+
+    /** Halted replicas drop their streams once a loss is accepted, and may be all that knows an erasure. The acceptance announces these again. */
+    CompletableFuture<ErasureReport> recover(Dataset dataset) {
+        if (!dataset.hasLedger()) {
+            return CompletableFuture.completedFuture(ErasureReport.getDefaultInstance());
+        }
+        ErasureWitnesses replicas = new ErasureWitnesses(world, control.state(), dataset);
+        Set<KeyPrint> lost = ConcurrentHashMap.newKeySet();
+        Topic topic = Topic.ledger(dataset.getId());
+        // The loss may have taken the whole topic.
+        return world.admin()
+                .create(topic, 1)
+                .thenCompose(topicId -> world.admin()
+                        .endOffsets(topic, 1)
+                        // An end that is too low only saves some keys twice.
+                        .thenCompose(ends -> new Ledger(world.log(), topic).keys(ends.getFirst()))
+                        .thenCompose(saved -> replicas.list(print -> {
+                            if (!saved.contains(print)) {
+                                lost.add(print);
+                            }
+                        }))
+                        .thenCompose(_ -> saveAll(
+                                dataset.toBuilder()
+                                        .setLedger(
+                                                dataset.getLedger().toBuilder().setTopicId(topicId))
+                                        .build(),
+                                lost))
+                        .thenApply(number -> ErasureReport.newBuilder()
+                                .setNumber(number)
+                                .setKeys(lost.size())
+                                .addAllWaitingFor(replicas.silent())
+                                .build()));
+    }
+
+    /** Completes with the last number, or 0. */
+    private CompletableFuture<Long> saveAll(Dataset dataset, Set<KeyPrint> prints) {
+        CompletableFuture<Long> last = CompletableFuture.completedFuture(0L);
+        for (List<KeyPrint> some : Iterables.partition(
+                prints.stream()
+                        .sorted(Comparator.comparingLong(KeyPrint::getDigest))
+                        .toList(),
+                Limits.KEYS_PER_REQUEST)) {
+            last = last.thenCompose(
+                    _ -> save(dataset, KeyPrints.newBuilder().addAllPrints(some).build()));
+        }
+        return last;
+    }
+
+    private CompletableFuture<ErasureReport> propose(Dataset dataset, Erase call) {
+        return Ledger.of(world.log(), dataset)
+                .append(LedgerRecord.newBuilder()
+                        .setProposed(ProposedErasure.newBuilder()
+                                .setPushId(call.getPushId())
+                                .setKeys(call.getKeys())))
+                .thenApply(_ -> ErasureReport.getDefaultInstance());
     }
 
     /** A ledger that has lost its end gives a number again, which a push may already claim to omit. */
@@ -88,14 +158,47 @@ record Erasures(Controller.Environment world, ControlLog control) {
                 .thenApply(_ -> Maps.transformValues(offsets, offset -> offset.join() + 1));
     }
 
+    /** The commands of release 0.4.0 ask this before they erase keys that they shouldn't. */
+    CompletableFuture<ErasureReport> ledgerEndFor(Call call) {
+        if (call.getKnownFormat() < 5 && States.inFormat(control.state(), 5)) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "A program of release 0.4.0 can no longer copy erasures. Upgrade it");
+        }
+        return ledgerEnd(call.getFindLedgerEnd());
+    }
+
     /** It is 0 if there is no ledger. */
     CompletableFuture<ErasureReport> ledgerEnd(long datasetId) {
         Topic topic = Topic.ledger(datasetId);
         return world.admin()
                 .describe(topic)
-                .thenCompose(found ->
-                        found.isEmpty() ? CompletableFuture.completedFuture(0L) : new Ledger(world.log(), topic).end())
+                .thenCompose(found -> found.isEmpty() ? CompletableFuture.completedFuture(0L) : end(topic))
                 .thenApply(end -> ErasureReport.newBuilder().setNumber(end).build());
+    }
+
+    /** Writers that are refused ask again and again, and must not lengthen a deleted dataset's ledger each time. */
+    private CompletableFuture<Long> end(Topic topic) {
+        if (finished.contains(topic)) {
+            return world.admin().endOffsets(topic, 1).thenApply(List::getFirst);
+        }
+        boolean deleted = control.state().containsLeftLedgers(topic.datasetId());
+        return new Ledger(world.log(), topic).end().whenComplete((_, failure) -> {
+            if (deleted && failure == null) {
+                finished.add(topic);
+            }
+        });
+    }
+
+    /** All that a dataset, which may have been deleted, had erased before this call. */
+    CompletableFuture<ErasedKeys> keys(long datasetId) {
+        return ledgerEnd(datasetId)
+                .thenCompose(end -> new Ledger(world.log(), Topic.ledger(datasetId)).keys(end.getNumber()));
+    }
+
+    /** The same as records. */
+    CompletableFuture<Void> read(long datasetId, Function<List<Ledger.Entry>, CompletableFuture<Boolean>> action) {
+        return ledgerEnd(datasetId)
+                .thenCompose(end -> new Ledger(world.log(), Topic.ledger(datasetId)).read(0, end.getNumber(), action));
     }
 
     /** As of a moment after this call. */

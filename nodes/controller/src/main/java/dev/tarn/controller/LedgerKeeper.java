@@ -15,6 +15,7 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.Rewrites;
+import dev.tarn.protocol.control.Takeovers;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -68,10 +69,20 @@ final class LedgerKeeper {
 
     void tick() {
         for (Dataset dataset : state().getDatasetsMap().values()) {
+            dataset.getPushesList().stream().filter(Takeovers::isDue).forEach(push -> takeOver(dataset, push));
             if (dataset.hasLedger()) {
                 tick(dataset, byDataset.computeIfAbsent(dataset.getId(), _ -> new Progress()));
             }
         }
+    }
+
+    private void takeOver(Dataset dataset, Push push) {
+        term.once(
+                new Job("take over", Topic.ledger(dataset.getId())),
+                () -> new LedgerTransfers(erasures)
+                        .takeOver(dataset, push)
+                        .thenComposeAsync(
+                                copied -> term.command(Pushes.about(dataset).setTookOver(copied)), world.loop()));
     }
 
     private void tick(Dataset dataset, Progress progress) {
@@ -92,7 +103,7 @@ final class LedgerKeeper {
         }
     }
 
-    /** An accepted loss may have taken the whole ledger. Then an empty one replaces it, and the next tick goes on. */
+    /** An accepted loss may have taken the whole ledger. Then a new one replaces it, and the next tick goes on. */
     private CompletableFuture<Long> mend(Dataset dataset) {
         return world.admin()
                 .create(Topic.ledger(dataset.getId()), 1)
@@ -102,7 +113,7 @@ final class LedgerKeeper {
                                 return carry(dataset);
                             }
                             LOG.error(
-                                    "Dataset {} has lost its whole ledger. Repeat all of its erasures",
+                                    "Dataset {} has lost its whole ledger. The new one has the erasures that its replicas knew",
                                     dataset.getSpec().getName());
                             return erasures.advance(
                                     dataset, LedgerState.newBuilder().setTopicId(topicId));
@@ -216,6 +227,7 @@ final class LedgerKeeper {
         ToLongFunction<Push> stamp = push -> Rewrites.storage(dataset, push).getOmitsThrough();
         Optional<Push> oldest = Rewrites.layers(dataset).stream()
                 .filter(push -> Rewrites.mayRewrite(dataset, push))
+                .filter(push -> Rewrites.mayOmitThrough(dataset, push) > stamp.applyAsLong(push))
                 .min(Comparator.comparingLong(stamp));
         if (oldest.isEmpty()
                 || Rewrites.running(dataset).isPresent()

@@ -13,6 +13,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DescribeErasure;
 import dev.tarn.proto.ErasureReport;
 import dev.tarn.proto.FindRemains;
+import dev.tarn.proto.KeyPrints;
 import dev.tarn.proto.LedgerState;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Server;
@@ -20,8 +21,10 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.LogNodes;
+import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.Servers;
+import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -29,10 +32,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
- * Finds out whether an erasure's bytes have left the disks. First the control state must need nothing that can hold them. Then every
- * node must say that it has deleted what the state doesn't need. Call it on the loop.
+ * Finds out whether an erasure's bytes have left the disks. First the control state must need nothing that can hold them, and the
+ * stream must have no later write of its keys. Then every node must say that it has deleted what the state doesn't need. Call it on the loop.
  */
 final class Purges {
     private static final long NODE_TIMEOUT_MS = 2_000;
@@ -54,36 +58,94 @@ final class Purges {
         long number = call.getNumber();
         return erasures.current(call.getDatasetId())
                 .thenCompose(dataset -> requireErasure(dataset, number)
-                        .thenComposeAsync(_ -> waitingFor(dataset, number), world.loop()))
+                        .thenComposeAsync(keys -> waitingFor(dataset, number, keys), world.loop()))
                 .thenApply(holders -> ErasureReport.newBuilder()
                         .setNumber(number)
                         .addAllWaitingFor(holders)
                         .build());
     }
 
-    private CompletableFuture<Void> requireErasure(Dataset dataset, long number) {
+    private CompletableFuture<KeyPrints> requireErasure(Dataset dataset, long number) {
         TarnException unknown = new TarnException(
                 ErrorCode.NOT_FOUND, "Dataset " + dataset.getSpec().getName() + " has no erasure " + number);
         if (!dataset.hasLedger() || number < 1) {
             throw unknown;
         }
+        KeyPrints.Builder keys = KeyPrints.newBuilder();
         return world.admin()
                 .endOffsets(Topic.ledger(dataset.getId()), 1)
-                .thenCompose(ends -> number > ends.getFirst()
+                .thenCompose(ends -> Ledger.of(world.log(), dataset)
+                        .read(number - 1, Math.min(number, ends.getFirst()), entries -> {
+                            keys.mergeFrom(entries.getFirst().record().getErasure());
+                            return completedFuture(false);
+                        }))
+                .thenCompose(_ -> keys.getPrintsCount() == 0
                         ? CompletableFuture.failedFuture(unknown)
-                        : Ledger.of(world.log(), dataset)
-                                .read(
-                                        number - 1,
-                                        number,
-                                        entries -> entries.getFirst().record().hasErasure()
-                                                ? completedFuture(false)
-                                                : CompletableFuture.failedFuture(unknown)));
+                        : completedFuture(keys.build()));
     }
 
-    private CompletableFuture<List<String>> waitingFor(Dataset dataset, long number) {
-        if (number <= dataset.getLedger().getPurgedThrough()) {
+    private CompletableFuture<List<String>> waitingFor(Dataset dataset, long number, KeyPrints keys) {
+        LedgerState ledger = dataset.getLedger();
+        boolean wasPurged = number <= ledger.getPurgedThrough();
+        CompletableFuture<List<String>> found = completedFuture(wasPurged ? List.of() : neededHolders(dataset, number));
+        found = orElse(found, () -> quotes(dataset));
+        found = orElse(found, () -> laterWrites(dataset, number, keys));
+        if (wasPurged && !ledger.getReopenedList().contains(number)) {
+            return found;
+        }
+        found = orElse(found, () -> askNodes(dataset, number));
+        return orElse(
+                found,
+                () -> erasures.advance(dataset, LedgerState.newBuilder().setPurgedThrough(number))
+                        .thenApply(_ -> List.of()));
+    }
+
+    private CompletableFuture<List<String>> orElse(
+            CompletableFuture<List<String>> found, Supplier<CompletableFuture<List<String>>> next) {
+        return found.thenComposeAsync(
+                holders -> holders.isEmpty() ? next.get() : completedFuture(holders), world.loop());
+    }
+
+    private CompletableFuture<List<String>> quotes(Dataset dataset) {
+        return dataset.getQuotedBelow() == 0
+                ? completedFuture(List.of())
+                : world.admin()
+                        .startOffsets(Topic.CONTROL, 1)
+                        .thenApply(starts -> starts.getFirst() < dataset.getQuotedBelow()
+                                ? List.of(
+                                        "a trim of the control log, which has an earlier release's reasons for aborted pushes")
+                                : List.of());
+    }
+
+    private CompletableFuture<List<String>> laterWrites(Dataset dataset, long number, KeyPrints keys) {
+        ClusterState state = erasures.control().state();
+        if (!States.inFormat(state, 5)) {
+            return completedFuture(List.of("the end of the cluster's upgrade"));
+        }
+        if (!dataset.getStreamed()) {
             return completedFuture(List.of());
         }
+        return new ErasureWitnesses(world, state, dataset)
+                .laterWrites(keys)
+                .thenComposeAsync(
+                        written -> written.map(ends -> reopen(dataset, number, ends))
+                                .orElseGet(() ->
+                                        completedFuture(List.of("a replica that has read the stream to its end"))),
+                        world.loop());
+    }
+
+    private CompletableFuture<List<String>> reopen(Dataset dataset, long number, Map<Integer, Long> written) {
+        if (written.isEmpty()) {
+            return completedFuture(List.of());
+        }
+        LedgerState.Builder found = LedgerState.newBuilder().addReopened(number).putAllLaterWrites(written);
+        return erasures.control()
+                .append(ControlFold.record(
+                        Pushes.about(dataset).setReopenPurge(found).build()))
+                .thenApply(_ -> List.of("a trim of the writes that were sent for its keys after the erasure"));
+    }
+
+    private static List<String> neededHolders(Dataset dataset, long number) {
         // By what could hold erased bytes: the last erasure whose bytes it lacks.
         Map<String, Long> holders = new LinkedHashMap<>();
         for (Push push : Rewrites.layers(dataset)) {
@@ -95,21 +157,8 @@ final class Purges {
         if (dataset.getStreamed()) {
             holders.put("a trim of the stream", dataset.getLedger().getTrimmedThrough());
         }
-        List<String> late = List.copyOf(
+        return List.copyOf(
                 Maps.filterValues(holders, through -> through < number).keySet());
-        if (!late.isEmpty()) {
-            return completedFuture(late);
-        }
-
-        return askNodes(dataset, number)
-                .thenComposeAsync(
-                        found -> found.isEmpty()
-                                ? erasures.advance(
-                                                dataset,
-                                                LedgerState.newBuilder().setPurgedThrough(number))
-                                        .thenApply(_ -> found)
-                                : completedFuture(found),
-                        world.loop());
     }
 
     /** A server that holds no replica now may have held one, so all are asked. It stops at the first few that object. */

@@ -355,7 +355,11 @@ class ControllerTest {
             loop.runFor(States.TOUCH_PUSH_MS);
             cluster.run(command().setTouchPush(3));
         }
-        assertThat(pushed(1).getFailure()).isEqualTo(failure);
+        assertThat(pushed(1).getFailure())
+                .isEqualTo(failure.toBuilder()
+                        .clearDuplicateKey()
+                        .setWithholdsDuplicate(true)
+                        .build());
         refused(command().setTouchPush(2), "silent");
         assertThat(topics()).containsExactlyInAnyOrder(Topic.CONTROL, STREAM, Topic.batch(DATASET_ID, 3));
     }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
 import dev.tarn.client.VersionAdmin;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.Json;
 import dev.tarn.security.Caller;
@@ -56,7 +57,7 @@ record VersionCalls(Management catalog, Caller caller) {
         JsonObject body = new JsonObject(json, "push", "if_version");
         return admin(dataset, body)
                 .checking(member -> caller.require(Right.WRITE, member))
-                .abort(body.textOrNull("push"), "Stopped over HTTP")
+                .abort(body.textOrNull("push"), AbortReasons.OVER_HTTP)
                 .thenApply(push -> content(object().put("aborted", push)));
     }
 

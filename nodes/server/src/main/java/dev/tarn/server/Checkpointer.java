@@ -105,8 +105,10 @@ final class Checkpointer {
             return Optional.of(current);
         }
         // Checkpoints and repeats evict nothing, so the way back would hold on to the stream for good.
+        // Many kept pushes would hold on to it for longer than a purge may take.
         return dataset.getVersionsList().stream()
-                .filter(_ -> States.inFormat(state, 4) && KeptVersions.addsNoRows(dataset, current))
+                .filter(_ ->
+                        States.inFormat(state, 4) && (KeptVersions.addsNoRows(dataset, current) || dataset.hasLedger()))
                 .filter(earlier -> !KeptVersions.alike(dataset, earlier, current))
                 .filter(earlier -> current.getAsOfMs() - earlier.getAsOfMs() >= intervalMs(dataset))
                 .min(Comparator.comparingLong(Version::getAsOfMs));

@@ -34,6 +34,7 @@ import dev.tarn.server.host.Holder;
 import dev.tarn.server.host.Host;
 import dev.tarn.server.host.Replicas;
 import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.space.ErasureAnswers;
 import dev.tarn.server.space.MemoryKeeper;
 import dev.tarn.server.space.Room;
 import dev.tarn.server.space.ServerDisk;
@@ -444,6 +445,7 @@ public final class ServerCore implements CallHandler {
             case DIGEST -> feeds.answer(call.getDigest());
             case WRITE_CHECKPOINT -> feeds.answer(call.getWriteCheckpoint());
             case WRITE_REWRITE -> feeds.rewrite(call.getWriteRewrite());
+            case ASK_ERASURES -> ErasureAnswers.answer(replicas, call.getAskErasures());
             case FIND_REMAINS ->
                 remains.find(call.getFindRemains())
                         .thenApply(found -> Reply.newBuilder().setRemains(found).build());

@@ -128,7 +128,7 @@ class CredentialsIT {
             }
             await().atMost(PATIENCE).until(() -> sawBothAborts(following));
             assertThat(new String(following.admin().state().toByteArray(), UTF_8))
-                    .doesNotContain("secret-name", "payroll");
+                    .doesNotContain("secret-name", "payroll", "more than once");
         }
         try (TarnClient fromSnapshot = connect("outsider")) {
             await().atMost(PATIENCE).until(() -> sawBothAborts(fromSnapshot));
@@ -136,11 +136,13 @@ class CredentialsIT {
             assertThatThrownBy(() -> fromSnapshot.admin().scan(salaries, 0).run("east", 0, null))
                     .hasMessageContaining("lacks the read right");
             assertThat(new String(fromSnapshot.admin().state().toByteArray(), UTF_8))
-                    .doesNotContain("secret-name", "payroll");
+                    .doesNotContain("secret-name", "payroll", "more than once");
         }
-        assertThat(cluster.tarn("--user", "loader", "status").toString()).contains("secret-name", "payroll");
+        assertThat(cluster.tarn("--user", "loader", "status").toString())
+                .contains("more than once")
+                .doesNotContain("secret-name");
         await().atMost(PATIENCE)
-                .until(() -> fetch(statusPage(), password("loader")).contains("secret-name"));
+                .until(() -> fetch(statusPage(), password("loader")).contains("more than once"));
 
         List<String> seen = new ArrayList<>(List.of(
                 cluster.tarn("--user", "outsider", "status").toString(),
@@ -150,7 +152,9 @@ class CredentialsIT {
         for (NodeConfig node : cluster.config().nodes()) {
             seen.add(fetch(URI.create("https://" + node.host() + ":" + node.metricsPort() + "/metrics"), ""));
         }
-        assertThat(String.join("\n", seen)).contains("tarn_ready").doesNotContain("secret-name", "payroll");
+        assertThat(String.join("\n", seen))
+                .contains("tarn_ready")
+                .doesNotContain("secret-name", "payroll", "more than once");
     }
 
     @Test

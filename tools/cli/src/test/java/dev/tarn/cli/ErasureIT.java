@@ -122,7 +122,7 @@ class ErasureIT {
                         .asLong())
                 .isEqualTo(1);
         assertThat(call("seen/get", "{" + keys + "}").get("values")).hasToString(left);
-        cluster.tarn("rollback", "seen");
+        cluster.tarn("rollback", "seen", "--to=1");
         JsonNode written = call("seen/write", "{'writes':[{'key':['a,b',1],'value':{'n':9}}]}");
         assertThat(call("seen/get", "{" + keys + ",'session':" + written.get("session") + "}")
                         .get("values"))
@@ -163,6 +163,15 @@ class ErasureIT {
             cluster.tarn("erase", "twice", key);
             cluster.tarn("dataset", "delete", "twice", "--confirm");
             cluster.tarn("dataset", "create", "twice", "--key=id", "--partitions=1");
+            if (key.equals("b")) {
+                // The second dataset shares only its name with the exported one.
+                cluster.tarn(
+                        "erase",
+                        "twice",
+                        "--take-over",
+                        InheritedErasuresIT.ledgerIn(
+                                cluster.run("push", "twice", avro).stderr()));
+            }
             cluster.tarn("push", "twice", avro);
         }
         assertThat(call("twice/get", "{'keys':['a','b','c'],'fields':['n']}").get("values"))

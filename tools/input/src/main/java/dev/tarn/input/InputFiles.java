@@ -166,11 +166,16 @@ public final class InputFiles implements AutoCloseable {
         }
     }
 
-    /** If files of {@code tarn export} are among those that are open, how recent the latest one's rows are. */
-    public Optional<Exported> exported() {
-        List<Exported> marks = S3Files.lookAtEach(files, InputFile::path, ExportMark::read).stream()
+    /** The mark of each file of {@code tarn export} among those that are open. */
+    public List<Exported> exports() {
+        return S3Files.lookAtEach(files, InputFile::path, ExportMarks::read).stream()
                 .flatMap(Optional::stream)
                 .toList();
+    }
+
+    /** If files of {@code tarn export} are among those that are open, how recent the latest one's rows are. */
+    public Optional<Exported> exported() {
+        List<Exported> marks = exports();
         if (marks.stream().anyMatch(Exported::hasPart)) {
             Exported whole = ExportParts.join(marks);
             return Optional.of(

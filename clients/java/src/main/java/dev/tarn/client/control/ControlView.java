@@ -265,7 +265,7 @@ public final class ControlView {
     }
 
     /** Controllers, the likeliest to answer first: those of live regions, and ours before the others. */
-    List<String> controllers() {
+    public List<String> controllers() {
         ClusterState state = state();
         List<String> alive = new ArrayList<>();
         List<String> rest = new ArrayList<>();

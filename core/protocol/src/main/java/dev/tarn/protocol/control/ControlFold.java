@@ -145,6 +145,9 @@ public final class ControlFold {
                 OldPushes.markDoubtful(state);
                 DurationKeys.markDoubtful(state);
             }
+            if (format >= 5 && !States.inFormat(state, 5)) {
+                AbortReasons.dropEarlier(state);
+            }
             state.setRaisedFormat(format);
         }
     }
@@ -247,6 +250,9 @@ public final class ControlFold {
             case TRY_PUSH -> CanaryRules.request(state, dataset, command.getTryPush());
             case ADVANCE_LEDGER -> ErasureRules.advance(state, dataset, command.getAdvanceLedger());
             case CARRIED_ERASURES -> ErasureRules.carried(dataset, command.getCarriedErasures());
+            case TOOK_OVER -> Takeovers.finish(dataset, command.getTookOver());
+            case SETTLE_LEDGER -> Takeovers.settle(state, dataset, command.getSettleLedger());
+            case REOPEN_PURGE -> ErasureRules.reopen(dataset, command.getReopenPurge());
             case BEGIN_REWRITE -> Rewrites.begin(state, dataset, offset, command);
             case PIN_CUT -> Pins.add(state, dataset, command.getPinCut());
             case GROW_TO -> GrowthRules.begin(state, dataset, command.getGrowTo());

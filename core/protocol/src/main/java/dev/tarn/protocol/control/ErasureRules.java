@@ -10,6 +10,7 @@ import dev.tarn.proto.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Questions about erasures, and their rules. Replicas learn of erasures from the stream alone. So that a trim takes none away,
@@ -18,6 +19,8 @@ import java.util.stream.IntStream;
  */
 public final class ErasureRules {
     private static final long DEFAULT_PURGE_MS = Duration.ofDays(30).toMillis();
+
+    private static final int MOST_REOPENED = 1024;
 
     private ErasureRules() {}
 
@@ -55,21 +58,42 @@ public final class ErasureRules {
         LedgerState.Builder ledger = dataset.getLedgerBuilder();
         ledger.setTrimmedThrough(Math.max(ledger.getTrimmedThrough(), given.getTrimmedThrough()))
                 .setPurgedThrough(Math.max(ledger.getPurgedThrough(), given.getPurgedThrough()));
+        List<Long> open = ledger.getReopenedList().stream()
+                .filter(number -> number != given.getPurgedThrough())
+                .toList();
+        ledger.clearReopened().addAllReopened(open);
     }
 
-    static void carried(Dataset.Builder dataset, CarriedErasures carried) {
+    static void reopen(Dataset.Builder dataset, LedgerState found) {
+        LedgerState.Builder ledger = dataset.getLedgerBuilder();
+        found.getLaterWritesMap()
+                .forEach((partition, end) ->
+                        ledger.putLaterWrites(partition, Math.max(end, ledger.getLaterWritesOrDefault(partition, 0))));
+        List<Long> open = Stream.concat(found.getReopenedList().stream(), ledger.getReopenedList().stream())
+                .distinct()
+                .limit(MOST_REOPENED)
+                .toList();
+        ledger.clearReopened().addAllReopened(open);
+    }
+
+    static void requireNoLossSince(DatasetOrBuilder dataset, CarriedErasures carried) {
         if (carried.getLossesAccepted() != dataset.getLossesAccepted()) {
             throw Rejections.conflict("The stream has lost records while the erasures were copied into it");
         }
+    }
+
+    static Push.Builder servedOnlyAfter(CarriedErasures carried, Push push) {
+        return push.toBuilder().clearMinPosition().addAllMinPosition(raised(States.minPosition(push), carried));
+    }
+
+    static void carried(Dataset.Builder dataset, CarriedErasures carried) {
+        requireNoLossSince(dataset, carried);
         for (Push push : List.copyOf(dataset.getPushesList())) {
             if (States.running(push) && carried.getPushIdsList().contains(push.getId())) {
-                Push.Builder next = push.toBuilder()
-                        .setCarriesErasures(true)
-                        .clearMinPosition()
-                        .addAllMinPosition(raised(States.minPosition(push), carried));
+                Push.Builder next = servedOnlyAfter(carried, push).setCarriesErasures(true);
                 // A rewrite begins only now, on replicas that have reached that position.
                 boolean stamped = push.getRewrites() != 0 && !push.getCarriesErasures();
-                PushRules.replace(dataset, stamped ? next.setOmitsThrough(carried.getThrough()) : next);
+                PushRules.replace(dataset, stamped ? next.setOmitsThrough(omittedBy(push, dataset, carried)) : next);
             }
         }
         if (awaitsMending(dataset)) {
@@ -79,6 +103,13 @@ public final class ErasureRules {
             }
             dataset.getLedgerBuilder().setLossesMended(carried.getLossesAccepted());
         }
+    }
+
+    private static long omittedBy(Push rewrite, DatasetOrBuilder dataset, CarriedErasures carried) {
+        return States.push(dataset, rewrite.getRewrites())
+                .filter(Rewrites.layers(dataset)::contains)
+                .map(original -> Math.min(carried.getThrough(), Rewrites.mayOmitThrough(dataset, original)))
+                .orElse(0L);
     }
 
     private static void raise(Version.Builder version, CarriedErasures carried) {

@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What a node must delete before an erasure is purged. That is fixed when it is first asked, since all that comes later is free of the
- * erased bytes. Otherwise a dataset with frequent pushes or trims would always leave it something to delete.
+ * erased bytes, unless a key is written again. Otherwise a dataset with frequent pushes or trims would always leave it something to delete.
  */
 public final class PurgeGoals {
     private final Map<Long, Goal> byDataset = new ConcurrentHashMap<>();
@@ -25,6 +25,15 @@ public final class PurgeGoals {
         return byDataset.merge(
                 dataset.getId(),
                 new Goal(call.getThrough(), unneeded, dataset.getTrimList()),
-                (earlier, now) -> earlier.through() >= call.getThrough() ? earlier : now);
+                (earlier, now) -> earlier.through() < call.getThrough()
+                        ? now
+                        : coversLaterWrites(earlier, dataset)
+                                ? earlier
+                                : new Goal(earlier.through(), earlier.pushes(), now.trim()));
+    }
+
+    private static boolean coversLaterWrites(Goal goal, Dataset dataset) {
+        return dataset.getLedger().getLaterWritesMap().entrySet().stream()
+                .allMatch(end -> end.getValue() <= goal.trim().get(end.getKey()));
     }
 }

@@ -302,6 +302,7 @@ final class PushRules {
                         : VersionRules.highest(seal.getMinPositionList(), push.getMinPositionList());
         Push.Builder sealed = push.toBuilder()
                 .setStage(Push.Stage.SEALED)
+                .addAllInherits(seal.getInheritsList())
                 .setManifest(seal.getManifest())
                 .clearMinPosition()
                 .addAllMinPosition(minPosition)
@@ -349,6 +350,7 @@ final class PushRules {
     }
 
     static void abort(ClusterState.Builder state, Dataset.Builder dataset, long offset, AbortPush abort) {
+        Takeovers.requireAbortable(state, require(dataset, abort.getPushId()));
         PushFailure.Builder failure = abort.getFailure().toBuilder();
         if (States.upgraded(state)) {
             failure.setMessage(failure.getMessage()

@@ -6,8 +6,11 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The rules for a <em>rewrite</em>: a push, made by the servers, of another push's rows without the erased ones, and in all of the dataset's partitions. It takes the place
@@ -37,10 +40,34 @@ public final class Rewrites {
                 .toList();
     }
 
-    /** The newest from before the dataset grew. Each new partition holds all its parent's rows of it. */
+    /**
+     * The last erasure that a patch may leave out. A patch's row hides those beneath it, which would show if it went first and the log then lost
+     * the erasure. A patch that the dataset doesn't have yet lies over all others.
+     */
+    public static long omittedBeneath(DatasetOrBuilder dataset, long patchId) {
+        Set<Long> beneath = States.withFormer(dataset).stream()
+                .map(Version::getPatchesList)
+                .flatMap(patches -> patches.stream().limit(Math.max(0, patches.indexOf(patchId))))
+                .collect(Collectors.toSet());
+        boolean isNew = States.push(dataset, patchId).isEmpty();
+        return layers(dataset).stream()
+                .filter(push -> isNew || !push.getPatch() || beneath.contains(push.getId()))
+                .mapToLong(push -> storage(dataset, push).getOmitsThrough())
+                .reduce(dataset.getStreamed() ? dataset.getLedger().getTrimmedThrough() : Long.MAX_VALUE, Math::min);
+    }
+
+    /** The last erasure that a rewrite of the push may leave out. */
+    public static long mayOmitThrough(DatasetOrBuilder dataset, Push push) {
+        return push.getPatch()
+                ? Math.max(storage(dataset, push).getOmitsThrough(), omittedBeneath(dataset, push.getId()))
+                : Long.MAX_VALUE;
+    }
+
+    /** The newest from before the dataset grew that may be rewritten now. Each new partition holds all its parent's rows of it. */
     public static Optional<Push> unsplit(DatasetOrBuilder dataset) {
         return layers(dataset).stream()
                 .filter(push -> Partitions.of(dataset, storage(dataset, push)) < Partitions.count(dataset))
+                .filter(push -> mayRewrite(dataset, push))
                 .reduce((earlier, later) -> later);
     }
 

@@ -39,6 +39,7 @@ public final class VersionRules {
         return PushState.of(push) == PushState.LOADING
                 && !PushSchemas.outdated(dataset, push)
                 && !ErasureRules.awaitsErasures(dataset, push)
+                && !Takeovers.holdUp(dataset, push)
                 && States.readyToActivate(state, push)
                 && (PushKind.of(push) == PushKind.FULL
                         || !dataset.hasCanary()
@@ -57,6 +58,9 @@ public final class VersionRules {
         Map<String, Push> pushes = Groups.together(state, named, asked);
         if (!Groups.haveOneLabel(state, named.getGroup(), pushes)) {
             Groups.holdReleased(state, offset, named.getGroup());
+            return;
+        }
+        if (Takeovers.begin(state, pushes)) {
             return;
         }
         Succession succession = Succession.of(state, pushes);

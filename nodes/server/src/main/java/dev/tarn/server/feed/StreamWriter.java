@@ -21,6 +21,7 @@ import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.delta.WriteEncoder;
 import dev.tarn.server.work.Resources.Sizes;
+import dev.tarn.store.ErasedWrites;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.FeedChunkBuilder;
 import dev.tarn.store.LogClock;
@@ -293,8 +294,8 @@ public final class StreamWriter {
     private final class Draft {
         final FeedChunkBuilder chunk = new FeedChunkBuilder(store.state());
         private final WriteEncoder encoder;
-        private final StreamErasures erasures =
-                new StreamErasures(store, KeyPlacement.of(dataset.get().getSpec()));
+        private final ErasedWrites erased = new ErasedWrites(
+                new StreamErasures(store, KeyPlacement.of(dataset.get().getSpec())), chunk);
         /** The last record in this chunk with each key and id. */
         private final Map<Map.Entry<ByteString, ByteString>, LogRecord> withIds = new HashMap<>();
 
@@ -318,6 +319,11 @@ public final class StreamWriter {
             last = logged;
             clock = clock.then(logged.offset(), logged.appendTimeMs(), record, logged.epoch());
             chunk.addFingerprint(logged.offset(), fingerprint(logged));
+            boolean isWrite = !record.hasHeartbeat()
+                    && !record.hasErased()
+                    && record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET;
+            // The log has the bytes even of a write that doesn't count.
+            boolean isErased = isWrite && erased.keepsOut(record.getKey(), logged.offset());
             if (!judge.admit(record, logged.offset())) {
                 return;
             }
@@ -326,13 +332,11 @@ public final class StreamWriter {
                 run = new Run(schemaId, logged.offset());
             }
             if (record.hasErased()) {
-                record.getErased().getPrintsList().forEach(print -> StreamErasures.add(chunk, print, logged.offset()));
-            } else if (!record.hasHeartbeat()
-                    && record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET
-                    && AppendWindows.admit(record, logged.appendTimeMs())
+                record.getErased().getPrintsList().forEach(print -> erased.erase(print, logged.offset()));
+            } else if (isWrite
                     && (kept.isAll() || kept.has(record.getKey().toByteArray()))
-                    // Reads hide the key anyway. This only keeps its later writes off the servers' disks.
-                    && (erasures.isEmpty() || !erasures.contains(record.getKey().toByteArray()))) {
+                    && !isErased
+                    && AppendWindows.admit(record, logged.appendTimeMs())) {
                 Repeat repeat = record.getIdBytes().isEmpty() ? null : addId(record, logged);
                 encoder.add(chunk, record, logged.offset(), clock, run.start(), repeat);
             }

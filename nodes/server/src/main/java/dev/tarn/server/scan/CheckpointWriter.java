@@ -71,7 +71,17 @@ public final class CheckpointWriter {
                 .map(version -> replica.view().version(version.getNumber()))
                 .filter(version -> patchesOf(version).size() == push.getCoversCount() + push.getMergesCount())
                 .orElse(null);
-        if (held == null || !replica.view().serving() || replica.position() < Math.max(cut(), held.minPosition())) {
+        // A merge claims to omit what its patches' rewrites do, so it can't be made from the files before those.
+        boolean lacksRewrite = push.getMergesList().stream()
+                .anyMatch(id -> States.neededPushes(replica.dataset()).stream()
+                        .filter(patch -> patch.getId() == id)
+                        .findFirst()
+                        .flatMap(replica.bases()::rowsOf)
+                        .isEmpty());
+        if (held == null
+                || lacksRewrite
+                || !replica.view().serving()
+                || replica.position() < Math.max(cut(), held.minPosition())) {
             throw new TarnException(ErrorCode.UNAVAILABLE, replica + " is not ready to write that checkpoint");
         }
         source = held;

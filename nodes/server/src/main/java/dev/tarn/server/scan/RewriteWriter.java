@@ -1,12 +1,16 @@
 package dev.tarn.server.scan;
 
+import dev.tarn.log.Ledger;
 import dev.tarn.proto.PartitionManifest;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Rewrites;
+import dev.tarn.protocol.control.States;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.delta.CarriedDeletes;
 import dev.tarn.server.delta.MergedPatches;
@@ -34,7 +38,7 @@ public final class RewriteWriter {
     private final Base base;
     private final BaseScan scan;
     private final boolean withoutDictionary;
-    private final StreamErasures erasures;
+    private final CompletableFuture<Predicate<byte[]>> omitted;
     private final BatchPartition batchLog;
     private final BatchAppender blocks;
 
@@ -75,8 +79,7 @@ public final class RewriteWriter {
                 .flatMap(replica.bases()::rowsOf)
                 .orElseThrow(unready);
         scan = new BaseScan(base);
-        erasures = new StreamErasures(
-                replica.stream(), KeyPlacement.of(replica.dataset().getSpec()));
+        omitted = omittedBy(rewrite.push(), replica);
         batchLog = BatchPartition.of(replica, pushId);
         blocks = new BatchAppender(batchLog, attempt);
         isCarried = key -> Checkpoint.isPartKey(original, key);
@@ -84,8 +87,24 @@ public final class RewriteWriter {
         isOwn = key -> share.has(key) || MergedPatches.isNote(original, key);
     }
 
+    /** A patch must keep the keys of later erasures, which the replica knows too, but not by their numbers. */
+    private static CompletableFuture<Predicate<byte[]>> omittedBy(Push rewrite, HostedReplica replica) {
+        KeyPlacement placement = KeyPlacement.of(replica.dataset().getSpec());
+        if (States.push(replica.dataset(), rewrite.getRewrites())
+                .filter(Push::getPatch)
+                .isEmpty()) {
+            return CompletableFuture.completedFuture(new StreamErasures(replica.stream(), placement)::contains);
+        }
+        int partition = replica.streamPartition();
+        return Ledger.of(replica.host().resources().log(), replica.dataset())
+                .keys(
+                        rewrite.getOmitsThrough(),
+                        print -> ErasedKeys.partition(print, placement.partitions()) == partition)
+                .thenApply(keys -> key -> keys.contains(placement, key));
+    }
+
     public CompletableFuture<PartitionManifest> run() {
-        work(() -> coding().firstBlock())
+        omitted.thenComposeAsync(_ -> work(() -> coding().firstBlock()), resources.loop())
                 .thenCompose(
                         dictionary -> dictionary.map(batchLog::append).orElse(CompletableFuture.completedFuture(0L)))
                 .thenApply(_ -> new Step(0, false, PartitionManifest.getDefaultInstance()))
@@ -127,11 +146,12 @@ public final class RewriteWriter {
     private CompletableFuture<Step> copySome() {
         long[] bytes = {0};
         Coding coding = coding();
+        Predicate<byte[]> isOmitted = omitted.join();
         boolean more = scan.step(resources.sizes().bulkChunk(), (key, stored) -> {
             bytes[0] += (long) key.length + stored.length;
             boolean carried = isCarried.test(key);
             byte[] named = carried ? CarriedDeletes.deletedKey(stored) : key;
-            if (isOwn.test(named) && !erasures.contains(named)) {
+            if (isOwn.test(named) && !isOmitted.test(named)) {
                 blocks.add(key, base.coding().recode(stored, coding));
                 deletes += carried ? 1 : 0;
             }

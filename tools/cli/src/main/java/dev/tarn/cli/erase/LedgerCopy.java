@@ -3,11 +3,14 @@ package dev.tarn.cli.erase;
 import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tarn.client.ErasureAdmin;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.Ledger;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.KeyPrint;
@@ -16,6 +19,9 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.OtherLedgers;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.PushJob;
 import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -39,7 +45,8 @@ public record LedgerCopy(SavedLedger saved) {
 
     /** The dataset of that id may have been deleted. */
     public static LedgerCopy fromLog(TarnClient client, long datasetId, DatasetSpec spec) {
-        SavedLedger.Builder saved = SavedLedger.newBuilder().setFormat(FORMAT).setSpec(spec);
+        SavedLedger.Builder saved =
+                SavedLedger.newBuilder().setFormat(FORMAT).setSpec(spec).setDatasetId(datasetId);
         long end = await(client.admin().erasures(spec.getName()).ledgerEnd(datasetId));
         await(new Ledger(client.log(), Topic.ledger(datasetId)).read(0, end, entries -> {
             entries.forEach(
@@ -69,8 +76,17 @@ public record LedgerCopy(SavedLedger saved) {
         return saved.getPrintsCount();
     }
 
-    /** An earlier file of that name stays until this one is whole. */
+    /** An earlier file of that name stays until this one is whole, and for good if it has more. */
     void save(Path file) throws IOException {
+        int dropped = Files.exists(file) && Files.size(file) > 0
+                ? fromFile(file).beyond(this).size()
+                : 0;
+        if (dropped > 0) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "%s has %,d erased keys or prefixes that %s lacks. Apply them with `tarn erase %3$s --ledger %1$s`, or save to another file"
+                            .formatted(file, dropped, saved.getSpec().getName()));
+        }
         Path draft = file.resolveSibling(file.getFileName() + ".part");
         try (OutputStream raw = Files.newOutputStream(
                         draft,
@@ -84,29 +100,39 @@ public record LedgerCopy(SavedLedger saved) {
     }
 
     /** Erases those keys that the dataset hasn't erased yet, and returns their number. */
-    public long applyTo(TarnClient client, String name) {
-        if (size() == 0) {
-            return 0;
-        }
+    long applyTo(TarnClient client, String name) {
         Dataset dataset = await(client.admin().describe(name));
-        if (!spelling(dataset.getSpec()).equals(spelling(saved.getSpec()))) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "The erasures of " + saved.getSpec().getName() + " don't fit " + name
-                            + ", which has another --key or --place-by");
-        }
-        Set<KeyPrint> missing = new LinkedHashSet<>(saved.getPrintsList());
-        fromLog(client, dataset.getId(), dataset.getSpec())
-                .saved
-                .getPrintsList()
-                .forEach(missing::remove);
+        ErasureAdmin erasures = client.admin().erasures(name);
+        Set<KeyPrint> missing = missingIn(client, dataset);
         for (List<KeyPrint> some : Iterables.partition(missing, Limits.KEYS_PER_REQUEST)) {
-            await(client.admin().erasures(name).erase(dataset, some, new Session()));
+            await(erasures.erase(dataset, some, new Session()));
+        }
+        ClusterState state = client.admin().state();
+        if (size() > 0 && States.inFormat(state, 5) && !OtherLedgers.all(state).containsKey(saved.getDatasetId())) {
+            // This is all that the cluster can know of that dataset, so its exports may now be loaded.
+            await(erasures.leave(saved.getDatasetId()));
         }
         return missing.size();
     }
 
-    static List<Object> spelling(DatasetSpec spec) {
-        return List.of(spec.getKeyColumnsList(), spec.getPlacingColumns(), spec.getCountsDurations());
+    /** Has the same happen if the push comes to be served. */
+    public void proposeTo(TarnClient client, PushJob job) {
+        job.propose(Sets.filter(
+                missingIn(client, job.dataset()),
+                print -> !job.target().erased().contains(print)));
+    }
+
+    private Set<KeyPrint> missingIn(TarnClient client, Dataset dataset) {
+        if (size() == 0) {
+            return Set.of();
+        }
+        OtherLedgers.requireFit(saved.getSpec(), dataset.getSpec());
+        return beyond(fromLog(client, dataset.getId(), dataset.getSpec()));
+    }
+
+    private Set<KeyPrint> beyond(LedgerCopy other) {
+        Set<KeyPrint> missing = new LinkedHashSet<>(saved.getPrintsList());
+        other.saved.getPrintsList().forEach(missing::remove);
+        return missing;
     }
 }

@@ -4,6 +4,7 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.log.Ledger;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErasedKeys;
@@ -19,6 +20,7 @@ import dev.tarn.records.DatasetCodec;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -29,6 +31,7 @@ public final class BatchScan {
     private final Dataset dataset;
     private final DatasetCodec codec;
     private final ExportFile out;
+    private final long ledgerEnd;
     private final ErasedKeys erased;
     private final LongAdder deletes = new LongAdder();
 
@@ -37,12 +40,11 @@ public final class BatchScan {
         this.dataset = dataset;
         this.codec = DatasetCodec.of(dataset);
         this.out = out;
-        erased = dataset.hasLedger()
-                ? TarnClient.await(client.admin()
-                        .erasures(dataset.getSpec().getName())
-                        .ledgerEnd(dataset.getId())
-                        .thenCompose(Ledger.of(client.log(), dataset)::keys))
-                : ErasedKeys.NONE;
+        ledgerEnd = dataset.hasLedger()
+                ? TarnClient.await(
+                        client.admin().erasures(dataset.getSpec().getName()).ledgerEnd(dataset.getId()))
+                : 0;
+        erased = TarnClient.await(Ledger.of(client.log(), dataset).keys(ledgerEnd));
     }
 
     /** For a checkpoint, those of the push beneath it. Returns how many deletes it passed over. */
@@ -51,7 +53,20 @@ public final class BatchScan {
         pushed.ifPresent(rows -> IntStream.range(0, Partitions.of(dataset, rows))
                 .parallel()
                 .forEach(partition -> scan(rows, partition)));
+        if (out.isBackup()) {
+            addErasures();
+        }
         return deletes.sum();
+    }
+
+    private void addErasures() {
+        TarnClient.await(Ledger.of(client.log(), dataset).read(0, ledgerEnd, entries -> {
+            entries.stream()
+                    .flatMap(entry -> entry.record().getErasure().getPrintsList().stream())
+                    .forEach(print ->
+                            out.add(KeptKey.newBuilder().setErased(print).build()));
+            return CompletableFuture.completedFuture(true);
+        }));
     }
 
     private void scan(Push push, int partition) {

@@ -140,7 +140,6 @@ public final class ExportCommand extends Subcommand {
         age.getWritesBuilder().setDatasetId(dataset.getId()).setBeforeMs(0);
         age.addAllEnds(Collections.nCopies(Partitions.count(dataset), ServerScan.UNKNOWN_END))
                 .setLossesAccepted(dataset.getLossesAccepted())
-                .setHasErasures(dataset.hasLedger())
                 .setGroupNumber(version.getGroupNumber())
                 .addAllDiscards(Discards.of(dataset, version))
                 .setTakesEventTimes(States.mayTakeEventTimes(client.admin().state(), dataset));
@@ -249,6 +248,9 @@ public final class ExportCommand extends Subcommand {
     private static Exported.Builder age(ClusterState state, Dataset dataset, long pushId, long asOfMs) {
         return AsOf.eventsOf(state, dataset, pushId)
                 .setAsOfMs(asOfMs)
+                .setDatasetId(dataset.getId())
+                .setDatasetName(dataset.getSpec().getName())
+                .setHasErasures(dataset.hasLedger())
                 .setLabel(States.push(dataset, pushId).map(Push::getLabel).orElse(""))
                 .addAllUnservedColumns(PushColumns.unserved(dataset, pushId));
     }
@@ -268,9 +270,12 @@ public final class ExportCommand extends Subcommand {
                     + " that were saved since are in the log alone, and are read once the loss is accepted.");
         }
         if (!scan.partitionsWithoutLost().isEmpty()) {
-            note("Partitions " + scan.partitionsWithoutLost() + " may lack the writes that the log has lost, since no"
-                    + " replica that has those answered. If `tarn status` shows a server as down, start it and export"
-                    + " again before you accept the loss");
+            note(
+                    "Partitions " + scan.partitionsWithoutLost() + " may lack the writes that the log has lost, since "
+                            + (scan.unheard().isEmpty()
+                                    ? "no replica that has those answered"
+                                    : "the servers " + scan.unheard() + " didn't answer")
+                            + ". If `tarn status` shows a server as down, start it and export again before you accept the loss");
             markFailed();
         }
         if (!scan.oversizedKeys().isEmpty()) {

@@ -4,13 +4,13 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.tarn.input.BackupFile;
-import dev.tarn.input.ExportMark;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import dev.tarn.push.ExportMark;
 import dev.tarn.records.AvroRows;
 import dev.tarn.records.DatasetCodec;
 import java.io.BufferedOutputStream;

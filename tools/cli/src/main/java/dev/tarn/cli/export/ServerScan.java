@@ -72,6 +72,7 @@ public final class ServerScan {
     private final List<JsonNode> oversizedKeys = new CopyOnWriteArrayList<>();
     private final Set<Integer> partitionsBeforeLoss = new ConcurrentSkipListSet<>();
     private final Set<Integer> partitionsWithoutLost = new ConcurrentSkipListSet<>();
+    private final Set<String> unheard = new ConcurrentSkipListSet<>();
 
     /** Without the stream's ends, it takes the furthest that any replica has got. */
     public ServerScan(TarnClient client, Dataset dataset, @Nullable StreamEnds ends, ExportFile out) {
@@ -133,6 +134,11 @@ public final class ServerScan {
         return partitionsWithoutLost;
     }
 
+    /** The servers that may have more of those partitions. */
+    Set<String> unheard() {
+        return unheard;
+    }
+
     /** Returns the time before which no saved write is missing. */
     private long export(int partition) {
         try {
@@ -184,6 +190,10 @@ public final class ServerScan {
                 }
                 long provenNanos = awaitProof(scan);
                 scan.run(client.region(), ends == null ? 0 : Partitions.at(ends.offsets(), partition), spool);
+                if (PartitionScan.haltedOverLoss(spool.last) && !scan.unheard().isEmpty()) {
+                    partitionsWithoutLost.add(partition);
+                    unheard.addAll(scan.unheard());
+                }
                 return provenNanos;
             } catch (TarnException e) {
                 if (round == ROUNDS

@@ -2,7 +2,6 @@ package dev.tarn.cli.load;
 
 import static dev.tarn.client.TarnClient.await;
 
-import dev.tarn.cli.erase.InheritedErasures;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
@@ -13,11 +12,13 @@ import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.ExpectedRows;
+import dev.tarn.push.Inheritance;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.feed.FeedEpoch;
@@ -66,6 +67,8 @@ final class DatasetRestore {
             throw new TarnException(
                     ErrorCode.CONFLICT, "A canary of " + name + " is running. Activate or abort it first");
         }
+        // The push asks this again, but by then the feeds have stopped.
+        Inheritance.of(client, dataset, files.exports(), true, Confirmed.NONE);
         // This retires nothing, but finds a lack of the admin right while the feeds still run.
         retireBelow(0);
     }
@@ -88,8 +91,7 @@ final class DatasetRestore {
 
     /** Stops the feeds, and takes the cut. */
     PushJob begin() {
-        InheritedErasures.apply(
-                client, name, export, Optional.of(backup.definition().getSpec()), false);
+
         paused = feeds.map(rewind -> rewind.pause(client, dataset)).orElse(PausedFeeds.NONE);
         PushJob job = await(PushJob.begin(client, name, AsOf.restoring(export), files.listedBytes()));
         try {

@@ -16,12 +16,14 @@ import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.DeleteFlag;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.ExpectedRows;
 import dev.tarn.push.FilledColumns;
 import dev.tarn.push.HiddenWrites;
+import dev.tarn.push.Inheritance;
 import dev.tarn.push.PushColumns;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
@@ -99,7 +101,7 @@ public final class FilePush {
     Optional<AsOf> giveWayToBackup(InputFiles files, Function<Exported, Optional<AsOf>> age) throws IOException {
         Optional<AsOf> backup =
                 abortingOnFailure(() -> files.open(false).exported().flatMap(age));
-        backup.ifPresent(_ -> abort("The input is a backup, so the push began again with its age"));
+        backup.ifPresent(_ -> abort(AbortReasons.BEGUN_AGAIN));
         return backup;
     }
 
@@ -135,12 +137,20 @@ public final class FilePush {
             if (backup.isPresent() && job.target().patch()) {
                 throw new TarnException(ErrorCode.INVALID, "A backup can't be restored as a patch. Leave out --patch");
             }
+            Inheritance erasures = Inheritance.of(
+                    client,
+                    job.dataset(),
+                    files.exports(),
+                    backup.isPresent(),
+                    PushJob.Option.of(options).confirmed());
+            erasures.notice().ifPresent(notes);
+            job.inherit(erasures);
             if (backup.isPresent()) {
                 return restore(new BackupRows(backup.get(), job), files, options);
             }
             Input input = new Input(files, job.dataset());
             try {
-                return push(input, files, options);
+                return push(input, files, erasures, options);
             } catch (TarnException e) {
                 if (sealing || e.code() != ErrorCode.INVALID) {
                     throw e;
@@ -148,13 +158,13 @@ public final class FilePush {
                 // The first try's attempts aren't in the manifest, so what they wrote doesn't count.
                 Input wider = input.withNewTypes(true).orElseThrow(() -> e);
                 notes.accept("The input has new columns or types, which are added to the schema.");
-                return push(wider, files, options);
+                return push(wider, files, erasures, options);
             }
         });
     }
 
     <T> T abortingOnFailure(IOSupplier<T> step) throws IOException {
-        Thread onSignal = new Thread(() -> abort("The push command was stopped"));
+        Thread onSignal = new Thread(() -> abort(AbortReasons.SIGNAL));
         Runtime.getRuntime().addShutdownHook(onSignal);
         try {
             return step.get();
@@ -168,7 +178,8 @@ public final class FilePush {
         }
     }
 
-    private PushResult push(Input input, InputFiles files, PushJob.Option... options) throws IOException {
+    private PushResult push(Input input, InputFiles files, Inheritance erasures, PushJob.Option... options)
+            throws IOException {
         SchemaPlan schemas = new SchemaPlan(job.dataset(), withoutFlag(input, input.schemas()));
         PushColumns columns = job.checkColumns(schemas, withoutFlag(input, input.declaredColumns()), options);
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
@@ -191,7 +202,16 @@ public final class FilePush {
         DeleteFlag flag =
                 deleteIf == null ? null : new DeleteFlag(schemas.dataset(), deleteIf, input.declaredColumns());
         Function<Row, byte[]> value = flag == null ? row -> unserved.noteRow(row.value(encoding)) : flag::value;
-        List<TaskResult> results = write(input, files.bytes(), codec, value);
+        List<TaskResult> results = write(
+                input,
+                files.bytes(),
+                codec,
+                erasures.suspects().isEmpty()
+                        ? value
+                        : row -> {
+                            erasures.requireUnsuspected(row.key(encoding));
+                            return value.apply(row);
+                        });
         files.requireUnchanged();
         columns.leaveUnserved(unserved.empty());
         if (flag != null && !confirmed.has(Check.DELETE_FLAG)) {
@@ -236,7 +256,7 @@ public final class FilePush {
                 : options;
         job.checkKeyCount(results, sealWith);
         checkHiddenWrites();
-        rows.erasures().applyTo(client, job.dataset().getSpec().getName());
+        rows.erasures().proposeTo(client, job);
         sealing = true;
         PushResult done = awaitDone(job.commit(results, sealWith));
         return new PushResult(done.pushId(), done.version(), rows.keys(), done.bytes());

@@ -13,6 +13,7 @@ import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.push.Inheritance;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.FlagCheck;
@@ -36,8 +37,11 @@ public final class FileWrite {
     private final RowWrites writes;
     private final IdRules ids;
     private final FlagCheck flag;
+    private final Inheritance erasures;
 
-    private FileWrite(Input input, Dataset dataset, WriteRules rules, IdRules ids, FlagCheck flag) {
+    private FileWrite(
+            Input input, Dataset dataset, WriteRules rules, IdRules ids, FlagCheck flag, Inheritance erasures) {
+        this.erasures = erasures;
         this.flag = flag;
         this.input = input;
         schemas = SchemaPlan.forWrites(dataset, rules, input::schemas);
@@ -89,6 +93,7 @@ public final class FileWrite {
                 feed = new FileFeed(client.admin(), dataset, rules, feedName.feed(), identity, confirmed);
             }
             write.schemas.register(client.admin());
+            write.erasures.beforeWrites();
         } catch (TarnException e) {
             throw WriteWindow.nothingSaved(e);
         }
@@ -119,7 +124,8 @@ public final class FileWrite {
         if (!flag.isKnown() && files.canBeReadAgain()) {
             FlagCheck.requireDeclared(rules.deleteIf(), input.declaredColumns());
         }
-        FileWrite write = new FileWrite(input, dataset, rules, ids, flag);
+        FileWrite write = new FileWrite(
+                input, dataset, rules, ids, flag, Inheritance.of(client, dataset, files.exports(), false, confirmed));
         if (files.canBeReadAgain()) {
             write = write.checked(dataset, rules, client.admin().state());
             flag.requireNoDoubt();
@@ -137,7 +143,9 @@ public final class FileWrite {
                         return unsent.apply(changes);
                     })),
                     bytes -> {});
-            return window.finish();
+            long rows = window.finish();
+            erasures.takeOver();
+            return rows;
         } catch (TarnException e) {
             throw window.account(e);
         }
@@ -145,7 +153,7 @@ public final class FileWrite {
 
     private List<Change> changes(Row row) {
         flag.note(row);
-        List<Change> changes = writes.of(row);
+        List<Change> changes = erasures.admitted(writes.of(row));
         ids.requireSafe(changes);
         return changes;
     }
@@ -156,7 +164,8 @@ public final class FileWrite {
             check(state);
             return this;
         } catch (TarnException e) {
-            FileWrite typed = new FileWrite(input.withNewTypes(false).orElseThrow(() -> e), dataset, rules, ids, flag);
+            FileWrite typed =
+                    new FileWrite(input.withNewTypes(false).orElseThrow(() -> e), dataset, rules, ids, flag, erasures);
             typed.check(state);
             return typed;
         }

@@ -8,7 +8,6 @@ import dev.tarn.cli.ConfirmFlag;
 import dev.tarn.cli.DurationConverter;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.erase.InheritedErasures;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
@@ -192,9 +191,7 @@ public final class PushCommand extends Subcommand {
     private PushResult push(TarnClient client, InputFiles files, AsOf given) throws IOException {
         FilePush push = newPush(client, begin(client, files, given));
         push.deleteIf(deleteIf);
-        if (!files.opensAtOnce()) {
-            push.abortingOnFailure(() -> inheritErasures(client, files));
-        }
+
         if (given.equals(AsOf.NOW)) {
             push.findHiddenWrites(files, confirm.checks());
         } else if (!confirm.checks().has(Check.EXPORTED_ADDITIONS)) {
@@ -205,7 +202,7 @@ public final class PushCommand extends Subcommand {
 
     private PushJob begin(TarnClient client, InputFiles files, AsOf given) throws IOException {
         if (files.opensAtOnce()) {
-            inheritErasures(client, files);
+
             return beginAt(
                     client,
                     files,
@@ -231,16 +228,6 @@ public final class PushCommand extends Subcommand {
                 .giveWayToBackup(files, export -> ageOf(export, given.asBegun(job.dataset(), begun)))
                 .map(age -> beginAt(client, files, age))
                 .orElse(job);
-    }
-
-    private long inheritErasures(TarnClient client, InputFiles files) throws IOException {
-        Exported export = files.open(false).exported().orElse(Exported.getDefaultInstance());
-        return InheritedErasures.apply(
-                client,
-                name,
-                export,
-                files.open(false).backup().map(backup -> backup.definition().getSpec()),
-                confirm.checks().has(Check.MISSING_ERASURES));
     }
 
     /** Empty if the export adds nothing to what was given, as a batch in JSON Lines doesn't. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.AdminCommand;
 import dev.tarn.cli.Output;
 import dev.tarn.client.Admin;
+import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.Groups;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,7 @@ public abstract class RunningPushCommand extends AdminCommand {
                         "Ended the trial. " + name + " serves version " + version + ".");
                 return;
             }
-            String push = await(admin.versions(name, TIMEOUT).abort(id, "Stopped with tarn abort"));
+            String push = await(admin.versions(name, TIMEOUT).abort(id, AbortReasons.BY_COMMAND));
             print(Output.object().put("aborted", push), "Aborted push " + push + " of " + name + ".");
         }
     }

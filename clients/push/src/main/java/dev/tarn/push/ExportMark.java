@@ -1,8 +1,9 @@
-package dev.tarn.input;
+package dev.tarn.push;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.primitives.Bytes;
+import dev.tarn.client.Internal;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.SavedWrites;
 import java.io.IOException;
@@ -12,10 +13,11 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
 
 /** What a file of {@code tarn export} says of its rows' age. Avro has metadata, and JSON Lines can say only what they are. */
+@Internal
 public final class ExportMark {
     /** Ends each line of JSON. Its readers pass over white space, and its other writers leave none like this. */
     private static final String LINE_END = "\t \n";
@@ -53,44 +55,29 @@ public final class ExportMark {
         return Base64.getEncoder().encode(exported.toByteArray());
     }
 
-    static Optional<Exported> read(InputFile file) {
-        return switch (file.format()) {
-            case AVRO -> readAvro(file);
-            case JSON_LINES -> readFirstLine(file);
-            case EMPTY, PARQUET, CSV -> Optional.empty();
-        };
+    /** Reads the first line. */
+    public static Optional<Exported> inJsonLines(InputStream text) throws IOException {
+        byte[] last = {0, 0, 0, '\n'};
+        for (int next = text.read(); next >= 0 && next != '\n' && next != '\r'; next = text.read()) {
+            System.arraycopy(last, 1, last, 0, 2);
+            last[2] = (byte) next;
+        }
+        String end = new String(last, ISO_8859_1);
+        Exported version = Exported.newBuilder()
+                .setWrites(SavedWrites.getDefaultInstance())
+                .build();
+        return Stream.of(
+                        Exported.getDefaultInstance(),
+                        version.toBuilder().setTakesEventTimes(true).build(),
+                        version)
+                .filter(kind -> end.endsWith(lineEnd(kind)))
+                .findFirst();
     }
 
-    private static Optional<Exported> readFirstLine(InputFile file) {
-        try (InputStream text = TextStream.of(file.path()).text()) {
-            byte[] last = {0, 0, 0, '\n'};
-            for (int next = text.read(); next >= 0 && next != '\n' && next != '\r'; next = text.read()) {
-                System.arraycopy(last, 1, last, 0, 2);
-                last[2] = (byte) next;
-            }
-            String end = new String(last, ISO_8859_1);
-            Exported version = Exported.newBuilder()
-                    .setWrites(SavedWrites.getDefaultInstance())
-                    .build();
-            return Stream.of(
-                            Exported.getDefaultInstance(),
-                            version.toBuilder().setTakesEventTimes(true).build(),
-                            version)
-                    .filter(kind -> end.endsWith(lineEnd(kind)))
-                    .findFirst();
-        } catch (IOException | RuntimeException e) {
-            throw InputSource.unreadable(file.name(), e);
-        }
-    }
-
-    private static Optional<Exported> readAvro(InputFile file) {
-        try (DataFileReader<?> reader = new AvroFile<>(file.path())) {
-            byte[] mark = reader.getMeta(KEY);
-            return mark == null
-                    ? Optional.empty()
-                    : Optional.of(Exported.parseFrom(Base64.getDecoder().decode(mark)));
-        } catch (IOException | RuntimeException e) {
-            throw InputSource.unreadable(file.name(), e);
-        }
+    public static Optional<Exported> inAvro(DataFileStream<?> file) throws IOException {
+        byte[] mark = file.getMeta(KEY);
+        return mark == null
+                ? Optional.empty()
+                : Optional.of(Exported.parseFrom(Base64.getDecoder().decode(mark)));
     }
 }

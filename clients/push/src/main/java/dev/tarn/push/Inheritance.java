@@ -1,0 +1,293 @@
+package dev.tarn.push;
+
+import static dev.tarn.client.TarnClient.await;
+
+import com.google.common.collect.Sets;
+import dev.tarn.client.ErasureAdmin;
+import dev.tarn.client.Internal;
+import dev.tarn.client.TarnClient;
+import dev.tarn.log.Ledger;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.CheckLedgers;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Exported;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
+import dev.tarn.protocol.ErasedKeys;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.OtherLedgers;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.write.Change;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The erasures that come with a load's input. An export may be older than some erasures of its dataset, so the load leaves those keys out, and
+ * takes the erasures over once it has succeeded. Only a dataset's id proves where an export is from. Where erasures may or may not apply, the load
+ * is refused until an operator has decided. Its methods block.
+ */
+@Internal
+public final class Inheritance {
+    /** Is settled in place of a dataset's id by a saved ledger of release 0.4.0, which names none. */
+    private static final long UNNAMED = 0;
+
+    private final TarnClient client;
+    private final ErasureAdmin admin;
+    private final Dataset dataset;
+    private final KeyPlacement placement;
+    private final ClusterState state;
+    private final Map<Long, DatasetSpec> ledgers;
+    private final Set<Long> sources = new TreeSet<>();
+    private final Set<Long> doubted = new TreeSet<>();
+    private ErasedKeys keys = ErasedKeys.NONE;
+    private SuspectKeys suspects;
+
+    private Inheritance(TarnClient client, Dataset dataset) {
+        this.client = client;
+        state = client.admin().state();
+        this.dataset = States.requireDataset(state, dataset.getSpec().getName(), dataset.getId());
+        admin = client.admin().erasures(name());
+        placement = KeyPlacement.of(dataset.getSpec());
+        ledgers = OtherLedgers.all(state);
+        suspects = new SuspectKeys(placement, Map.of(), ErasedKeys.NONE);
+    }
+
+    /**
+     * Changes nothing, and throws if the load is to be refused.
+     *
+     * @param exports the mark of each export among the input's files
+     * @param isBackup whether the input itself lists the erasures up to its time
+     */
+    public static Inheritance of(
+            TarnClient client, Dataset dataset, List<Exported> exports, boolean isBackup, Confirmed confirmed) {
+        Inheritance found = new Inheritance(client, dataset);
+        // Scheduled jobs pass a bare --confirm, and must not bring erased keys back by that.
+        boolean mayLack = confirmed.has(Check.MISSING_ERASURES) && !confirmed.equals(Confirmed.ALL);
+        exports.forEach(export -> found.trace(export, isBackup, mayLack));
+        found.readSources();
+        found.suspect(exports.stream()
+                .filter(export -> OtherLedgers.sourceOf(export) == 0)
+                .toList());
+        return found;
+    }
+
+    /** The same for a job that has read exports. It may have made anything of their rows, so nothing is proven. */
+    public static Inheritance ofJob(TarnClient client, Dataset dataset, List<Exported> exports, Confirmed confirmed) {
+        Map<Long, DatasetSpec> known = OtherLedgers.all(client.admin().state());
+        List<Exported> foreign = exports.stream()
+                .filter(export -> export.getHasErasures() && !known.containsKey(OtherLedgers.sourceOf(export)))
+                .toList();
+        Inheritance found = of(client, dataset, foreign, false, confirmed);
+        found.suspect(exports);
+        return found;
+    }
+
+    private void trace(Exported export, boolean isBackup, boolean mayLack) {
+        long source = OtherLedgers.sourceOf(export);
+        if (source == 0 || source == dataset.getId()) {
+            return;
+        }
+        Optional<DatasetSpec> live = States.dataset(state, source).map(Dataset::getSpec);
+        DatasetSpec from = live.orElse(ledgers.get(source));
+        List<Long> settled = dataset.getSettledLedgersList();
+        if (from != null && OtherLedgers.fit(from, dataset.getSpec())) {
+            sources.add(source);
+        } else if (!mayLack && !settled.contains(source)) {
+            if (from != null && ledgers.containsKey(source)) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        OtherLedgers.misfit(from, dataset.getSpec()) + ". Erase those keys in " + name()
+                                + " too, and then run `tarn erase " + name() + " --leave " + OtherLedgers.spell(source)
+                                + "`");
+            }
+            if (export.getHasErasures() && !isBackup && !settled.contains(UNNAMED)) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "The exported dataset has erased keys, and this cluster doesn't know which. First run `tarn erase "
+                                + name() + " --ledger FILE` with its saved ledger, or add "
+                                + Check.MISSING_ERASURES.flag());
+            }
+        }
+        if (live.isEmpty()) {
+            doubted.addAll(successors(source, from == null ? export.getDatasetName() : from.getName()));
+        }
+    }
+
+    /** The datasets that may have gone on from a deleted one, or from one of another cluster, since they had its name. */
+    private Set<Long> successors(long source, String name) {
+        List<Long> ended = state.getRetiredIdsList();
+        return Sets.difference(
+                OtherLedgers.named(state, name), Set.copyOf(ended.subList(0, ended.indexOf(source) + 1)));
+    }
+
+    private void readSources() {
+        try {
+            Sets.intersection(sources, ledgers.keySet()).forEach(source -> keys = keys.and(read(source)));
+        } catch (TarnException e) {
+            throw explained(e);
+        }
+        boolean bringsAny = !keys.isEmpty() && keys.countBeyond(own()) > 0;
+        if (bringsAny || !doubted.isEmpty()) {
+            States.requireFormat(state, 5, "Loading the export of a dataset with erasures");
+        }
+        if (!States.inFormat(state, 5)) {
+            sources.clear();
+            return;
+        }
+        try {
+            check(doubted);
+        } catch (TarnException e) {
+            if (bringsAny || !isDenial(e)) {
+                throw explained(e);
+            }
+            // With nothing to erase, the right to write is enough.
+            sources.clear();
+            check(doubted);
+        }
+    }
+
+    private void suspect(List<Exported> exports) {
+        Map<Long, ErasedKeys> byLedger = new TreeMap<>();
+        ledgers.forEach((id, spec) -> {
+            if (id != dataset.getId()
+                    && !dataset.getSettledLedgersList().contains(id)
+                    && OtherLedgers.fit(spec, dataset.getSpec())
+                    && States.inFormat(state, 5)
+                    && exports.stream().anyMatch(export -> mayBeOf(export, id, spec))) {
+                readIfAllowed(id).ifPresent(erased -> byLedger.put(id, erased));
+            }
+        });
+        if (!byLedger.isEmpty()) {
+            suspects = new SuspectKeys(placement, byLedger, keys.and(own()));
+        }
+    }
+
+    private static boolean mayBeOf(Exported export, long id, DatasetSpec spec) {
+        long source = OtherLedgers.sourceOf(export);
+        return source == id
+                || export.getDatasetName().equals(spec.getName())
+                || (source == 0 && export.getDatasetName().isEmpty());
+    }
+
+    /** The datasets whose erasures the load takes over. */
+    Set<Long> sources() {
+        return sources;
+    }
+
+    /** What those have erased so far. */
+    ErasedKeys keys() {
+        return keys;
+    }
+
+    public SuspectKeys suspects() {
+        return suspects;
+    }
+
+    /** A sentence for the user, if the load will erase keys. */
+    public Optional<String> notice() {
+        long count = keys.isEmpty() ? 0 : keys.countBeyond(own());
+        return count == 0
+                ? Optional.empty()
+                : Optional.of(
+                        "The exported dataset has erased %,d keys or prefixes. Once this load is served, they are erased in %s too."
+                                .formatted(count, name()));
+    }
+
+    /** The writes of keys that are not erased. Any thread may call. */
+    public List<Change> admitted(List<Change> changes) {
+        if (keys.isEmpty() && suspects.isEmpty()) {
+            return changes;
+        }
+        changes.forEach(change -> requireUnsuspected(change.key()));
+        return changes.stream()
+                .filter(change -> !keys.contains(placement, change.key()))
+                .toList();
+    }
+
+    /** Throws if an operator must decide whether the key is erased. */
+    public void requireUnsuspected(byte[] key) {
+        List<Long> found = suspects.ledgersOf(key);
+        if (!found.isEmpty()) {
+            synchronized (doubted) {
+                if (!doubted.containsAll(found)) {
+                    check(found);
+                    doubted.addAll(found);
+                }
+            }
+        }
+    }
+
+    /** A dataset that was made again takes no write until it has its predecessor's erasures. It has no row that those could take. */
+    public void beforeWrites() {
+        if (!OtherLedgers.predecessors(state, dataset).isEmpty()) {
+            takeOver();
+        }
+    }
+
+    /** Call it once all streamed rows are saved. A push has the controllers do this. */
+    public void takeOver() {
+        sources.stream()
+                .filter(OtherLedgers.all(client.admin().state())::containsKey)
+                .forEach(source -> await(admin.takeOver(source)));
+    }
+
+    private void check(Collection<Long> doubts) {
+        if (!sources.isEmpty()
+                || !doubts.isEmpty()
+                || !OtherLedgers.predecessors(state, dataset).isEmpty()) {
+            await(admin.check(CheckLedgers.newBuilder()
+                    .setDatasetId(dataset.getId())
+                    .addAllInherits(sources)
+                    .addAllDoubted(doubts)
+                    .build()));
+        }
+    }
+
+    private ErasedKeys own() {
+        return dataset.hasLedger() ? readIfAllowed(dataset.getId()).orElse(ErasedKeys.NONE) : ErasedKeys.NONE;
+    }
+
+    private ErasedKeys read(long id) {
+        return await(admin.ledgerEnd(id).thenCompose(new Ledger(client.log(), Topic.ledger(id))::keys));
+    }
+
+    private Optional<ErasedKeys> readIfAllowed(long id) {
+        try {
+            return Optional.of(read(id));
+        } catch (TarnException e) {
+            if (isDenial(e)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    private TarnException explained(TarnException e) {
+        return !isDenial(e)
+                ? e
+                : new TarnException(
+                        e.code(),
+                        name()
+                                + " must take over the erasures of the exported dataset. That needs the admin right, and the read right on"
+                                + " that dataset, or on all if it is deleted. " + e.getMessage(),
+                        e);
+    }
+
+    /** A deleted dataset is unknown to a user without a right on all datasets. */
+    private static boolean isDenial(TarnException e) {
+        return e.code() == ErrorCode.FORBIDDEN || e.code() == ErrorCode.NOT_FOUND;
+    }
+
+    private String name() {
+        return dataset.getSpec().getName();
+    }
+}

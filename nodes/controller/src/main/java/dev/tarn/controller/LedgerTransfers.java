@@ -1,0 +1,159 @@
+package dev.tarn.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.proto.CarriedErasures;
+import dev.tarn.proto.CheckLedgers;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Erase;
+import dev.tarn.proto.ErasureReport;
+import dev.tarn.proto.KeyPrint;
+import dev.tarn.proto.KeyPrints;
+import dev.tarn.proto.LedgerRecord;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.TakeOverLedger;
+import dev.tarn.protocol.ErasedKeys;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.OtherLedgers;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Copies erasures from one dataset to another, and stops a load until an operator has decided about those that may apply. Call it on the loop. */
+record LedgerTransfers(Erasures erasures) {
+    /** Fails with CONFLICT if a doubtful ledger has keys that the dataset neither has erased nor will inherit. */
+    CompletableFuture<ErasureReport> check(CheckLedgers call) {
+        return erasures.current(call.getDatasetId())
+                .thenCompose(dataset -> requireDecided(dataset, call.getInheritsList(), call.getDoubtedList()))
+                .thenApply(_ -> ErasureReport.getDefaultInstance());
+    }
+
+    CompletableFuture<Void> requireDecided(Dataset dataset, List<Long> inherits, List<Long> doubted) {
+        ClusterState state = erasures.control().state();
+        Map<Long, DatasetSpec> all = OtherLedgers.all(state);
+        Maps.filterKeys(all, inherits::contains)
+                .values()
+                .forEach(from -> OtherLedgers.requireFit(from, dataset.getSpec()));
+        Set<Long> certain = Sets.union(Set.of(dataset.getId()), Set.copyOf(inherits));
+        Set<Long> open = new TreeSet<>(doubted);
+        open.addAll(OtherLedgers.predecessors(state, dataset));
+        open.removeIf(id -> !all.containsKey(id)
+                || certain.contains(id)
+                || dataset.getSettledLedgersList().contains(id));
+        if (open.isEmpty()) {
+            return completedFuture(null);
+        }
+        return StreamMarks.all(all.keySet().stream()
+                        .filter(certain::contains)
+                        .map(erasures::keys)
+                        .toList())
+                .thenApply(each -> each.stream().reduce(ErasedKeys.NONE, ErasedKeys::and))
+                .thenCompose(known -> StreamMarks.all(open.stream()
+                        .map(id -> erasures.keys(id).thenApply(keys -> Map.entry(id, keys.countBeyond(known))))
+                        .toList()))
+                .thenAccept(counts ->
+                        refuse(state, dataset, Maps.filterValues(ImmutableMap.copyOf(counts), keys -> keys > 0)));
+    }
+
+    private static void refuse(ClusterState state, Dataset dataset, Map<Long, Long> keysByLedger) {
+        if (keysByLedger.isEmpty()) {
+            return;
+        }
+        String name = dataset.getSpec().getName();
+        StringBuilder text =
+                new StringBuilder("Tarn can't tell whether another dataset's erasures apply to " + name + ". ");
+        Maps.filterKeys(OtherLedgers.all(state), keysByLedger::containsKey)
+                .forEach(
+                        (id, from) -> text.append(
+                                "Ledger %s, of the %sdataset %s, has %,d erased keys or prefixes that would be served here%s. "
+                                        .formatted(
+                                                OtherLedgers.spell(id),
+                                                state.containsLeftLedgers(id) ? "deleted " : "",
+                                                from.getName(),
+                                                keysByLedger.get(id),
+                                                OtherLedgers.fit(from, dataset.getSpec())
+                                                        ? ""
+                                                        : ", and must be erased anew, since it has another --key or --place-by")));
+        String ids = keysByLedger.keySet().stream().map(OtherLedgers::spell).collect(Collectors.joining(","));
+        throw new TarnException(
+                ErrorCode.CONFLICT,
+                text
+                        + "To erase them here for good, run `tarn erase %s --take-over %s`. To go on without them, run `tarn erase %1$s --leave %2$s`"
+                                .formatted(name, ids));
+    }
+
+    /** For an operator. */
+    CompletableFuture<ErasureReport> takeOver(TakeOverLedger call) {
+        return erasures.current(call.getDatasetId()).thenCompose(dataset -> {
+            DatasetSpec from = OtherLedgers.all(erasures.control().state()).get(call.getSourceId());
+            if (from == null
+                    || (call.getNamesake()
+                            && !from.getName().equals(dataset.getSpec().getName()))) {
+                throw new TarnException(
+                        ErrorCode.NOT_FOUND, "There is no ledger " + OtherLedgers.spell(call.getSourceId()));
+            }
+            OtherLedgers.requireFit(from, dataset.getSpec());
+            ErasureReport.Builder copied = ErasureReport.newBuilder();
+            return copy(dataset, call.getSourceId(), LedgerRecord::getErasure, copied)
+                    .thenApply(_ -> copied.build());
+        });
+    }
+
+    /** For a push whose {@linkplain Takeovers takeover} has begun. */
+    CompletableFuture<CarriedErasures> takeOver(Dataset dataset, Push push) {
+        Function<LedgerRecord, KeyPrints> proposed =
+                record -> record.getProposed().getPushId() == push.getId()
+                        ? record.getProposed().getKeys()
+                        : KeyPrints.getDefaultInstance();
+        ErasureReport.Builder copied = ErasureReport.newBuilder();
+        CompletableFuture<Void> done = completedFuture(null);
+        for (long source : push.getInheritsList()) {
+            done = done.thenCompose(_ ->
+                    copy(dataset, source, source == dataset.getId() ? proposed : LedgerRecord::getErasure, copied));
+        }
+        return done.thenApply(_ -> CarriedErasures.newBuilder()
+                .addPushIds(push.getId())
+                .putAllEnds(copied.getPositionsMap())
+                .setLossesAccepted(dataset.getLossesAccepted())
+                .build());
+    }
+
+    /** Adds the number of new keys, and their positions in the stream, to the report. */
+    private CompletableFuture<Void> copy(
+            Dataset dataset, long source, Function<LedgerRecord, KeyPrints> keys, ErasureReport.Builder copied) {
+        return erasures.keys(dataset.getId())
+                .thenCompose(known -> erasures.read(source, entries -> {
+                    List<KeyPrint> missing = entries.stream()
+                            .flatMap(entry -> keys.apply(entry.record()).getPrintsList().stream())
+                            .filter(print -> !known.contains(print))
+                            .distinct()
+                            .toList();
+                    CompletableFuture<Void> done = completedFuture(null);
+                    for (List<KeyPrint> some : Lists.partition(missing, Limits.KEYS_PER_REQUEST)) {
+                        Erase erase = Erase.newBuilder()
+                                .setDatasetId(dataset.getId())
+                                .setKeys(KeyPrints.newBuilder().addAllPrints(some))
+                                .build();
+                        done = done.thenComposeAsync(
+                                        _ -> erasures.erase(erase),
+                                        erasures.world().loop())
+                                .thenAccept(saved -> copied.setKeys(copied.getKeys() + some.size())
+                                        .putAllPositions(saved.getPositionsMap()));
+                    }
+                    return done.thenApply(_ -> true);
+                }));
+    }
+}

@@ -1,0 +1,246 @@
+package dev.tarn.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import dev.tarn.client.TarnClient;
+import dev.tarn.input.InputFiles;
+import dev.tarn.proto.Exported;
+import dev.tarn.push.ExportMark;
+import dev.tarn.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which erasures an export brings into another dataset, and when. Every dataset has the keys a to d. */
+class InheritedErasuresIT {
+    private static final List<String> KEYS = List.of("a", "b", "c", "d");
+    private static TestCluster cluster;
+
+    @TempDir
+    Path dir;
+
+    /** Each test has its own, so that no other test's ledger fits its datasets. */
+    private String keyColumn;
+
+    @BeforeAll
+    static void start() {
+        cluster = TestCluster.createOneRegion(1);
+        cluster.local().up();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void nameKey(TestInfo test) {
+        keyColumn = test.getTestMethod().orElseThrow().getName();
+    }
+
+    @Test
+    void aPushErasesNothingUntilItIsServedEverywhere() throws IOException {
+        load("live");
+        String backup = export(load("staging"), "backup");
+        cluster.tarn("erase", "staging", "a");
+
+        assertThat(cluster.run("push", "live", backup, "--expect-rows=9").stderr())
+                .contains("9");
+        cluster.tarn("push", "live", backup, "--hold");
+        cluster.tarn("abort", "live");
+        cluster.tarn("push", "live", backup, "--canary=east");
+        assertThat(served("live")).isEqualTo("bcd");
+        cluster.tarn("abort", "live");
+        cluster.tarn("push", "live", rows(KEYS));
+        assertThat(served("live")).isEqualTo("abcd");
+
+        cluster.tarn("push", "live", backup, "--hold");
+        cluster.tarn("erase", "staging", "b");
+        cluster.tarn("activate", "live");
+        assertThat(served("live")).isEqualTo("cd");
+        cluster.tarn("rollback", "live");
+        assertThat(served("live")).isEqualTo("cd");
+    }
+
+    @Test
+    void aNameAloneNeitherErasesNorForgets() throws IOException {
+        cluster.tarn("erase", load("reused"), "a", "b");
+        String backup = export(load("unrelated"), "backup");
+        remake("reused");
+        String refusal = cluster.run("restore", "reused", backup).stderr();
+        assertThat(refusal).contains("deleted dataset reused, has 2 erased keys");
+        cluster.tarn("erase", "reused", "--leave", ledgerIn(refusal));
+        cluster.tarn("restore", "reused", backup);
+        assertThat(served("reused")).isEqualTo("abcd");
+
+        remake("reused");
+        assertThat(cluster.run("push", "reused", rows(KEYS), "--confirm").stderr())
+                .contains("--take-over");
+        assertThat(cluster.run("write", "reused", rows(KEYS)).stderr()).contains("--take-over");
+        cluster.tarn("erase", "reused", "--take-over", ledgerIn(refusal));
+        cluster.tarn("push", "reused", rows(KEYS));
+        assertThat(served("reused")).isEqualTo("cd");
+    }
+
+    @Test
+    void aBatchsExportBringsItsErasures() throws IOException {
+        cluster.tarn("erase", load("batch"), "a");
+        String backup = export("batch", "backup", "--batch=1");
+        String avro = export("batch", "avro", "--batch=1");
+        cluster.tarn("erase", "batch", "b");
+        remake("batch");
+        cluster.tarn("restore", "batch", backup);
+        cluster.tarn("push", create("batch-copy"), avro);
+        for (String name : List.of("batch", "batch-copy")) {
+            cluster.tarn("push", name, rows(KEYS));
+            assertThat(served(name)).isEqualTo("cd");
+        }
+    }
+
+    @Test
+    void aWriteBringsThemToo() throws IOException {
+        String avro = export(load("written"), "avro");
+        cluster.tarn("erase", "written", "a");
+        load("written-over");
+        remake("written");
+        for (String name : List.of("written", "written-over")) {
+            cluster.tarn("write", name, avro, "--replace");
+            assertThat(served(name)).isEqualTo("bcd");
+        }
+    }
+
+    @Test
+    void eachOfSeveralExportsBringsItsOwn() throws IOException {
+        cluster.tarn("push", create("north"), rows(KEYS.subList(0, 2)));
+        cluster.tarn("push", create("south"), rows(KEYS.subList(2, 4)));
+        String[] push = {"push", create("joined"), export("north", "avro"), export("south", "avro")};
+        cluster.tarn("erase", "north", "a");
+        cluster.tarn("erase", "south", "c");
+        cluster.tarn(push);
+        assertThat(served("joined")).isEqualTo("bd");
+    }
+
+    @Test
+    void jsonLinesStopAtAKeyThatADatasetHasErased() throws IOException {
+        String before = export(load("lines"), "jsonl");
+        cluster.tarn("erase", "lines", "a");
+        cluster.tarn("push", create("lines-copy"), export("lines", "jsonl"));
+        assertThat(cluster.run("write", "lines-copy", before).stderr()).contains("--take-over");
+        cluster.tarn(
+                "erase",
+                "lines-copy",
+                "--take-over",
+                ledgerIn(cluster.run("push", "lines-copy", before).stderr()));
+        cluster.tarn("push", "lines-copy", before);
+        assertThat(served("lines-copy")).isEqualTo("bcd");
+    }
+
+    @Test
+    void anotherClustersExportsBringTheirErasuresOrWaitForThem() throws IOException {
+        cluster.tarn("erase", load("abroad"), "a");
+        String backup = asIfForeign(export("abroad", "backup", "--batch=1"));
+        String avro = asIfForeign(export("abroad", "avro", "--batch=1"));
+        cluster.tarn("push", load("home"), backup, "--hold");
+        cluster.tarn("abort", "home");
+        assertThat(cluster.run("push", "home", avro, "--confirm").stderr()).contains("--ledger FILE");
+        assertThat(served("home")).isEqualTo("abcd");
+
+        cluster.tarn("push", "home", avro, "--confirm=missing-erasures");
+        cluster.tarn("push", "home", backup);
+        cluster.tarn("push", "home", rows(KEYS));
+        assertThat(served("home")).isEqualTo("bcd");
+    }
+
+    @Test
+    void aSavedLedgerIsNotReplacedByAShorterOneAndSettlesTheDoubt() throws IOException {
+        String ledger = dir.resolve("saved.ledger").toString();
+        cluster.tarn("erase", load("saved"), "a");
+        cluster.tarn("erase", "saved", "--save-ledger", ledger);
+        remake("saved");
+        assertThat(cluster.run("erase", "saved", "--save-ledger", ledger).stderr())
+                .contains("that saved lacks");
+        cluster.tarn("erase", "saved", "--ledger", ledger);
+        cluster.tarn("erase", "saved", "--save-ledger", ledger);
+        cluster.tarn("push", "saved", rows(KEYS));
+        assertThat(served("saved")).isEqualTo("bcd");
+    }
+
+    /** Gives the export the id and name of a dataset that this cluster never had. */
+    private static String asIfForeign(String export) throws IOException {
+        Path file = Path.of(export);
+        try (InputFiles files = InputFiles.find(List.of(file))) {
+            Exported mark = files.exported().orElseThrow();
+            ExportMark.replace(
+                    mark,
+                    mark.toBuilder().setDatasetId(1).setDatasetName("remote").build(),
+                    file,
+                    (int) Files.size(file));
+        }
+        return export;
+    }
+
+    static String ledgerIn(String refusal) {
+        return Pattern.compile("--leave (\\w+)")
+                .matcher(refusal)
+                .results()
+                .findFirst()
+                .orElseThrow(() -> new AssertionError(refusal))
+                .group(1);
+    }
+
+    private String create(String name) throws IOException {
+        String schema =
+                "{'type':'record','name':'R','fields':[{'name':'%s','type':'string'},{'name':'n','type':'long'}]}";
+        Path file = Files.writeString(
+                dir.resolve("row.avsc"), schema.replace('\'', '"').formatted(keyColumn));
+        cluster.tarn("dataset", "create", name, "--key", keyColumn, "--schema", file.toString(), "--partitions=2");
+        return name;
+    }
+
+    private String load(String name) throws IOException {
+        cluster.tarn("push", create(name), rows(KEYS));
+        return name;
+    }
+
+    private void remake(String name) throws IOException {
+        cluster.tarn("dataset", "delete", name, "--confirm");
+        create(name);
+    }
+
+    private String rows(List<String> keys) throws IOException {
+        return Files.write(
+                        Files.createTempFile(dir, "rows", ".jsonl"),
+                        keys.stream()
+                                .map(key -> "{\"%s\":\"%s\",\"n\":1}".formatted(keyColumn, key))
+                                .toList())
+                .toString();
+    }
+
+    private String export(String name, String format, String... options) throws IOException {
+        String file = Files.createTempDirectory(dir, "export")
+                .resolve("out." + format)
+                .toString();
+        cluster.tarn(ObjectArrays.concat(new String[] {"export", name, file}, options, String.class));
+        return file;
+    }
+
+    /** It reads after an export, which waits for the replica to have all that was saved. */
+    private String served(String name) throws IOException {
+        export(name, "jsonl");
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            return KEYS.stream()
+                    .filter(key -> client.records(name).get(key).value() != null)
+                    .collect(Collectors.joining());
+        }
+    }
+}
