@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,6 +33,20 @@ record Datasets(StoredCluster cluster) {
                 text + ".jsonl",
                 IntStream.range(0, PUSHED_KEYS)
                         .mapToObj(key -> "{'id':%d,'n':%d,'text':'%s'}".formatted(key, key, text)));
+    }
+
+    String fourKeys(int n) throws IOException {
+        return file("n-" + n + ".jsonl", IntStream.range(0, 4).mapToObj(key -> "{'id':%d,'n':%d}".formatted(key, n)));
+    }
+
+    void awaitCheckpoint(Release release, String dataset) {
+        Supplier<List<String>> pushes =
+                () -> cluster.tarn(release, "versions", dataset).get("versions").findValuesAsText("push");
+        List<String> before = pushes.get();
+        await("a checkpoint of " + dataset)
+                .atMost(Duration.ofMinutes(2))
+                .pollInterval(Duration.ofSeconds(1))
+                .until(() -> !before.containsAll(pushes.get()));
     }
 
     /** Returns a session that has the writes. */

@@ -8,6 +8,7 @@ final class Expected {
     final int format;
     String night = "second";
     int visits = 116;
+    int model = 2;
     long ingested = 2;
     long sparked = 2 * SparkJob.ROWS_PER_BATCH;
 
@@ -37,6 +38,21 @@ final class Expected {
             datasets.assertCounted("ingested", ingested);
             datasets.assertCounted("sparked", sparked);
         }
+        if (format >= 4) {
+            names.addAll(List.of("left", "right", "grown"));
+            assertGroup(datasets);
+            datasets.assertRows("grown", "{'n':111}", "{'n':111}", "{'n':111}", "null");
+        }
         return names;
+    }
+
+    private void assertGroup(Datasets datasets) {
+        if (model == 2) {
+            datasets.assertRows("left", "{'n':3}", "null", "{'n':2}", "{'n':2}");
+            datasets.assertRows("right", "{'n':2}", "{'n':20}", "null", "{'n':2}");
+        } else {
+            datasets.assertRows("left", "{'n':1}", "{'n':1}", "{'n':1}", "{'n':1}");
+            datasets.assertRows("right", "{'n':10}", "{'n':1}", "null", "{'n':1}");
+        }
     }
 }

@@ -2,7 +2,6 @@ package dev.tarn.upgrade;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
@@ -104,6 +103,11 @@ final class MakeFixture {
         if (format >= 3) {
             backUp();
             feed();
+        }
+        if (format >= 4) {
+            fillGroup();
+            fillGrown();
+            tarn("export", "ingested", "ingested.backup");
         }
         // Long enough for the last writes to expire, and for each replica to save what it has.
         Thread.sleep(10_000);
@@ -209,14 +213,40 @@ final class MakeFixture {
         Files.delete(cluster.dir.resolve(SparkJob.CHECKPOINT + "/commits/.1.crc"));
     }
 
+    /** "left" and "right" keep two models. Over the second lie a patch, an erasure, and writes with each label. */
+    private void fillGroup() throws Exception {
+        create("left", "--partitions=2");
+        create("right", "--partitions=1");
+        tarn("group", "create", "towers", "left", "right");
+        for (int model = 1; model <= 2; model++) {
+            for (String member : List.of("left", "right")) {
+                tarn("push", member, datasets.fourKeys(model), "--label=m" + model, "--hold");
+            }
+            tarn("activate", "towers");
+        }
+        String patch = datasets.file("patch.jsonl", Stream.of("{'id':0,'n':3,'gone':false}", "{'id':1,'gone':true}"));
+        tarn("push", "left", patch, "--patch", "--delete-if=gone");
+        tarn("write", "right", datasets.file("m1.jsonl", Stream.of("{'id':0,'n':10}")), "--label=m1");
+        tarn("write", "right", datasets.file("m2.jsonl", Stream.of("{'id':1,'n':20}")), "--label=m2");
+        tarn("erase", "right", "2");
+    }
+
+    /** A feed adds before and after the growth. The backup is from before the growth, and has the key that is then erased. */
+    private void fillGrown() throws IOException {
+        create("grown", "--partitions=2");
+        tarn("push", "grown", datasets.fourKeys(1));
+        tarn("write", "grown", datasets.fourKeys(10), "--add=n", "--feed=hours", "--run=1");
+        tarn("export", "grown", "grown.backup");
+        tarn("dataset", "grow", "grown", "--partitions=4");
+        tarn("write", "grown", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=2");
+        tarn("erase", "grown", "3");
+    }
+
     private void writeBelowACheckpoint(String dataset, String... writes) throws Exception {
-        long now = tarn("status", dataset).get("version").asLong();
         datasets.write(dataset, writes);
         // The next one may have its cut before the writes.
-        await("a checkpoint of " + dataset)
-                .atMost(Duration.ofMinutes(5))
-                .pollInterval(Duration.ofSeconds(3))
-                .until(() -> tarn("status", dataset).get("version").asLong() > now + 1);
+        datasets.awaitCheckpoint(release, dataset);
+        datasets.awaitCheckpoint(release, dataset);
     }
 
     private void create(String dataset, String... options) {

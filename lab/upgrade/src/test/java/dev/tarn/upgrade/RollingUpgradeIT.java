@@ -2,7 +2,6 @@ package dev.tarn.upgrade;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tarn.local.LocalNode;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -31,7 +31,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 class RollingUpgradeIT {
     static final String RELEASE = "TARN_PREVIOUS_RELEASE";
 
-    private static final int FORMAT = 3;
+    private static final int FORMAT = 4;
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final Release old = new Release(Path.of(System.getenv(RELEASE)));
@@ -86,7 +86,7 @@ class RollingUpgradeIT {
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             List<Future<Integer>> saved = sessions.stream().map(threads::submit).toList();
             try {
-                awaitCheckpointByOld();
+                datasets.awaitCheckpoint(old, "folded");
                 awaitBatchesOf(spark);
                 upgradeEachNode();
                 cluster.awaitNewestFormat();
@@ -132,9 +132,8 @@ class RollingUpgradeIT {
                 "push",
                 "patched",
                 Files.writeString(row, "{\"id\":1,\"n\":1}\n").toString());
-        Program embedded = start(
-                "embedded",
-                old.java(EmbeddedPatched.class, cluster.dir.resolve("embedded").toString()));
+        Path copy = cluster.dir.resolve("embedded");
+        Program embedded = start("embedded", old.java(EmbeddedPatched.class, copy.toString()));
         assertThat(embedded.process.getInputStream().read())
                 .as("its sign that it reads")
                 .isEqualTo('\n');
@@ -146,11 +145,19 @@ class RollingUpgradeIT {
 
         assertThat(cluster.tarn(old, "get", "patched", "1").at("/values/0/n").asInt())
                 .isEqualTo(2);
-        // A group would have it refused.
         assertThat(embedded.finish()).isPositive();
+        // W666: this release folds that reader's deltas again.
+        assertThat(copy).isDirectoryRecursivelyContaining("glob:**/deltas-2");
+        cluster.run(Release.THIS.java(EmbeddedPatched.class, copy.toString()));
+        try (Stream<Path> files = Files.walk(copy)) {
+            assertThat(files).anyMatch(file -> file.endsWith("deltas-3")).noneMatch(file -> file.endsWith("deltas-2"));
+        }
 
         cluster.tarn("group", "create", "both", "patched", "rows");
-        assertThatThrownBy(() -> cluster.tarn(old, "get", "rows", "7")).hasMessageContaining("has a group");
+        assertThat(cluster.tarn(old, "get", "rows", "7").at("/values/0/text").asText())
+                .isEqualTo("third");
+        assertThat(cluster.tarn(old, "get", "rows", "7").get("version"))
+                .isEqualTo(cluster.tarn(old, "get", "patched", "1").get("version"));
     }
 
     private void upgradeEachNode() {
@@ -160,15 +167,6 @@ class RollingUpgradeIT {
                 assertThat(cluster.local().start(List.of(node), PATIENCE)).isEmpty();
             }
         }
-    }
-
-    private void awaitCheckpointByOld() {
-        long stored = foldedVersion();
-        await("a checkpoint by the old release").atMost(PATIENCE).until(() -> foldedVersion() > stored);
-    }
-
-    private long foldedVersion() {
-        return cluster.tarn(old, "status", "folded").get("version").asLong();
     }
 
     private void awaitBatchesOf(Program spark) throws IOException {

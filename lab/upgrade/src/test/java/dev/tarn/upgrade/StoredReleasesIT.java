@@ -28,6 +28,11 @@ class StoredReleasesIT {
     }
 
     @Test
+    void format4OpensWholeAndIsRebuiltAlike() throws Exception {
+        opensWholeAndIsRebuiltAlike(4);
+    }
+
+    @Test
     void format1KeepsItsCertificates() throws Exception {
         keepsItsCertificatesAndIds(1);
     }
@@ -40,6 +45,11 @@ class StoredReleasesIT {
     @Test
     void format3KeepsItsCertificatesAndIds() throws Exception {
         keepsItsCertificatesAndIds(3);
+    }
+
+    @Test
+    void format4KeepsItsCertificatesAndIds() throws Exception {
+        keepsItsCertificatesAndIds(4);
     }
 
     private static void opensWholeAndIsRebuiltAlike(int format) throws Exception {
@@ -60,12 +70,19 @@ class StoredReleasesIT {
             }
             cluster.tarn("rollback", "rows");
             expected.night = "first";
+            if (format >= 4) {
+                cluster.tarn("rollback", "towers", "--to=2");
+                expected.model = 1;
+            }
             expected.assertAll(datasets).forEach(name -> cluster.tarn("verify", name));
             cluster.tarn("push", "rows", datasets.night("third"), "--as-of=now");
             assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
                     .isEqualTo("third");
             if (format >= 3) {
                 restoreBackups(datasets);
+            }
+            if (format >= 4) {
+                restoreFedDatasets(datasets, expected);
             }
         }
     }
@@ -110,6 +127,20 @@ class StoredReleasesIT {
         }
         datasets.assertMerged("merged", 116);
         writeLate(datasets, "ordered");
+    }
+
+    /** The backups' marks take the feeds back, and the erased key stays out. */
+    private static void restoreFedDatasets(Datasets datasets, Expected expected) throws Exception {
+        StoredCluster cluster = datasets.cluster();
+        cluster.tarn("restore", "ingested", "ingested.backup", "--confirm");
+        datasets.assertCounted("ingested", 2);
+        cluster.run(datasets.ingest(Release.THIS, "--once"));
+        datasets.assertCounted("ingested", expected.ingested);
+
+        cluster.tarn("restore", "grown", "grown.backup", "--confirm");
+        datasets.assertRows("grown", "{'n':11}", "{'n':11}", "{'n':11}", "null");
+        cluster.tarn("write", "grown", datasets.fourKeys(100), "--add=n", "--feed=hours", "--run=2");
+        datasets.assertRows("grown", "{'n':111}", "{'n':111}", "{'n':111}", "null");
     }
 
     /** Both last only a while, so this one runs a moment after the kill. */
