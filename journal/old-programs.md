@@ -49,3 +49,11 @@ The checks of the format in clients and tools stay. A cluster that is started on
 A caller that can't fold the newest format gets a snapshot at each change of note. A horizon's move is none, which didn't matter to 0.2.0. But a client
 of 0.3.0 would have refused every token that a newer client had shortened. It now gets a snapshot for those too.
 And the records that resume a lost control log bore the newest format, which would have stopped the controllers of 0.3.0 during an upgrade.
+
+## Refusing 0.3.0
+
+Release 0.4.0 served programs of 0.3.0 in part, by a list of the features that they would misread. The list had holes ([W666](bugs/W666-old-reader-counts-another-label.md), W667 and S636).
+Release 0.5.0 refuses them whole, by the format in the hello, and the list, the altered state and the lone polls of followers are gone. Only a poll for the state gets past the hello,
+since the answer to that is what stops an old client's writes.
+
+The log still doesn't look at Kafka's client id, so an old writer that reaches no upgraded server or controller goes on writing.

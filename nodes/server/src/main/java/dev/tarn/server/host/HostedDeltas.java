@@ -26,7 +26,9 @@ import java.util.concurrent.CompletableFuture;
  * <em>ready</em>. The loop says which are wanted, and one job at a time moves a step toward that.
  */
 public final class HostedDeltas {
-    private static final String DIRECTORY = "deltas-2";
+    private static final String SERVERS_DIRECTORY = "deltas-2";
+    /** A reader of release 0.3.0 ignored labels, and nothing shows which release folded what is in the other folder. */
+    private static final String READERS_DIRECTORY = "deltas-3";
     /** Release 0.2.0 folded by other rules, so its deltas are made again. */
     private static final String OLD_DIRECTORY = "deltas";
 
@@ -170,7 +172,7 @@ public final class HostedDeltas {
     private void build(long pushId, Beneath beneath, Dataset dataset) {
         DeltaStore deltas = open.get(pushId);
         if (deltas == null) {
-            deltas = DeltaStore.open(directory(DIRECTORY).resolve(name(pushId)), stream, beneath, resources.sizes());
+            deltas = DeltaStore.open(ownDirectory().resolve(name(pushId)), stream, beneath, resources.sizes());
             open = with(open, pushId, deltas);
         } else {
             // A first step is free, so that a store which is up to date opens on a full disk too.
@@ -192,15 +194,22 @@ public final class HostedDeltas {
         if (sweptFor.isEmpty()) {
             disk.discard(directory(OLD_SCRATCH));
             disk.discard(directory(OLD_DIRECTORY));
+            if (replica.host().embedded()) {
+                disk.discard(directory(SERVERS_DIRECTORY));
+            }
         }
         if (!sweptFor.equals(Optional.of(kept))) {
             List<String> names = kept.stream().map(HostedDeltas::name).toList();
-            String[] found = directory(DIRECTORY).toFile().list((_, name) -> !names.contains(name));
+            String[] found = ownDirectory().toFile().list((_, name) -> !names.contains(name));
             for (String name : found == null ? new String[0] : found) {
-                disk.discard(directory(DIRECTORY).resolve(name));
+                disk.discard(ownDirectory().resolve(name));
             }
             sweptFor = Optional.of(kept);
         }
+    }
+
+    private Path ownDirectory() {
+        return directory(replica.host().embedded() ? READERS_DIRECTORY : SERVERS_DIRECTORY);
     }
 
     private Path directory(String name) {

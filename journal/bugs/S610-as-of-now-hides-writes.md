@@ -1,0 +1,18 @@
+# S610: `--as-of now` hid saved writes without a word
+
+**Found by** a tester, a model. A push of a dump hid the 200 writes that were saved while the job ran. The fix of S73 had changed only words.
+
+**Cause.** Nothing looked at the writes below the cut.
+
+**Fix.** `HiddenWrites` reads the stream between the served push's cut and the new one. The command stops if one of those writes was saved after the newest input file was written, unless
+`--confirm=hidden-writes` is given, and otherwise says how many it hides. The file's time is moved to the log's clock by a heartbeat, and errs late by that round trip and 50 ms.
+A patch counts only the writes of its own keys, or no hourly patch of a streamed dataset would pass.
+
+At most 500,000 records are read, from the end, since a day's stream can be much larger than the push. If that, a trim or a missing right leaves records after the files' time unread, the push stops.
+
+**What no check can see.** A file that was written after a write needn't have it, as when a job dumps first and writes its output later. A pipe and a data frame have no time at all. Those pushes
+report the count and go on. A patch from Spark reports nothing, since only the executors see its keys, and `PushJob` with `AsOf.NOW` doesn't either.
+
+**Cost.** Such a push of a streamed dataset needs the read right or the confirmation, and takes two heartbeats and that read longer. No path of reads or writes changed.
+
+**Test.** `ChecksIT.aPushAsOfNowStopsAtWritesThatItsInputCantHave` and `aPatchAsOfNowStopsOnlyAtWritesOfItsOwnKeys`.
