@@ -22,25 +22,13 @@ final class RenameRules {
     }
 
     void check(Schema earlier, Schema next) {
-        for (Schema from : Types.branches(earlier)) {
-            int index = Branches.same(earlier, from, next);
-            if (index == Branches.NONE) {
-                continue;
+        Types.forEachRecordPair(earlier, next, (from, to) -> {
+            if (checked.computeIfAbsent(from, unused -> Sets.newIdentityHashSet())
+                    .add(to)) {
+                joined.check(from, to);
+                from.getFields().forEach(field -> checkField(from, field, to));
             }
-            Schema to = Types.branches(next).get(index);
-            switch (to.getType()) {
-                case ARRAY -> check(from.getElementType(), to.getElementType());
-                case MAP -> check(from.getValueType(), to.getValueType());
-                case RECORD -> {
-                    if (checked.computeIfAbsent(from, unused -> Sets.newIdentityHashSet())
-                            .add(to)) {
-                        joined.check(from, to);
-                        from.getFields().forEach(field -> checkField(from, field, to));
-                    }
-                }
-                default -> {}
-            }
-        }
+        });
     }
 
     private void checkField(Schema earlier, Schema.Field field, Schema next) {

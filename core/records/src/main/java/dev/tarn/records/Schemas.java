@@ -331,6 +331,10 @@ public final class Schemas {
         return field.name();
     }
 
+    boolean hasAliases() {
+        return firstAliasedId.get() <= newestId();
+    }
+
     /** Most datasets rename nothing, which their text shows without parsing. */
     private int findFirstAliased() {
         return IntStream.rangeClosed(1, texts.size())

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.avro.LogicalTypes;
@@ -89,6 +90,23 @@ public final class Types {
             children(all.get(i)).stream().filter(seen::add).forEach(all::add);
         }
         return all;
+    }
+
+    /** Gives the records that stand for each other in two types, within their unions, arrays and maps. */
+    static void forEachRecordPair(Schema one, Schema other, BiConsumer<Schema, Schema> action) {
+        for (Schema from : branches(one)) {
+            int index = Branches.same(one, from, other);
+            if (index == Branches.NONE) {
+                continue;
+            }
+            Schema to = branches(other).get(index);
+            switch (to.getType()) {
+                case ARRAY -> forEachRecordPair(from.getElementType(), to.getElementType(), action);
+                case MAP -> forEachRecordPair(from.getValueType(), to.getValueType(), action);
+                case RECORD -> action.accept(from, to);
+                default -> {}
+            }
+        }
     }
 
     static List<Schema.Field> allFields(Schema schema) {

@@ -165,7 +165,7 @@ public final class ValueCodec {
 
     private ValueReader newReader(Schema reader) {
         SchemaRules.checkShape(reader);
-        Schema value = schemas.withoutKey(reader);
+        Schema value = FormerNames.addedTo(schemas.withoutKey(reader), schemas);
         return new ValueReader(schemas, this::allFields, () -> value, true);
     }
 

@@ -186,6 +186,19 @@ class SchemaHistoryTest {
         assertThatNoException().isThrownBy(() -> checkLast(history(schemas, true)));
     }
 
+    /** W810. */
+    @Test
+    void aCallersSchemaNeedsNoAliasForARename() {
+        String old = row("a 'int','default':0", "s ['null'," + record("S", "x 'int','default':0") + "]");
+        String renamed = row(
+                "b 'int','default':0,'aliases':['a']",
+                "t ['null'," + record("S", "y 'int','default':0,'aliases':['x']") + "],'aliases':['s']");
+        String own = row("b 'int','default':0", "t ['null'," + record("S", "y 'int','default':0") + "]");
+        byte[] value = encode(codec(old), "{'a':1,'s':{'x':2}}");
+        assertThat(text(codec(old, renamed).values().reader(Schemas.parse(own)), value))
+                .isEqualTo("{'b':1,'t':{'y':2}}");
+    }
+
     @Test
     void anEarlierSchemaComesBack() {
         String full = row("n 'int'", "s ['null'," + record("S", "x 'int'", "why ['null','string']") + "]");
