@@ -3,6 +3,7 @@ package dev.tarn.cli.dataset;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import dev.tarn.cli.AdminCommand;
 import dev.tarn.cli.Output;
@@ -137,7 +138,16 @@ abstract class DefinitionsCommand extends AdminCommand {
 
         private void restoreGroup(Admin admin, GroupDefinition group, List<String> restored) {
             List<String> members = group.getMembersList();
-            if (restored.containsAll(members)) {
+            if (restored.containsAll(members)
+                    && members.stream()
+                            .map(admin.state()::getDatasetsOrThrow)
+                            .anyMatch(member -> !States.neverLoaded(member)
+                                    && !member.getGroup().equals(group.getName()))) {
+                note("The group " + group.getName()
+                        + " is not restored, since its datasets are in use without it. If you want it, run: tarn group create "
+                        + group.getName() + " " + String.join(" ", members));
+                markFailed();
+            } else if (restored.containsAll(members)) {
                 await(admin.group(group.getName()).create(members));
                 note("Restored the group " + group.getName() + ". Push its members with --hold, and then activate it.");
             } else if (!Collections.disjoint(restored, members)) {
@@ -147,16 +157,32 @@ abstract class DefinitionsCommand extends AdminCommand {
 
         private static void restore(Admin admin, Definition definition) {
             DatasetSpec spec = definition.getSpec();
-            Dataset dataset =
-                    await(admin.restoreDataset(definition, found -> requireSameSettings(found.getSpec(), spec)));
+            Dataset dataset = await(admin.restoreDataset(definition, found -> requireFit(found, definition)));
             if (!dataset.getQuota().equals(definition.getQuota())) {
                 await(admin.setQuota(spec.getName(), definition.getQuota()));
             }
         }
 
-        private static void requireSameSettings(DatasetSpec found, DatasetSpec saved) {
-            List<String> differing = DatasetSpec.getDescriptor().getFields().stream()
-                    .filter(field -> field.getNumber() != DatasetSpec.COUNTS_DURATIONS_FIELD_NUMBER)
+        /** One that was never loaded may be left from an interrupted run, and gets the rest of its definition. */
+        private static void requireFit(Dataset found, Definition saved) {
+            requireSameSettings(
+                    found.getSpec().toBuilder().clearCountsDurations().build(),
+                    saved.getSpec().toBuilder().clearCountsDurations().build());
+            if (States.neverLoaded(found)) {
+                return;
+            }
+            requireSameSettings(found.getQuota(), saved.getQuota());
+            // A saved schema that it lacks would become the newest, and hide the columns of its own.
+            if (!saved.getSchemasList().containsAll(found.getSchemasList())
+                    && !found.getSchemasList().containsAll(saved.getSchemasList())) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "A dataset of that name exists with other schemas. To replace it, delete it first");
+            }
+        }
+
+        private static void requireSameSettings(Message found, Message saved) {
+            List<String> differing = found.getDescriptorForType().getFields().stream()
                     .filter(field -> !found.getField(field).equals(saved.getField(field)))
                     .map(field -> field.getName() + " is " + found.getField(field) + ", not " + saved.getField(field))
                     .toList();
