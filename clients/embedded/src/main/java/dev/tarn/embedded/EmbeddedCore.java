@@ -11,6 +11,7 @@ import dev.tarn.server.read.ReadService;
 import dev.tarn.server.space.MemoryKeeper;
 import dev.tarn.server.space.ServerDisk;
 import dev.tarn.server.work.Resources;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -75,6 +76,15 @@ public final class EmbeddedCore {
         return follower.ready.copy();
     }
 
+    public boolean holds(byte[] key) {
+        Serving serving = follower.serving();
+        return serving != null
+                && Arrays.binarySearch(
+                                serving.partitions(),
+                                serving.holder(serving.view().placement().partition(key)))
+                        >= 0;
+    }
+
     public void listen(ChangeListener listener) {
         follower.watch(activity -> new ChangeFeed(follower, listener, activity, mayBlock));
     }
@@ -89,6 +99,8 @@ public final class EmbeddedCore {
         for (int partition : serving.partitions()) {
             Serving.Stores stores = serving.stores(partition);
             try (RowCursor rows = await.apply(follower.snapshot(serving, partition))) {
+                // Replicas show writes late, and a get must not be older than a row that was given.
+                serving.announced().accumulateAndGet(partition, rows.position(), Math::max);
                 Supplier<@Nullable Row> next = () -> next(rows, serving);
                 for (Row row = stores.read(next); row != null; row = stores.read(next)) {
                     right.require();

@@ -22,7 +22,6 @@ import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -188,11 +187,7 @@ public final class EmbeddedReader implements AutoCloseable {
 
     /** Whether the key, as a {@link RawDataset} takes it, is in one of its partitions. False until it is ready. */
     public boolean holds(byte[] key) {
-        Serving serving = core.follower.serving();
-        return serving != null
-                && Arrays.binarySearch(
-                                serving.partitions(), serving.view().placement().partition(key))
-                        >= 0;
+        return core.holds(key);
     }
 
     /** From now on, until the reader is closed. Each listener goes at its own pace. */

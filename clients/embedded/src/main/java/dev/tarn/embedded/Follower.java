@@ -155,7 +155,7 @@ final class Follower {
     private void follow() {
         // The state changes on the client's loop, so its freshness is taken first.
         Freshness freshness = new Freshness();
-        freshness.advanceTo(control.freshness().asOfMs());
+        freshness.advanceTo(control.datasetsFreshness().asOfMs());
         ClusterState whole = control.state();
         resources.clockWitness().follow(whole.getMembers());
         Dataset dataset = whole.getDatasetsMap().get(name);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The version that a reader answers from, in all the partitions that it holds. Any thread may read it.
  *
- * @param announced by partition, the position up to which a listener has been told. It lasts as long as the files do, and
+ * @param announced by partition, the position up to which a listener or a scan has been told. It lasts as long as the files do, and
  *     so tells them from those of a dataset that was replaced
  */
 record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray announced) {
@@ -101,7 +101,12 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
     /** Damage that it meets is copied again, and is UNAVAILABLE until then. */
     <T extends @Nullable Object> T read(int partition, Function<Layers, T> reading) {
         Stores stores = stores(partition);
-        return stores.read(() -> reading.apply(stores.layers()));
+        T result = stores.read(() -> reading.apply(stores.layers()));
+        // A listener may have kept this through the end of a growth.
+        if (stores.replica != null && stores.replica.keptDoublings() > doublings()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "Partition " + partition + " has given up keys in a growth");
+        }
+        return result;
     }
 
     /** Throws as {@link #held} does. */

@@ -28,9 +28,11 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,9 @@ final class SimApplication extends SimNode {
     private final List<Integer> partitions;
     private @Nullable Life life;
     private long localReadsBefore;
+
+    /** Set it before the start, to call the listeners in place of the simulation. */
+    Executor listenerThread;
 
     private record Life(SimClient client, EmbeddedCore reader, Mirror mirror) {}
 
@@ -81,7 +86,13 @@ final class SimApplication extends SimNode {
                 false,
                 world.shape.sizes(),
                 Resources.Machine.roomy(0));
-        return new EmbeddedCore(client.tarn(), options, resources, null, started.workers(), world.random);
+        return new EmbeddedCore(
+                client.tarn(),
+                options,
+                resources,
+                null,
+                Objects.requireNonNullElse(listenerThread, started.workers()),
+                world.random);
     }
 
     private Log forbiddenLog() {

@@ -185,7 +185,7 @@ public final class HostedReplica {
     /** Gives up the keys that have moved. That is noted first, since the next start may find an older control state. */
     private void narrow(HostedStream stream) {
         int wanted = Partitions.keptDoublings(dataset, id.partition());
-        stream.view.setLacksKeys(doublings > wanted);
+        stream.view.setKeptDoublings(doublings, wanted);
         stream.writer.keepOnly(share(doublings));
         if (wanted > doublings && !narrowing) {
             narrowing = true;

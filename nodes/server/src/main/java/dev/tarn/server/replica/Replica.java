@@ -20,6 +20,7 @@ public final class Replica {
     private volatile boolean stopped;
     private volatile boolean predatesLoss;
     private volatile boolean lacksKeys;
+    private volatile int keptDoublings;
     private volatile long rationedMs = Freshness.NEVER;
     private volatile Shown shown = Shown.NOTHING;
 
@@ -128,9 +129,15 @@ public final class Replica {
         return predatesLoss;
     }
 
-    /** Whether it has given up keys in a growth that the control state doesn't show yet. */
-    public void setLacksKeys(boolean lacks) {
-        lacksKeys = lacks;
+    /** It lacks keys if it has given them up in a growth that the control state doesn't show yet. */
+    public void setKeptDoublings(int onDisk, int inState) {
+        lacksKeys = onDisk > inState;
+        keptDoublings = Math.max(onDisk, inState);
+    }
+
+    /** It may have only the keys that its partition has after so many. */
+    public int keptDoublings() {
+        return keptDoublings;
     }
 
     public void setPredatesLoss(boolean predates) {
