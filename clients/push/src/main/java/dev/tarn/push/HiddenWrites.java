@@ -92,7 +92,8 @@ public final class HiddenWrites {
     /** It errs late, so that no write which was saved before the input counts as saved after it. */
     private long onLogClock(Instant time) {
         // The first question also waits for a connection.
-        return time.toEpochMilli() + Math.min(logAheadMs(), logAheadMs()) + SLACK_MS;
+        long firstMs = logAheadMs();
+        return time.toEpochMilli() + Math.min(firstMs, logAheadMs()) + SLACK_MS;
     }
 
     private long logAheadMs() {
