@@ -12,3 +12,4 @@ HTTP has only the confirmation of a dataset's deletion, which lifts nothing else
 **Cost.** `PushJob.Option` is no longer an enum. A controller of 0.4.0 ignores the names, and so refuses an empty push, an odd key count or a lost label that only a name confirms.
 
 **Test.** `ChecksIT.aConfirmationLiftsOnlyTheChecksThatItNames`. It uses the new syntax, so it was not run on the old code. Both scripts were, and showed the bug.
+The second script passes a bare `--confirm`, which keeps its meaning, so it still shows a double count. `trials/bugs/S609-confirmed-hole-lifts-feed-checks.py` stands in for it, and follows the refusal's advice.

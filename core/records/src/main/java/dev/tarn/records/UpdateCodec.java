@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -148,6 +149,12 @@ public final class UpdateCodec {
     /** The same for all the names of a field that was renamed. It depends on no later schema. */
     public String column(int schemaId, String name) {
         return schemas.firstName(schemaId, name);
+    }
+
+    /** The {@link #column} of the field that a reader means by this name, even if that was removed since. */
+    public Optional<String> shownColumn(String name) {
+        int id = schemas.newestShowing(name);
+        return Optional.ofNullable(Names.find(schemas.value(id), name)).map(field -> column(id, field.name()));
     }
 
     /** The total of one amount from {@link #amounts}. */

@@ -27,7 +27,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Lays a delta's changes over a row. */
@@ -70,14 +69,10 @@ final class FieldChanges {
 
     /** The delta with its large changes to other fields replaced by sets of their types' smallest values. */
     static Delta only(List<String> fields, Delta delta, DatasetCodec codec) {
-        int newest = codec.schemas().newestId();
-        Set<String> wanted = fields.stream().map(FieldChanges::caseless).collect(toCollection(HashSet::new));
-        for (Schema.Field field : codec.schemas().value(newest).getFields()) {
-            if (Stream.concat(Stream.of(field.name()), field.aliases().stream())
-                    .anyMatch(name -> wanted.contains(caseless(name)))) {
-                wanted.add(caseless(codec.updates().column(newest, field.name())));
-            }
-        }
+        Set<String> wanted = fields.stream()
+                .flatMap(name -> Stream.concat(Stream.of(name), codec.updates().shownColumn(name).stream()))
+                .map(FieldChanges::caseless)
+                .collect(toCollection(HashSet::new));
         Delta.Builder some = delta.toBuilder().clearChanges();
         for (FieldChange change : delta.getChangesList()) {
             FieldValue last = change.getItemsCount() > 0 ? change.getItemsList().getLast() : change.getSet();

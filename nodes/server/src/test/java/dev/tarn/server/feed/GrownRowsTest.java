@@ -13,6 +13,7 @@ import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.records.UpdateCodec;
@@ -27,6 +28,7 @@ import dev.tarn.store.Lookup;
 import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamStore;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -173,6 +175,31 @@ class GrownRowsTest {
                 .value();
 
         assertThat(codec.values().toRecord(row).get("n")).isEqualTo(7L);
+    }
+
+    /** W819. */
+    @Test
+    void aLargeRowKeepsAFieldThatWasRenamedAndRemoved() {
+        Schema renamed = schemaOfLists(List.of("events", "second"));
+        renamed.getField("second").addAlias("first");
+        open(List.of(schemaOfLists(List.of("events", "first")), renamed, schemaOfLists(List.of("events"))));
+        String item = "y".repeat(10_000);
+        UpdateCodec updates = codecAsOf(1).updates();
+        write(1, StreamRecord.newBuilder().setSet(updates.fromJava(Map.of("first", List.of(item)))));
+        FieldUpdates megabytes = updates.items(Map.of("events", List.of("x".repeat(10 << 20))));
+        for (int i = 0; i < 2; i++) {
+            write(1, StreamRecord.newBuilder().setAppend(megabytes).setKeepLast(100));
+        }
+        StreamEntry entry = new Lookup(ColdPagePolicy.MAP).last(deltas.store(), KEY, 0);
+        List<String> wanted = List.of("second");
+
+        byte[] row = new RowReader(deltas.layers(), codec, ColdPagePolicy.MAP)
+                .resolve(entry, stream.state(), wanted, _ -> {})
+                .value();
+
+        byte[] projected = codec.view(new View.Fields(wanted)).apply(ByteBuffer.wrap(row));
+        assertThat(codec.values().reader(wanted).toRecord(projected).get("second"))
+                .hasToString("[" + item + "]");
     }
 
     /** Each schema has fields of its own, and one write sets them all to values that are small enough to lie inline. */
