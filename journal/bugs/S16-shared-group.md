@@ -20,3 +20,8 @@ still end well with only its own partitions, as any member of a group does; its 
 
 **Rerun.** A feed now stops where the script expects it to run. A copy that accepts such a stop, with its cause, passed.
 In a later run both feeds stopped, each with the cause, which that copy took for a failure. It now accepts that too, and has not been run since.
+
+## Two feeds that begin together
+
+The gap under "Options" is closed. Since 0.4.0, `--once` ends only when the notes of all other partitions have reached their ends, and it stops at another dataset's note there.
+`TopicFeedTest.aFeedHasNotSavedWhatAnotherMemberHasYetToRead` now asserts that. It passed without a change to the feed.

@@ -111,7 +111,7 @@ final class Compaction {
                     "Updates may have been missed: %s a key's earlier messages for %,d ms (min.compaction.lag.ms)"
                             .formatted(gone, keeps.supersededMs()),
                     "Rows that merge, add or append need every message. Set that lag higher than the feed is ever behind,"
-                            + " push a new batch, and move the group on to where that ends. If a key's last message"
+                            + " push a new batch, and go on with --replay-from where that ends. If a key's last message"
                             + " always says all that its earlier ones did, add ");
         }
         if (ageMs >= keeps.tombstonesMs() && hasRows(dataset.get())) {

@@ -1,5 +1,7 @@
 package org.apache.kafka.common.utils;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,8 +14,11 @@ import java.util.concurrent.TimeUnit;
 final class SystemTime implements Time {
     private static final SystemTime INSTANCE = new SystemTime();
 
-    private final long startMs = System.currentTimeMillis();
+    /** Rounding this to milliseconds would leave the clock behind for good. */
+    private final Instant start = Instant.now();
+
     private final long startNanos = System.nanoTime();
+    private final long startWallNanos = ChronoUnit.NANOS.between(Instant.EPOCH, start);
 
     private SystemTime() {}
 
@@ -24,7 +29,7 @@ final class SystemTime implements Time {
 
     @Override
     public long milliseconds() {
-        return startMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        return TimeUnit.NANOSECONDS.toMillis(startWallNanos + (System.nanoTime() - startNanos));
     }
 
     @Override
