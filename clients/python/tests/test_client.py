@@ -222,3 +222,27 @@ def test_results_have_their_types() -> None:
     dataset = Gateway(ok(values=["AA=="])).client().raw("d")
     value: bytes | None = dataset.get("k").value
     assert value == b"\x00"
+
+
+def test_the_handle_of_a_held_push_activates_and_aborts_no_other() -> None:
+    gateway = Gateway(ok(), ok(aborted="a"))
+    trial = gateway.client().records("d").held("a")
+    trial.activate(if_version=1)
+    trial.abort(if_version=1)
+    assert [body["push"] for body in gateway.bodies] == ["a", "a"]
+
+
+def test_a_silent_gateway_is_left_whatever_interrupts_the_wait() -> None:
+    class Timeout(BaseException):
+        """As gevent's."""
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        if request.url.host == "east.invalid":
+            time.sleep(1.05)
+            raise Timeout
+        return ok(values=[None])
+
+    rows = tarn.Client(URLS, http=httpx.Client(transport=httpx.MockTransport(answer))).records("d")
+    with pytest.raises(Timeout):
+        rows.get(1)
+    assert rows.get(1).version == 2

@@ -121,3 +121,10 @@ def test_a_row_loses_its_created_time_only_if_the_view_lacks_that(gateway: Laggi
     gateway.refusals = ["Field '_created_micros' is not in the schema, which has _event_micros, clicks"]
     Store().online_write_batch(CONFIG, VIEW, rows, None)
     assert [sorted(write["value"]) for write in gateway.writes] == [["_event_micros", "clicks"]]
+
+
+def test_an_on_demand_view_stores_only_its_features(gateway: LaggingGateway) -> None:
+    view = SimpleNamespace(name="stats", write_to_online_store=True, features=[SimpleNamespace(name="clicks")])
+    values = {"clicks": Value(int64_val=1), "user": Value(int64_val=2)}
+    Store().online_write_batch(CONFIG, view, [(entity(2), values, NOON, None)], None)
+    assert set(gateway.writes[0]["value"]) == {"clicks", "_event_micros"}

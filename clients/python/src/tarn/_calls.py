@@ -254,12 +254,12 @@ class Calls(Generic[V]):
         if_version: int | None = None,
     ) -> Call[int]:
         """Serves a held push or a canary, and returns its version. With `canary`, only that region serves it."""
-        body = {"push": push, "label": label, "canary": canary, "if_version": to_json(if_version)}
+        body = {"push": push or self.push, "label": label, "canary": canary, "if_version": to_json(if_version)}
         return Call(self.name, "activate", body, lambda reply: int(reply["version"]))
 
     def abort(self, push: str | None = None, *, if_version: int | None = None) -> Call[str]:
         """Discards a push that is held, a canary, or still running, and returns its id."""
-        body = {"push": push, "if_version": to_json(if_version)}
+        body = {"push": push or self.push, "if_version": to_json(if_version)}
         return Call(self.name, "abort", body, lambda reply: str(reply["aborted"]))
 
     def rollback(self, to: int | None = None, *, if_version: int | None = None) -> Call[int]:

@@ -1,6 +1,5 @@
 """Which gateway to ask, and when it is safe to ask another."""
 
-import asyncio
 import json
 import time
 from collections.abc import Iterator, Sequence
@@ -39,8 +38,10 @@ class Attempt:
     request: Request
     failures: list[TarnError]
     started: float = field(default_factory=lambda: time.monotonic())
+    answered: bool = False
 
     def read(self, response: Response) -> list[Document]:
+        self.answered = True
         self.gateway.answered, self.gateway.silent_since = time.monotonic(), None
         try:
             if replies := self.request.replies(response):
@@ -63,7 +64,8 @@ class Attempt:
         return self
 
     def __exit__(self, kind: object, failure: BaseException | None, trace: object) -> bool:
-        if isinstance(failure, asyncio.CancelledError):
+        # Whatever else ends the wait is a cancellation: by asyncio, by gevent, or by a signal's handler.
+        if failure and not self.answered and not isinstance(failure, NoAnswerError | ValueError | TypeError):
             self._count_silence()
         if isinstance(failure, NoAnswerError):
             code = "OUTCOME_UNKNOWN" if failure.maybe_sent and self.request.writes else "UNAVAILABLE"

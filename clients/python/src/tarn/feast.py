@@ -183,7 +183,7 @@ class TarnOnlineStore(OnlineStore):
         self, config: RepoConfig, table: Any, data: list[Any], progress: Callable[[int], Any] | None
     ) -> None:
         link, name = self._link(config), _dataset(config, table)
-        for rows in _batches(config, data):
+        for rows in _batches(config, table, data):
             link.in_sessions([name], partial(link.write, name, rows))
             if progress:
                 progress(len(rows))
@@ -360,11 +360,13 @@ def _row(record: Record | None, features: list[str]) -> Row:
     return _EPOCH + timedelta(microseconds=record[_TIME]), values
 
 
-def _batches(config: RepoConfig, data: list[Any]) -> Iterator[_Rows]:
+def _batches(config: RepoConfig, view: Any, data: list[Any]) -> Iterator[_Rows]:
+    # Feast passes an on-demand view its inputs too.
+    kept = {feature.name for feature in view.features} if getattr(view, "write_to_online_store", False) else None
     rows: _Rows = []
     size = 0
     for entity_key, values, event_time, created in data:
-        row = {name: value.SerializeToString() for name, value in values.items()}
+        row = {name: value.SerializeToString() for name, value in values.items() if kept is None or name in kept}
         size += sum(len(name) + len(value) for name, value in row.items())
         row[_TIME] = _micros(event_time)
         if not isna(created):

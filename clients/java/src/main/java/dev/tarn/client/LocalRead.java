@@ -1,12 +1,10 @@
 package dev.tarn.client;
 
-import com.google.common.base.Strings;
 import dev.tarn.client.read.Answers;
 import dev.tarn.client.read.Batch;
 import dev.tarn.client.read.Delivery;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.batch.Coding;
-import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
@@ -89,9 +87,7 @@ public final class LocalRead {
         }
         long streamLagMs = Math.min(lagMs, lagMs - reply.lagMs() + reply.streamLagMs());
         // An embedded reader chose its version from this very state.
-        answers.label = States.version(dataset, version)
-                .map(read -> Strings.emptyToNull(read.getLabel()))
-                .orElse(null);
+        answers.label = Delivery.labelOf(dataset, version);
         ValueViews values = new ValueViews(
                 answers,
                 batch.order,

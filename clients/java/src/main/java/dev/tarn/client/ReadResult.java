@@ -36,6 +36,6 @@ public record ReadResult<V>(
     }
 
     ValueResult<V> only() {
-        return new ValueResult<>(values.get(0), version, lagMs);
+        return new ValueResult<>(values.get(0), version, lagMs, label);
     }
 }

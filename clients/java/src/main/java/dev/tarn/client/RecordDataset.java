@@ -119,7 +119,7 @@ public final class RecordDataset {
     /** One key's vector. Its value is null if the key is absent or its vector is null or empty. */
     public ValueResult<float[]> getVector(Object key, String field, ReadOptions options) {
         Vectors one = await(getVectorsAsync(Collections.singletonList(key), field, options));
-        return new ValueResult<>(one.get(0), one.version(), one.lagMs());
+        return new ValueResult<>(one.get(0), one.version(), one.lagMs(), one.label());
     }
 
     /** Has the servers score each key's vector field against the query. See {@link Scores#top}. */

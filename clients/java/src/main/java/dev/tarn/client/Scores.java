@@ -14,17 +14,26 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The scores of a batch's records. Version and lag are as in {@link ReadResult}.
+ * The scores of a batch's records. Version, lag and label are as in {@link ReadResult}.
  *
  * @param values in the order of the keys, with null where the key is absent or its vector is null
  * @param keys as they are stored, so that two spellings of one key are equal
  */
-public record Scores(List<@Nullable Float> values, List<ByteBuffer> keys, long version, long lagMs) {
+public record Scores(
+        List<@Nullable Float> values,
+        List<ByteBuffer> keys,
+        long version,
+        long lagMs,
+        @Nullable String label) {
     /** A score, and the index at which the request first names its key. */
     public record Ranked(int index, float score) {}
 
     private static final Comparator<Ranked> BEST_FIRST =
             Comparator.comparingDouble(Ranked::score).reversed().thenComparingInt(Ranked::index);
+
+    public Scores(List<@Nullable Float> values, List<ByteBuffer> keys, long version, long lagMs) {
+        this(values, keys, version, lagMs, null);
+    }
 
     /** Decodes a raw read of these encoded keys with a {@code View.Score}. */
     public static Scores of(ReadResult<byte[]> raw, List<byte[]> keys) {
@@ -36,7 +45,8 @@ public record Scores(List<@Nullable Float> values, List<ByteBuffer> keys, long v
                 Collections.unmodifiableList(scores),
                 Lists.transform(keys, ByteBuffer::wrap),
                 raw.version(),
-                raw.lagMs());
+                raw.lagMs(),
+                raw.label());
     }
 
     /** One value of such a read. */

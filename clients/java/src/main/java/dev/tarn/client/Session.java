@@ -65,7 +65,7 @@ public sealed class Session permits TentativeSession {
         return both.ownToken();
     }
 
-    /** From now on it also keeps to what the other has seen, and adds to that. The other must share with none. */
+    /** From now on it also keeps to what the other has seen, and adds to that. A token goes only one such step. */
     @Internal
     public synchronized void shareWith(@Nullable Session other) {
         shared = other;
@@ -129,7 +129,7 @@ public sealed class Session permits TentativeSession {
     /** Whether the dataset's state is recent enough to say what the token has left out. */
     @Internal
     public boolean isCoveredBy(Dataset dataset) {
-        return horizonFloor <= dataset.getHorizon().getOffset();
+        return horizonFloor <= dataset.getHorizon().getOffset() && (shared == null || shared.isCoveredBy(dataset));
     }
 
     /**
@@ -213,14 +213,14 @@ public sealed class Session permits TentativeSession {
     @Internal
     public synchronized void bind(Dataset dataset) {
         check(dataset);
-        datasetId = dataset.getId();
-        if (shared != null) {
-            shared.bindIfNew(datasetId);
-        }
+        bindIfNew(dataset.getId());
     }
 
     private synchronized void bindIfNew(long id) {
         datasetId = datasetId == 0 ? id : datasetId;
+        if (shared != null) {
+            shared.bindIfNew(id);
+        }
     }
 
     @Internal

@@ -9,16 +9,26 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One vector field of a batch's records, as a matrix with a row for each key. Version and lag are as in
+ * One vector field of a batch's records, as a matrix with a row for each key. Version, lag and label are as in
  * {@link ReadResult}.
  *
  * @param values the rows back to back; a key without a vector has zeros
  * @param length of each row; 0 if no key has a vector
  * @param found false where the key is absent, or its vector is null or empty
  */
-public record Vectors(float[] values, int length, boolean[] found, long version, long lagMs) {
+public record Vectors(
+        float[] values,
+        int length,
+        boolean[] found,
+        long version,
+        long lagMs,
+        @Nullable String label) {
     /** Four times what one reply can hold, since absent keys take room here and none there. */
     private static final int MAX_FLOATS = Limits.REQUEST_BYTES;
+
+    public Vectors(float[] values, int length, boolean[] found, long version, long lagMs) {
+        this(values, length, found, version, lagMs, null);
+    }
 
     static Vectors of(ReadResult<byte[]> raw, ValueReader reader, String field) {
         boolean[] found = new boolean[raw.values().size()];
@@ -43,7 +53,7 @@ public record Vectors(float[] values, int length, boolean[] found, long version,
             vector.get(values, key * length, length);
             found[key] = true;
         }
-        return new Vectors(values, length, found, raw.version(), raw.lagMs());
+        return new Vectors(values, length, found, raw.version(), raw.lagMs(), raw.label());
     }
 
     /** A copy of one key's vector, or null if it has none. */

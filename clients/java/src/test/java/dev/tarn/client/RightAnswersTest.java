@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.client.session.SessionToken;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.records.DatasetCodec;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +32,23 @@ class RightAnswersTest {
 
     private static List<byte[]> encode(String... keys) {
         return Stream.of(keys).map(key -> key.getBytes(UTF_8)).toList();
+    }
+
+    @Test
+    void everyKindOfAnswerHasItsVersionsLabel() {
+        cluster.changeDataset("d", dataset -> {
+            dataset.getVersionsBuilderList().forEach(version -> version.setLabel("m42"));
+            return dataset;
+        });
+        ReadResult<byte[]> empty =
+                cluster.await(cluster.connect().raw("d").getAllAsync(List.of(), ReadOptions.DEFAULT));
+
+        assertThat(empty.label()).isEqualTo("m42");
+        assertThat(empty.withValues(List.of("one")).only().label()).isEqualTo("m42");
+        assertThat(Scores.of(empty, List.of()).label()).isEqualTo("m42");
+        assertThat(Vectors.of(empty, DatasetCodec.of(empty.dataset()).values().reader(), "v")
+                        .label())
+                .isEqualTo("m42");
     }
 
     @Test

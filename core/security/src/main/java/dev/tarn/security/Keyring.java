@@ -43,6 +43,7 @@ public final class Keyring {
     private final Map<SSLEngine, Consumer<SSLEngine>> watched =
             new MapMaker().weakKeys().makeMap();
     private volatile Keys keys;
+    private volatile long usersChangedMs;
     private String loadedText = "";
     private String lastProblem = "";
 
@@ -79,7 +80,16 @@ public final class Keyring {
         watched.remove(engine);
     }
 
-    private void reload() {
+    /** The keys after another look at the files, if the list of users has changed. For a password that may be newer than them. */
+    public Keys newestKeys() {
+        if (folder.access().toFile().lastModified() != usersChangedMs) {
+            reload();
+        }
+        return keys;
+    }
+
+    private synchronized void reload() {
+        long changedMs = folder.access().toFile().lastModified();
         Keys latest = keys;
         try {
             latest = load(keys);
@@ -95,6 +105,7 @@ public final class Keyring {
             closeUnlessAccepted(engine, latest);
         }
         keys = latest;
+        usersChangedMs = changedMs;
     }
 
     private void closeUnlessAccepted(SSLEngine engine, Keys latest) {

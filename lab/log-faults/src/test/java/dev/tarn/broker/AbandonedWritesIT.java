@@ -106,6 +106,17 @@ class AbandonedWritesIT {
         }
     }
 
+    @Test
+    void aCallerThatLeavesBeforeItsWriterHasReachedTheLogWritesNothing() throws Exception {
+        Caller caller = new Caller();
+        try (Log late = new KafkaLog(cluster.config, "east")) {
+            caller.gone = true;
+            late.appendAll(topic, new int[] {0}, _ -> put("key", "old"), caller);
+            caller.ended.get();
+        }
+        assertThat(values("key")).isEmpty();
+    }
+
     /** The leader takes longer to read the large write, so the small one is usually first. */
     @Test
     void whatAClosedWriterLeftWithAPausedLeaderUndoesNothing() throws Exception {

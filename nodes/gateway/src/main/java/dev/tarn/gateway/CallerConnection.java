@@ -76,6 +76,10 @@ abstract class CallerConnection<R> {
     private boolean inputEnded;
     private @Nullable Stopping stopping;
     private @Nullable TarnException refusal;
+    /** Those past the limit of a pipeline. Each gets an error in its turn, and the connection then ends. */
+    private long discarded;
+
+    private boolean discards;
     private long partialBytes;
     private long waitingBytes;
 
@@ -142,7 +146,10 @@ abstract class CallerConnection<R> {
     }
 
     final void receive(R request) {
-        if (!ending) {
+        if (discards) {
+            discarded++;
+            partialBytes = 0;
+        } else if (!ending) {
             waiting.add(request);
             long size =
                     partialBytes + overheadBytes(request) + (waiting.size() > MAX_WAITING ? REQUEST_OVERHEAD_BYTES : 0);
@@ -182,13 +189,16 @@ abstract class CallerConnection<R> {
         }
         boolean hasRoom = requestMemory.tryHold(inputBytes());
         if (turn != Turn.READING) {
-            setReading(hasRoom && (waiting.isEmpty() || mayReadAhead()));
+            setReading((hasRoom && (waiting.isEmpty() || mayReadAhead() || discards))
+                    || (discards && partialBytes < OWN_BYTES));
         } else if (!waiting.isEmpty() && awaitsRest(hasRoom) && mayChange(waiting.getFirst())) {
             waitingSinceNanos = System.nanoTime();
             setReading(hasRoom && mayReadAhead());
         } else if (!waiting.isEmpty()) {
             turn = Turn.ANSWERING;
             answer(waiting).whenCompleteAsync(this::send, channel.eventLoop());
+        } else if (discarded > 0) {
+            refuseDiscarded();
         } else if (ending) {
             end();
         } else {
@@ -200,6 +210,36 @@ abstract class CallerConnection<R> {
                         .thenAccept(this::afterWaitForRoom);
             }
         }
+    }
+
+    private void refuseDiscarded() {
+        TarnException cause = TarnException.remote(
+                ErrorCode.TOO_LARGE,
+                "The gateway holds at most " + resources.limits.requestBytes()
+                        + " bytes of a pipeline whose replies aren't read");
+        int count = (int) Math.min(discarded, MAX_WAITING / 10);
+        discarded -= count;
+        ending |= discarded == 0;
+        turn = Turn.ANSWERING;
+        ByteBuf one = farewell(cause);
+        ByteBuf all = channel.alloc().ioBuffer(count * one.readableBytes());
+        for (int i = 0; i < count; i++) {
+            all.writeBytes(one.duplicate());
+        }
+        one.release();
+        channel.eventLoop().execute(() -> send(all, null));
+    }
+
+    /** A client that reads only once it has sent all would otherwise wait until its connection is reset. */
+    private void discardUnless(ChannelFuture sending) {
+        if (sending.isDone()) {
+            return;
+        }
+        if (!channel.config().isAutoRead()) {
+            discards = true;
+            advance();
+        }
+        channel.eventLoop().schedule(() -> discardUnless(sending), READ_AHEAD_AFTER_MS, TimeUnit.MILLISECONDS);
     }
 
     private boolean mayReadAhead() {
@@ -278,6 +318,7 @@ abstract class CallerConnection<R> {
         }
         sending.addListener(sent -> {
             readsAhead = false;
+            discards = discarded > 0;
             waitingSinceNanos = System.nanoTime();
             turn = Turn.READING;
             replyMemory.hold(0);
@@ -292,6 +333,11 @@ abstract class CallerConnection<R> {
     private void readAheadUnless(ChannelFuture sending) {
         if (!sending.isDone()) {
             readsAhead = true;
+            channel.eventLoop()
+                    .schedule(
+                            () -> discardUnless(sending),
+                            resources.limits.waitForRoom().toMillis(),
+                            TimeUnit.MILLISECONDS);
             advance();
         }
     }

@@ -8,10 +8,13 @@ import dev.tarn.net.NettyTransport;
 import dev.tarn.net.Tls;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.runtime.RunningNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.List;
 
 /** Serves HTTP and the Redis protocol through a client in its own region. It stores nothing. */
 public final class GatewayNode implements RunningNode {
@@ -36,17 +39,27 @@ public final class GatewayNode implements RunningNode {
 
     public static GatewayNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
         GatewayNode gateway = new GatewayNode(cluster, node.region(), metrics);
+        List<RedisCluster.Node> others = cluster.nodes().stream()
+                .filter(other -> other.role() == Role.GATEWAY)
+                .sorted(Comparator.comparing(other -> !other.region().equals(node.region())))
+                .map(GatewayNode::forRedis)
+                .toList();
         try {
             gateway.listeners.listenHttp(
                     new InetSocketAddress(node.listen(), node.port()), node.host(), gateway.datasets);
             gateway.listeners.listenRedis(
                     new InetSocketAddress(node.listen(), node.redisPort()),
-                    node.aliases().isEmpty() ? node.host() : node.aliases().getFirst());
+                    _ -> new RedisCluster(forRedis(node), others, gateway::ready));
             return gateway;
         } catch (RuntimeException e) {
             gateway.close();
             throw e;
         }
+    }
+
+    private static RedisCluster.Node forRedis(NodeConfig node) {
+        return new RedisCluster.Node(
+                node.aliases().isEmpty() ? node.host() : node.aliases().getFirst(), node.redisPort());
     }
 
     @Override

@@ -35,6 +35,7 @@ final class GatewayResources implements AutoCloseable {
     final BufferBudget trees;
 
     final BufferBudget replies;
+    final CountClaims countClaims = new CountClaims();
     /** By user. */
     final Map<String, SessionTable> redisSessions = new ConcurrentHashMap<>();
 

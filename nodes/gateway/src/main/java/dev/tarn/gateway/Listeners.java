@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's sockets and threads. */
@@ -61,10 +62,16 @@ final class Listeners implements AutoCloseable {
     }
 
     /** Returns the port. */
-    int listenRedis(InetSocketAddress address, String ownHost) {
+    int listenRedis(InetSocketAddress address, IntFunction<RedisCluster> clusterByPort) {
         return listen(
                 address,
-                channel -> new RedisConnection(channel, peers.apply(channel), resources, datasets, ownHost).start());
+                channel -> new RedisConnection(
+                                channel,
+                                peers.apply(channel),
+                                resources,
+                                datasets,
+                                clusterByPort.apply(channel.localAddress().getPort()))
+                        .start());
     }
 
     private int listen(InetSocketAddress address, Consumer<SocketChannel> accept) {

@@ -40,6 +40,7 @@ record Login(@Nullable String user, String password) {
         return keyring.keys()
                 .access()
                 .withPassword(password)
+                .or(() -> keyring.newestKeys().access().withPassword(password))
                 .filter(caller -> user == null || user.equals(caller.name()))
                 .orElseThrow(() -> new TarnException(
                         ErrorCode.UNAUTHENTICATED,

@@ -52,11 +52,13 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
     private long turnStartNanos;
 
     RedisConnection(
-            SocketChannel channel, CallerSocket peer, GatewayResources resources, Datasets datasets, String ownHost) {
+            SocketChannel channel,
+            CallerSocket peer,
+            GatewayResources resources,
+            Datasets datasets,
+            RedisCluster cluster) {
         super(channel, peer, resources);
-        handshake = new RedisHandshake(
-                resources.keyring,
-                new RedisCluster(ownHost, channel.localAddress().getPort()));
+        handshake = new RedisHandshake(resources.keyring, cluster);
         sessions = new RedisSessions(
                 datasets,
                 () -> resources.redisSessions.computeIfAbsent(handshake.userName(), _ -> new SessionTable(datasets)));
@@ -66,7 +68,8 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
                 peer,
                 permitted,
                 sessions,
-                new RedisRows.Source(permitted, room.metered(datasets), sessions, room, channel.eventLoop()));
+                new RedisRows.Source(permitted, room.metered(datasets), sessions, room, channel.eventLoop()),
+                resources.countClaims);
     }
 
     void start() {

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.avro.Schema;
+import org.apache.avro.util.internal.Accessor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +42,15 @@ final class RedisRows {
      */
     record Source(Datasets permitted, Datasets metered, RedisSessions sessions, ReplyRoom room, Executor eventLoop) {
         CompletableFuture<RedisRows> read(String dataset, List<RedisKey> keys, Collection<String> names) {
-            Session session = sessions.get(dataset);
+            // A session of its own, since the log may stop before any replica has reached its end.
+            Session session = new Session();
+            session.shareWith(sessions.get(dataset));
             return permitted
                     .reachEnd(dataset, found -> new RedisRows(found).encode(keys), session)
                     .thenComposeAsync(
                             found -> {
                                 RedisRows rows = new RedisRows(found);
+                                rows.counted.addAll(rows.fields(names));
                                 return fill(dataset, rows, rows.encode(keys), rows.fields(names), session)
                                         .thenApply(done -> rows);
                             },
@@ -99,6 +103,9 @@ final class RedisRows {
     /** By encoded key: the fields that aren't null. */
     private final Map<ByteBuffer, Set<String>> present = new HashMap<>();
 
+    /** The fields that some count depends on. */
+    private final Set<String> counted = new HashSet<>();
+
     private RedisRows(Dataset dataset) {
         codec = DatasetCodec.of(dataset);
         value = PushSchemas.newestShown(dataset) == 0 ? null : codec.schemas().newestValue();
@@ -124,7 +131,7 @@ final class RedisRows {
     }
 
     boolean holdsBytes(RedisKey key) {
-        return codec.isBytes() && present.containsKey(id(key));
+        return codec.isBytes() && exists(key);
     }
 
     /** How many of these fields have a value. */
@@ -137,8 +144,31 @@ final class RedisRows {
     /** Returns how many fields are new. */
     long set(RedisKey key, Collection<String> names) {
         long before = count(key, names);
-        row(id(key).array()).addAll(fields(names));
+        boolean starts = !exists(key);
+        Set<String> row = row(id(key).array());
+        row.addAll(fields(names));
+        if (starts && value != null) {
+            addDefaults(value.getFields(), row);
+        }
         return names.size() - before;
+    }
+
+    /** A row that lacks a required field isn't shown, and so has none. */
+    private void addDefaults(List<Schema.Field> fields, Set<String> row) {
+        if (fields.stream()
+                .allMatch(field -> row.contains(field.name())
+                        || field.hasDefaultValue()
+                        || field.schema().isNullable())) {
+            fields.stream()
+                    .filter(field -> counted.contains(field.name())
+                            && field.hasDefaultValue()
+                            && !Accessor.defaultValue(field).isNull())
+                    .forEach(field -> row.add(field.name()));
+        }
+    }
+
+    boolean exists(RedisKey key) {
+        return present.containsKey(id(key));
     }
 
     void put(RedisKey key, byte[] text) {

@@ -22,9 +22,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** Carries out the writes of one Redis connection, in its sessions. */
-record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions, RedisRows.Source rows) {
+record RedisWrites(
+        CallerSocket peer, Datasets datasets, RedisSessions sessions, RedisRows.Source rows, CountClaims claims) {
+    /** After so many reads a command takes its count as it is, so that a busy key starves nobody. */
+    private static final int MOST_READS = 5;
+
     /**
      * A command that only writes.
      *
@@ -36,7 +42,14 @@ record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions,
             WriteEncodings.Encoder writes,
             List<RedisKey> counted,
             Set<String> fields,
-            Function<RedisRows, Object> follow) {}
+            Function<RedisRows, Object> follow) {
+        /** Whether it deletes a row, or sets a new field. A bad key does neither. */
+        boolean counts(RedisKey key, RedisRows known) {
+            return RedisReplies.attempt(
+                            () -> fields.isEmpty() ? known.exists(key) : known.count(key, fields) < fields.size())
+                    .equals(true);
+        }
+    }
 
     private record Encoded(Change change, Function<DatasetCodec, List<Write>> writes) {}
 
@@ -44,18 +57,55 @@ record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions,
     CompletableFuture<List<Object>> run(List<RedisCommand> commands, Executor parser) {
         if (commands.getFirst().verb() == RedisVerb.HDEL) {
             return completedFuture(commands.getFirst())
-                    .thenCompose(this::clearFields)
+                    .thenCompose(command -> clearFields(command, MOST_READS))
                     .exceptionally(TarnException::from)
                     .thenApply(List::of);
         }
         List<Object> parsed = commands.stream()
                 .map(command -> RedisReplies.attempt(() -> parse(command)))
                 .toList();
+        return countAndSend(parsed, parser, MOST_READS);
+    }
+
+    private CompletableFuture<List<Object>> countAndSend(List<Object> parsed, Executor parser, int reads) {
+        long claimBefore = claims.latest();
         return readCounted(parsed)
                 .thenCompose(before -> rows.room()
                         .run(0, () -> CompletableFuture.supplyAsync(() -> encode(parsed), parser))
                         .exceptionally(noRoom -> Collections.nCopies(parsed.size(), TarnException.from(noRoom)))
-                        .thenComposeAsync(encoded -> sendAll(encoded, before, parser), parser));
+                        .thenComposeAsync(
+                                encoded -> claiming(
+                                        countingKeys(parsed, before),
+                                        claimBefore,
+                                        reads,
+                                        left -> countAndSend(parsed, parser, left),
+                                        () -> sendAll(encoded, before, parser)),
+                                parser));
+    }
+
+    private <T> T claiming(
+            List<RedisKey> keys, long claimBefore, int reads, IntFunction<T> readAgain, Supplier<T> send) {
+        if (keys.isEmpty()) {
+            return send.get();
+        }
+        if (!claims.tryClaim(keys, claimBefore) && reads > 1) {
+            return readAgain.apply(reads - 1);
+        }
+        T sent = send.get();
+        claims.claim(keys);
+        return sent;
+    }
+
+    private static List<RedisKey> countingKeys(List<Object> parsed, Map<String, Object> before) {
+        List<RedisKey> keys = new ArrayList<>();
+        for (Object one : parsed) {
+            if (one instanceof Change change && before.get(change.dataset()) instanceof RedisRows known) {
+                change.counted().stream()
+                        .filter(key -> change.counts(key, known))
+                        .forEach(keys::add);
+            }
+        }
+        return keys;
     }
 
     private List<Object> encode(List<Object> parsed) {
@@ -196,10 +246,11 @@ record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions,
      * The log's order decides whether there is a row to change, and the read is only for the reply's count. A name that the
      * schema lacks is left out only once the control state can't lack a change from before the command came.
      */
-    private CompletableFuture<Object> clearFields(RedisCommand command) {
+    private CompletableFuture<Object> clearFields(RedisCommand command, int reads) {
         RedisKey key = RedisKey.parse(command.bytes(0));
         List<String> names = command.from(1).stream().map(RedisCommand::text).toList();
         long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - command.arrivalNanos());
+        long claimBefore = claims.latest();
         return rows.read(key.dataset(), List.of(key), names)
                 .thenCompose(known -> known.mayGainAny(names)
                         ? datasets.catchUp(ageMs).thenCompose(_ -> rows.read(key.dataset(), List.of(key), names))
@@ -209,11 +260,18 @@ record RedisWrites(CallerSocket peer, Datasets datasets, RedisSessions sessions,
                     if (nulls.isEmpty()) {
                         return completedFuture(known.holdsBytes(key) ? Resp.WRONG_TYPE : 0);
                     }
-                    return save(
-                            key.dataset(),
-                            known.count(key, names),
-                            codec -> List.of(Write.setIfPresent(
-                                    key.encode(codec.keys()), codec.updates().fromJava(nulls))));
+                    long count = known.count(key, names);
+                    return claiming(
+                            count == 0 ? List.of() : List.of(key),
+                            claimBefore,
+                            reads,
+                            left -> clearFields(command, left),
+                            () -> save(
+                                    key.dataset(),
+                                    count,
+                                    codec -> List.of(Write.setIfPresent(
+                                            key.encode(codec.keys()),
+                                            codec.updates().fromJava(nulls)))));
                 });
     }
 

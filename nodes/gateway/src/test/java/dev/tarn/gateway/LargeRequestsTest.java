@@ -132,6 +132,26 @@ class LargeRequestsTest {
     }
 
     @Test
+    void aPipelinePastThatLimitGetsAnErrorForEachCommandBeyondIt() throws IOException {
+        String get = command("GET", "blobs:" + "k".repeat(2000));
+        int commands = 30_000;
+        try (TestGateway gateway = new TestGateway(10, Duration.ofSeconds(18))) {
+            assertThat(gateway.redis(command("SET", "blobs:" + "k".repeat(2000), "v".repeat(32_000))))
+                    .isEqualTo("+OK");
+            try (Socket socket = TestGateway.send(gateway.redisPort, get.repeat(commands))) {
+                List<String> replies = new String(socket.getInputStream().readAllBytes(), ISO_8859_1)
+                        .lines()
+                        .filter(line -> !line.startsWith("v"))
+                        .toList();
+
+                assertThat(replies.size()).isEqualTo(commands);
+                assertThat(replies.getFirst()).isEqualTo("$32000");
+                assertThat(replies.getLast()).startsWith("-TOO_LARGE").contains("pipeline");
+            }
+        }
+    }
+
+    @Test
     void aFieldThatIsNamedManyTimesIsCopiedOnce() throws IOException {
         try (TestGateway gateway = new TestGateway()) {
             gateway.datasets.putDataset("d", "{'name':'f','type':'string'}");

@@ -5,6 +5,7 @@ import static dev.tarn.gateway.TestGateway.post;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,6 +139,18 @@ class LateChangesTest {
 
         assertThat(withDeadline(60_000, put)).startsWith("HTTP/1.1 409").contains("other settings");
         assertThat(withDeadline(60_000, put.replace("9000", "2000"))).startsWith("HTTP/1.1 200");
+    }
+
+    /** A proxy that holds a request back sends it later on a connection of its own, which it keeps open. */
+    @KnownBug(value = "S617", failsWith = "the newer value")
+    void aWriteWithoutADeadlineThatAProxyHeldUndoesNothing() throws IOException {
+        String held = "SET blobs:k old\nQUIT\n";
+        for (String delivered : List.of("SET blobs:k new\nQUIT\n", held)) {
+            try (Socket proxy = TestGateway.send(gateway.redisPort, delivered)) {
+                answer(proxy);
+            }
+        }
+        assertThat(gateway.redis("GET blobs:k\n")).as("the newer value").isEqualTo("$3 new");
     }
 
     private String withDeadline(long inMs, String request) throws IOException {

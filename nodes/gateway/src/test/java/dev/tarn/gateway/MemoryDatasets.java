@@ -65,6 +65,9 @@ final class MemoryDatasets implements Datasets, Management {
     /** What the next definition finds, though its caller has just seen none. */
     volatile Dataset createdByARival;
 
+    /** Reads are answered only once this has ended. */
+    volatile CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
+
     /** Writes end only once this has. */
     volatile CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
 
@@ -80,7 +83,7 @@ final class MemoryDatasets implements Datasets, Management {
             "blobs",
             Dataset.newBuilder().setId(2).build()));
     private final Map<List<Object>, byte[]> values = new HashMap<>();
-    private final List<Session> atTheEnd = new CopyOnWriteArrayList<>();
+    final List<Session> atTheEnd = new CopyOnWriteArrayList<>();
     /** What servers know at the log's end, which the gateway may not have heard. */
     private final Map<String, Dataset> fullest = new ConcurrentHashMap<>();
 
@@ -111,7 +114,8 @@ final class MemoryDatasets implements Datasets, Management {
     public CompletableFuture<ReadResult<byte[]>> read(
             String name, Function<KeyCodec, List<byte[]>> keys, View view, ReadOptions options) {
         return CompletableFuture.supplyAsync(
-                () -> lookUp(name, keys, view, atTheEnd.contains(options.session())), soon());
+                        () -> lookUp(name, keys, view, atTheEnd.contains(options.session())), soon())
+                .thenCombine(answering, (result, _) -> result);
     }
 
     private synchronized ReadResult<byte[]> lookUp(

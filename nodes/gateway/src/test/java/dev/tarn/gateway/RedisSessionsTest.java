@@ -46,6 +46,13 @@ class RedisSessionsTest {
         assertThat(floors(connect(""))).containsExactly(5, 7, 0);
     }
 
+    @Test
+    void theEndOfTheLogThatACountWaitsForBindsNoLaterRead() throws IOException {
+        Session own = connect("DEL blobs:k\n");
+
+        assertThat(gateway.datasets.atTheEnd).isNotEmpty().doesNotContain(own);
+    }
+
     private Session connect(String commands) throws IOException {
         assertThat(gateway.redis(commands + "SET blobs:k v\n")).doesNotContain("-");
         Session session = gateway.datasets.writeSessions.getLast();

@@ -16,6 +16,18 @@ class RedisTest {
     private final TestGateway gateway = new TestGateway();
 
     @Test
+    void clusterClientsLearnOfTheOtherGatewaysAndOfTrouble() throws IOException {
+        gateway.otherGateways.add(new RedisCluster.Node("west.test", 7001));
+        assertThat(gateway.redis("CLUSTER SLOTS\n"))
+                .containsSubsequence("*1 *4 :0 :16383", "gateway.test", "west.test :7001");
+        assertThat(gateway.redis("CLUSTER SHARDS\n"))
+                .containsSubsequence("gateway.test", "master", "west.test", "replica");
+
+        gateway.reachesAServer = false;
+        assertThat(gateway.redis("CLUSTER INFO\n")).contains("cluster_state:fail");
+    }
+
+    @Test
     void aDatasetsNameMayBeAHashTag() throws IOException {
         assertThat(gateway.redis("MSET {blobs}:a 1 {blobs}:b 2\nMGET blobs:a {blobs}:b\n"))
                 .isEqualTo("+OK *2 $1 1 $1 2");

@@ -13,18 +13,23 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /** Real listeners on free loopback ports, over datasets in memory. */
 final class TestGateway implements AutoCloseable {
     static final int BUFFER_BYTES = 1 << 20;
 
-    final MemoryDatasets datasets = new MemoryDatasets();
+    final MemoryDatasets datasets;
     final MeterRegistry metrics = new SimpleMeterRegistry();
     final int httpPort;
     final int redisPort;
+
+    final List<RedisCluster.Node> otherGateways = new CopyOnWriteArrayList<>();
+    volatile boolean reachesAServer = true;
 
     final Listeners listeners;
     /** Off unless a test is about that, since {@link #exchange} closes its end to learn where the replies end. */
@@ -42,6 +47,15 @@ final class TestGateway implements AutoCloseable {
     }
 
     TestGateway(int connections, Duration patience, int bufferBytes) {
+        this(new MemoryDatasets(), connections, patience, bufferBytes);
+    }
+
+    TestGateway(MemoryDatasets shared) {
+        this(shared, 100, Duration.ofMinutes(1), BUFFER_BYTES);
+    }
+
+    private TestGateway(MemoryDatasets datasets, int connections, Duration patience, int bufferBytes) {
+        this.datasets = datasets;
         listeners = new Listeners(
                 loops,
                 datasets,
@@ -56,7 +70,10 @@ final class TestGateway implements AutoCloseable {
                 metrics);
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         httpPort = listeners.listenHttp(anyPort, "gateway.test", datasets);
-        redisPort = listeners.listenRedis(anyPort, "gateway.test");
+        redisPort = listeners.listenRedis(
+                anyPort,
+                port -> new RedisCluster(
+                        new RedisCluster.Node("gateway.test", port), otherGateways, () -> reachesAServer));
     }
 
     /** The gateway accepts and reads nothing until the result is completed. */

@@ -46,7 +46,7 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
         CompletableFuture<?>[] calls = cluster.nodes().stream()
                 .filter(node -> node.role() != Role.SERVER)
                 .map(node -> (node.role() == Role.GATEWAY
-                                ? Gateways.check(node, TIMEOUT)
+                                ? Gateways.check(node, cluster.security(), TIMEOUT)
                                 : admin.describeNode(node, TIMEOUT))
                         .thenAccept(report -> reports.put(node.name(), report)))
                 .toArray(CompletableFuture[]::new);

@@ -1,5 +1,6 @@
 package dev.tarn.client.read;
 
+import com.google.common.base.Strings;
 import dev.tarn.client.Lifetime;
 import dev.tarn.client.Session;
 import dev.tarn.client.ValueViews;
@@ -77,10 +78,12 @@ public final class Delivery {
     private void decode(ReadRequest<?> request, Route route, Batch batch, Answers answers) {
         try {
             Session session = request.options().session();
-            if (session != null && route.dataset.hasHorizon()) {
-                session.offer(route.dataset, route.horizons.usable(route.dataset.getHorizon(), loop.nowMs()));
+            if (session != null) {
+                route.horizons.offerTo(session, route.dataset, loop.nowMs());
             }
-            answers.label = route.versions.labelOf(answers.version);
+            // A read of no keys has asked no server.
+            String told = route.versions.labelOf(answers.version);
+            answers.label = told == null && batch.keys.length == 0 ? labelOf(route.dataset, answers.version) : told;
             // A server decodes what it makes a view of.
             int compressed = request.view() == null ? answers.firstCompressed() : -1;
             if (compressed < 0) {
@@ -91,6 +94,12 @@ public final class Delivery {
         } catch (RuntimeException | Error e) {
             request.fail(e);
         }
+    }
+
+    public static @Nullable String labelOf(Dataset dataset, long version) {
+        return States.version(dataset, version)
+                .map(read -> Strings.emptyToNull(read.getLabel()))
+                .orElse(null);
     }
 
     private void awaitCoding(ReadRequest<?> request, Route route, Batch batch, Answers answers, int partition) {

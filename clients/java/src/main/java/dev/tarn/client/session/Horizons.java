@@ -1,5 +1,7 @@
 package dev.tarn.client.session;
 
+import dev.tarn.client.Session;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Horizon;
 
 /**
@@ -12,9 +14,23 @@ public final class Horizons {
     private Horizon spread = Horizon.getDefaultInstance();
     private Horizon newest = spread;
     private long newestSinceMs;
+    private long datasetId;
+
+    /** Lets the session shorten its next token. */
+    public void offerTo(Session session, Dataset dataset, long nowMs) {
+        if (dataset.hasHorizon()) {
+            session.offer(dataset, usable(dataset, nowMs));
+        }
+    }
 
     /** The latest that a token may name. */
-    public synchronized Horizon usable(Horizon recorded, long nowMs) {
+    private synchronized Horizon usable(Dataset dataset, long nowMs) {
+        Horizon recorded = dataset.getHorizon();
+        if (dataset.getId() != datasetId) {
+            datasetId = dataset.getId();
+            spread = Horizon.getDefaultInstance();
+            newest = spread;
+        }
         if (nowMs - newestSinceMs >= SPREAD_MS) {
             spread = newest;
         }

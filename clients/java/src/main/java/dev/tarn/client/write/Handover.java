@@ -3,6 +3,7 @@ package dev.tarn.client.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.client.Lifetime;
+import dev.tarn.client.Session;
 import dev.tarn.client.route.Route;
 import dev.tarn.client.route.Router;
 import dev.tarn.log.Log;
@@ -81,6 +82,14 @@ public final class Handover {
                             + " session, and will show once the log is back",
                     failure);
         });
+    }
+
+    /** As a read does, or the token of a session that only writes would never be shortened. */
+    void offerHorizon(Session session, Dataset dataset) {
+        Route route = dataset.hasHorizon() ? router.find(dataset.getSpec().getName()) : null;
+        if (route != null) {
+            route.horizons.offerTo(session, route.dataset, loop.nowMs());
+        }
     }
 
     private Round open(Place place, Dataset dataset) {

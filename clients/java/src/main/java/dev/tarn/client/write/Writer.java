@@ -182,6 +182,7 @@ public final class Writer {
         EncodedWrites writes = new EncodedWrites(dataset, request.encoder().apply(dataset), packer);
         if (request.session() != null) {
             request.session().bind(dataset);
+            handover.offerHorizon(request.session(), dataset);
         }
         return writes;
     }

@@ -98,6 +98,20 @@ class LargeTokenTest {
     }
 
     @Test
+    void theTokenOfASessionThatOnlyWritesIsShortenedToo() {
+        browse(5);
+        moveHorizon(POSITION);
+        cluster.changeDataset("wide", dataset -> dataset.setStreamed(true));
+        Session session = Session.fromToken(token);
+        for (int i = 0; i < 3; i++) {
+            cluster.loop.runFor(2_000);
+            cluster.await(gateways.get(0).raw("wide").writeAsync(List.of(), session));
+        }
+        assertThat(token).hasSizeGreaterThan(1000);
+        assertThat(session.token()).hasSizeLessThan(100);
+    }
+
+    @Test
     void aTokenNamesOnlyWritesBeyondTheHorizon() {
         assertThat(browse(30)).isGreaterThan(10_000);
         moveHorizon(POSITION);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.known.KnownBug;
 import dev.tarn.records.Json;
 import dev.tarn.testing.CommandRunner;
 import io.lettuce.core.ClientOptions;
@@ -200,6 +201,27 @@ class RedisClientsIT {
                 StatefulRedisClusterConnection<String, String> lettuce = client.connect()) {
             lettuce.sync().set("redis:6", MEMBER);
             assertThat(lettuce.sync().get("redis:6")).isEqualTo(MEMBER);
+        }
+    }
+
+    @Test
+    void aClusterClientKeepsACallOfTaggedKeysWhole() {
+        assertThat(savedByARefusedMset("{redis}:701", "{redis}:702")).isFalse();
+    }
+
+    @KnownBug(value = "W675", failsWith = "a part of the refused call")
+    void andOneOfPlainKeys() {
+        assertThat(savedByARefusedMset("redis:703", "redis:704"))
+                .as("a part of the refused call")
+                .isFalse();
+    }
+
+    private static boolean savedByARefusedMset(String bad, String good) {
+        try (RedisClusterClient client = RedisClusterClient.create("redis://" + HOST + ":" + port);
+                StatefulRedisClusterConnection<String, String> lettuce = client.connect()) {
+            assertThatThrownBy(() -> lettuce.sync().mset(Map.of(bad, "{\"connections\":\"many\"}", good, MEMBER)))
+                    .hasMessageContaining("ERR");
+            return lettuce.sync().get(good) != null;
         }
     }
 

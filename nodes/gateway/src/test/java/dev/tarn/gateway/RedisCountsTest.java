@@ -1,0 +1,58 @@
+package dev.tarn.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tarn.known.KnownBug;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RedisCountsTest {
+    @AutoClose
+    private final TestGateway gateway = new TestGateway();
+
+    @Test
+    void aRowThatAPipelineStartsHasItsDefaults() throws IOException {
+        gateway.datasets.putDataset(
+                "d", "{'name':'a','type':'long','default':0},{'name':'b','type':'long','default':0}");
+        assertThat(gateway.redis("HSET d:1 a 5\nHSET d:1 b 5\n")).isEqualTo(":1 :0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DEL members:1", "HDEL members:1 name", "HSET members:1 embedding [1]"})
+    void ofTwoConnectionsThatMakeOneChangeOnlyOneCountsIt(String command) throws IOException {
+        assertThat(atOnce(command, gateway, gateway)).containsExactlyInAnyOrder(":0", ":1");
+    }
+
+    @KnownBug(value = "W657", failsWith = "the counts at two gateways")
+    void soItIsAtTwoGateways() throws IOException {
+        try (TestGateway other = new TestGateway(gateway.datasets)) {
+            assertThat(atOnce("DEL members:1", gateway, other))
+                    .as("the counts at two gateways")
+                    .containsExactlyInAnyOrder(":0", ":1");
+        }
+    }
+
+    /** Both have read the row before either writes. */
+    private List<String> atOnce(String command, TestGateway first, TestGateway second) throws IOException {
+        assertThat(gateway.redis("HMSET members:1 connections 1 name Ann\n")).isEqualTo("+OK");
+        gateway.datasets.answering = new CompletableFuture<>();
+        try (Socket one = TestGateway.send(first.redisPort, command + "\n");
+                Socket other = TestGateway.send(second.redisPort, command + "\n")) {
+            await().until(() -> gateway.datasets.batchSizes.size() == 2);
+            gateway.datasets.answering.complete(null);
+            return List.of(count(one), count(other));
+        }
+    }
+
+    private static String count(Socket socket) throws IOException {
+        return new String(socket.getInputStream().readNBytes(2), ISO_8859_1);
+    }
+}
