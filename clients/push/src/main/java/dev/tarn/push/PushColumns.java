@@ -1,22 +1,22 @@
 package dev.tarn.push;
 
+import static dev.tarn.records.ColumnPaths.isWithin;
+import static dev.tarn.records.ColumnPaths.lacking;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Manifest;
-import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import dev.tarn.records.ColumnPaths;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.records.Names;
 import dev.tarn.records.Schemas;
-import dev.tarn.records.Types;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -131,17 +131,10 @@ public final class PushColumns {
 
     /** The columns that the push beneath a version lacked, by their names of today. */
     public static Set<String> unserved(Dataset dataset, long pushId) {
-        Schemas known = DatasetCodec.of(dataset).schemas();
-        Set<String> unserved = new TreeSet<>();
-        // The first release's manifests list nothing.
-        States.pushBeneath(dataset, pushId)
-                .map(Push::getManifest)
-                .filter(manifest -> manifest.getSchemaId() > 0)
-                .ifPresent(manifest -> {
-                    manifest.getLackedColumnsList().forEach(path -> unserved.add(respell(known.newestValue(), path)));
-                    unserved.addAll(lacking(known.newestValue(), known.value(manifest.getSchemaId())));
-                });
-        return unserved;
+        return States.pushBeneath(dataset, pushId)
+                .map(push -> ColumnPaths.lackedBy(
+                        push.getManifest(), DatasetCodec.of(dataset).schemas()))
+                .orElse(Set.of());
     }
 
     /** For an export, which has every column, though these are empty and its version's push lacked them. */
@@ -164,71 +157,6 @@ public final class PushColumns {
 
     private List<String> added(Schema input) {
         return lacking(input, known.newestRow());
-    }
-
-    /** A path by the names that its fields have in a type, which may have renamed them. */
-    private static String respell(Schema declared, String path) {
-        Schema type = Types.nonNull(declared);
-        return switch (type.getType()) {
-            case ARRAY -> respell(type.getElementType(), path);
-            case MAP -> respell(type.getValueType(), path);
-            case RECORD -> {
-                // A name may have dots of its own.
-                int dot = Names.find(type, path) == null ? path.indexOf('.') : -1;
-                Schema.Field field = Names.find(type, dot < 0 ? path : path.substring(0, dot));
-                yield field == null
-                        ? path
-                        : dot < 0
-                                ? field.name()
-                                : field.name() + "." + respell(field.schema(), path.substring(dot + 1));
-            }
-            default -> path;
-        };
-    }
-
-    private static boolean isWithin(String path, Set<String> columns) {
-        int dot = path.lastIndexOf('.');
-        return columns.contains(path) || (dot > 0 && isWithin(path.substring(0, dot), columns));
-    }
-
-    /** The paths of a record's fields, at any depth, that an input has under none of their names. */
-    private static List<String> lacking(Schema record, Schema input) {
-        List<String> paths = new ArrayList<>();
-        collect(record, input, "", paths);
-        return paths;
-    }
-
-    private static void collect(Schema declared, Schema given, String prefix, List<String> paths) {
-        Schema type = Types.nonNull(declared);
-        Schema input = Types.nonNull(given);
-        if (type.getType() != input.getType()) {
-            return;
-        }
-        switch (type.getType()) {
-            case ARRAY -> collect(type.getElementType(), input.getElementType(), prefix, paths);
-            case MAP -> collect(type.getValueType(), input.getValueType(), prefix, paths);
-            case RECORD -> collectFields(type, input, prefix, paths);
-            default -> {}
-        }
-    }
-
-    private static void collectFields(Schema record, Schema input, String prefix, List<String> paths) {
-        Map<String, Schema.Field> columns = new HashMap<>();
-        for (Schema.Field column : input.getFields()) {
-            Schema.Field field = Names.find(record, column.name());
-            if (field != null) {
-                columns.put(field.name(), column);
-            }
-        }
-        for (Schema.Field field : record.getFields()) {
-            // The input's own alias may be what ties it to the field.
-            Schema.Field column = columns.getOrDefault(field.name(), Names.find(input, field.name()));
-            if (column != null) {
-                collect(field.schema(), column.schema(), prefix + field.name() + ".", paths);
-            } else {
-                paths.add(prefix + field.name());
-            }
-        }
     }
 
     static String show(List<String> columns) {

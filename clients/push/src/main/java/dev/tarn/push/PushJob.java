@@ -297,7 +297,10 @@ public final class PushJob {
         expected.check(States.keys(manifest) + TaskResult.erasedRows(results));
         Confirmed confirmed = confirmed(results, options);
         States.checkKeyCount(
-                States.requireDataset(admin.state(), name(), target.datasetId()), target.patch(), manifest, confirmed);
+                States.requireDataset(admin.state(), name(), target.datasetId()),
+                States.push(dataset, target.pushId()).orElseThrow(),
+                manifest,
+                confirmed);
         TarnClient.await(checkStreamedKeys(manifest, confirmed));
     }
 
@@ -335,13 +338,15 @@ public final class PushJob {
                 .setManifest(checked == null ? manifest : checked.describe(manifest))
                 .setAddedKeys(keysWithoutRows)
                 .addAllInherits(inherits)
+                .setKeySketch(TaskResult.keys(results).toBytes())
                 .setHold(Option.of(options).hold)
                 .build();
         CompletableFuture<Void> counted = CompletableFuture.completedFuture(
                         States.keys(manifest) + TaskResult.erasedRows(results))
                 .thenAccept(expected::check)
                 .thenCompose(unused -> checkStreamedKeys(seal.getManifest(), confirmed));
-        return counted.thenCompose(unused -> deltas == null ? carryDeletes(seal) : pastAHeartbeat(seal))
+        return counted.thenCompose(unused ->
+                        deltas == null ? carryDeletes(seal) : carryDeletes(seal).thenCompose(this::pastAHeartbeat))
                 .thenCompose(whole -> admin.sealPush(name(), whole))
                 .handle((updated, failure) -> failure == null
                         ? CompletableFuture.<Void>completedFuture(null)
@@ -355,6 +360,7 @@ public final class PushJob {
         return StreamMarks.all(StreamMarks.append(
                         client.log(), dataset, dataset.getSpec().getPartitions()))
                 .thenApply(marks -> seal.toBuilder()
+                        .clearMinPosition()
                         .addAllMinPosition(
                                 marks.stream().map(mark -> mark.offset() + 1).toList())
                         .build());
@@ -364,6 +370,10 @@ public final class PushJob {
         if (target.patch()
                 || States.push(dataset, target.pushId()).filter(Push::hasOver).isPresent()) {
             // The layers beneath keep their own.
+            return CompletableFuture.completedFuture(seal);
+        }
+        if (deltas != null && !States.inFormat(admin.state(), 5)) {
+            // Nothing else marks a restore yet.
             return CompletableFuture.completedFuture(seal);
         }
         SealPush earlier = withDeletes.get(seal);

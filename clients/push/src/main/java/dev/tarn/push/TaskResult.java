@@ -2,9 +2,11 @@ package dev.tarn.push;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.client.Internal;
 import dev.tarn.proto.Manifest;
 import dev.tarn.protocol.batch.BlockTotals;
+import dev.tarn.protocol.batch.KeySketch;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Collection;
@@ -15,15 +17,29 @@ import java.util.List;
  *
  * @param rowsChecksum the same for the same rows, in any order, compressed or not, and whichever are erased
  * @param erasedRows how many it left out because their keys are erased
+ * @param keySketch the bytes of a {@link KeySketch} of its rows
  */
-public record TaskResult(long attempt, boolean compressed, long rowsChecksum, long erasedRows, List<Written> partitions)
+@SuppressWarnings("ArrayRecordComponent") // Any of Spark's serializers can carry an array.
+public record TaskResult(
+        long attempt,
+        boolean compressed,
+        long rowsChecksum,
+        long erasedRows,
+        byte[] keySketch,
+        List<Written> partitions)
         implements Serializable {
     /** The attempt's blocks in a partition lie below {@code endOffset}. */
     public record Written(int partition, BlockTotals totals, long endOffset) implements Serializable {}
 
     @Internal
     public TaskResult withRowsChecksum(long checksum) {
-        return new TaskResult(attempt, compressed, checksum, erasedRows, partitions);
+        return new TaskResult(attempt, compressed, checksum, erasedRows, keySketch, partitions);
+    }
+
+    static KeySketch keys(Collection<TaskResult> results) {
+        KeySketch all = new KeySketch();
+        results.forEach(result -> all.addAll(ByteString.copyFrom(result.keySketch)));
+        return all;
     }
 
     static long erasedRows(Collection<TaskResult> results) {

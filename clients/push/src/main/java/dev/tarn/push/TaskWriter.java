@@ -11,6 +11,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.batch.KeySketch;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.batch.PushedDeletes;
 import java.util.ArrayList;
@@ -52,6 +53,8 @@ public final class TaskWriter {
 
     /** Of the compressed and the erased rows, as they were given. Two runs may store those differently. */
     private final LongAdder rawChecksum = new LongAdder();
+
+    private final KeySketch sketch = new KeySketch();
 
     private final LongAdder erasedRows = new LongAdder();
     private final AtomicLongArray endOffsets;
@@ -141,6 +144,9 @@ public final class TaskWriter {
             erasedRows.increment();
             rawChecksum.add(BlockTotals.term(key, value));
             return ROOM;
+        }
+        if (!target.takesDeletes() || !PushedDeletes.isOne(value)) {
+            sketch.add(key);
         }
         int partition = placement.partition(key);
         byte[] stored = target.patch() ? PackedValues.escapeForAnyBase(value) : coding.encode(value);
@@ -258,6 +264,12 @@ public final class TaskWriter {
                         : written.stream()
                                 .mapToLong(part -> part.totals().checksum())
                                 .sum());
-        return new TaskResult(attempt, compressed, checksum, erasedRows.sum(), List.copyOf(written));
+        return new TaskResult(
+                attempt,
+                compressed,
+                checksum,
+                erasedRows.sum(),
+                sketch.toBytes().toByteArray(),
+                List.copyOf(written));
     }
 }

@@ -224,7 +224,7 @@ final class GroupUser {
             Map<Member, SimBackup> next = Maps.toMap(
                     members,
                     member -> new SimBackup(new Oracle.Backup(
-                            member.current(), member.oracle.writes().size())));
+                            member.current(), member.oracle.writes().size(), false)));
             boolean whole = members.stream()
                     .allMatch(member -> commands.attempt(
                                     "backup",

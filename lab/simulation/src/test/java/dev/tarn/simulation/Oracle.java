@@ -45,8 +45,12 @@ final class Oracle {
     /** @param rank rises with each cut that is taken */
     record Cut(int writes, int rank) {}
 
-    /** A version after so many writes. */
-    record Backup(Version of, int writes) {}
+    /**
+     * A version after so many writes.
+     *
+     * @param pushed whether it comes back by a push, which takes over ordered deletes, and not by a restore
+     */
+    record Backup(Version of, int writes, boolean pushed) {}
 
     /** A patch's row deletes its key if it has nothing but an order. */
     record Push(
@@ -199,7 +203,10 @@ final class Oracle {
     private State pushed(Version version, int key) {
         Push owner = version.owner(key);
         if (owner.restores != null) {
-            return state(owner.restores.of, key, owner.restores.writes);
+            State saved = state(owner.restores.of, key, owner.restores.writes);
+            if (!owner.restores.pushed || saved.fields != null || saved.deleted != NEVER) {
+                return saved;
+            }
         }
         Map<String, Object> row = owner.rows.get(key);
         if (row != null) {

@@ -64,6 +64,16 @@ class PatchDeletesTest {
         });
     }
 
+    @Test
+    void aPushedBackupWithASecondLayerRemembersIt() {
+        assertOlderPutReads(Quiet.ABSENT, quiet -> {
+            delete(quiet, beginPatch(quiet));
+            PushJob backup = quiet.begin(AsOf.DEFAULT);
+            quiet.await(quiet.await(backup.beginDeltas()).seal(List.of(), PushJob.Option.CONFIRM));
+            pushAnotherKey(quiet, backup);
+        });
+    }
+
     private static void assertOlderPutReads(long expected, Consumer<Quiet> steps) {
         Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
             quiet.push(AsOf.DEFAULT, 1);

@@ -103,7 +103,7 @@ final class UserVersions {
         }
         if (backup == null || world.oneIn(3)) {
             SimBackup next =
-                    new SimBackup(new Oracle.Backup(current, oracle.writes().size()));
+                    new SimBackup(new Oracle.Backup(current, oracle.writes().size(), true));
             commands.attempt("backup", next.take(world, client, dataset, told.lastKey(), writes.session), false)
                     .ifPresent(_ -> backup = next);
             return;

@@ -2,8 +2,10 @@ package dev.tarn.controller;
 
 import static dev.tarn.controller.FakeCluster.command;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
@@ -11,6 +13,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
@@ -251,6 +254,29 @@ class PushSchemasTest {
                 .endRecord();
         cluster.run(command().setAddSchema(schemas().evolve(wider)));
         assertThat(shown()).containsExactly("n", "later");
+    }
+
+    @Test
+    @Tag(NO_SCHEMA)
+    @KnownBug(value = "W54", failsWith = "the schema that reads show")
+    void aFirstPushThatFailsLeavesNoColumnInAStreamedDatasetEither() {
+        cluster.run(command().setOpenStream(Nothing.getDefaultInstance()));
+        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(1).setNow(Nothing.getDefaultInstance())));
+        add("junk", 1);
+        cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(1)));
+        assertThat(schemas().currentId()).as("the schema that reads show").isZero();
+    }
+
+    @Test
+    @KnownBug(value = "H65", failsWith = "the rename")
+    void aFieldCanTakeTheNameOfAFailedPushsColumn() {
+        begin(1, "m");
+        cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(1)));
+        Schema renamed = with("m");
+        renamed.getField("m").addAlias("n");
+        assertThatCode(() -> cluster.run(command().setAddSchema(renamed.toString())))
+                .as("the rename")
+                .doesNotThrowAnyException();
     }
 
     @Test

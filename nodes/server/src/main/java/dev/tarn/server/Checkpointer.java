@@ -23,6 +23,9 @@ import dev.tarn.protocol.control.KeptVersions;
 import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.Pins;
 import dev.tarn.protocol.control.States;
+import dev.tarn.records.ColumnPaths;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Schemas;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.Replica;
@@ -232,13 +235,14 @@ final class Checkpointer {
                 seal.setAddedKeys(seal.getAddedKeys() + task.part().getAddedKeys());
             }
             if (!merges.isEmpty()) {
-                // The newest patch was checked to have the columns of the others.
-                Manifest newest =
-                        States.push(dataset, merges.getLast()).orElseThrow().getManifest();
+                List<Manifest> merged = merges.stream()
+                        .map(id -> States.push(dataset, id).orElseThrow().getManifest())
+                        .toList();
+                Schemas schemas = DatasetCodec.of(dataset).schemas();
                 seal.clearMinPosition()
                         .getManifestBuilder()
-                        .setSchemaId(newest.getSchemaId())
-                        .addAllLackedColumns(newest.getLackedColumnsList());
+                        .setSchemaId(schemas.currentId())
+                        .addAllLackedColumns(ColumnPaths.lackedByAll(merged, schemas));
             }
             return send(Command.newBuilder().setSealPush(seal));
         }

@@ -21,7 +21,9 @@ final class VersionSelector {
 
     private final long floor;
     /** The only version that may be read, or 0. That is a held push's, or the one that a group has agreed on. */
-    private final long held;
+    private long held;
+
+    private final long heldPush;
 
     private long chosen;
     private long newest;
@@ -30,6 +32,7 @@ final class VersionSelector {
 
     VersionSelector(Route route, long sessionFloor, ReadOptions options, long nowMs) {
         floor = sessionFloor;
+        heldPush = options.heldPush();
         held = options.session() != null ? options.session().exactVersion() : heldVersion(route, options.heldPush());
         chooseNewest(route.versions.forNewRead(nowMs));
     }
@@ -46,7 +49,7 @@ final class VersionSelector {
                     route.dataset.getSpec().getName() + " has no held push "
                             + HexFormat.of().toHexDigits(heldPush));
         }
-        return States.previewNumber(route.dataset, heldPush);
+        return States.previewNumber(route.recorded, heldPush);
     }
 
     long chosen() {
@@ -59,6 +62,9 @@ final class VersionSelector {
 
     /** After a pause, the newest version gets another try. */
     void startOver(Route route, long nowMs) {
+        if (heldPush != 0) {
+            held = States.previewNumber(route.recorded, heldPush);
+        }
         chooseNewest(Math.max(newest, route.versions.named(nowMs)));
     }
 

@@ -28,7 +28,7 @@ public final class Route {
     final KnownReplicas known;
 
     /** The control state's own object, of which {@link #dataset} is our region's view. */
-    final Dataset recorded;
+    public final Dataset recorded;
     /** For older versions: the last time at which each is known to have been current. */
     final Map<Long, Long> currentAsOfMs;
 

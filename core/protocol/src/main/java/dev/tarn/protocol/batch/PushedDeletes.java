@@ -15,6 +15,10 @@ public final class PushedDeletes {
 
     private PushedDeletes() {}
 
+    public static boolean isOne(byte[] value) {
+        return value.length > 0 && value[0] == UNFINISHED[0];
+    }
+
     public static byte[] value(byte[] key, long order) {
         ComposedValue delete = ComposedValue.newBuilder()
                 .setFormat(1)

@@ -104,6 +104,8 @@ public final class Checkpoints {
                 .setId(begin.getPushId())
                 .setPatch(true)
                 .addAllMerges(begin.getMergesList())
+                .setKeySketch(
+                        KeyCounts.mergedSketch(Patches.of(dataset, current).subList(0, begin.getMergesCount())))
                 .addAllDiscards(Discards.of(dataset, current))
                 .setLabel(current.getLabel())
                 .setStage(Push.Stage.WRITING)

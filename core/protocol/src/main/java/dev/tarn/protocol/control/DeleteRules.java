@@ -50,7 +50,7 @@ public final class DeleteRules {
         }
         for (Push push : List.copyOf(dataset.getPushesList())) {
             if (States.running(push)
-                    && takesOverDeletes(push)
+                    && takesOverDeletes(state, push)
                     && (mayRememberDeletes(dataset) || carriesDeletes(push))) {
                 Push.Builder stale = push.toBuilder().setStaleDeletes(true);
                 if (!knowsItsRows(push)) {
@@ -73,9 +73,12 @@ public final class DeleteRules {
             }
             push.setRows(seal.getRows());
         }
+        if (!takesOverDeletes(state, push)) {
+            return push.clearStaleDeletes();
+        }
         if (seal.hasDeletesOf()) {
             push.setStaleDeletes(seal.getDeletesOf() != source(dataset));
-        } else if (takesOverDeletes(push) && mayRememberDeletes(dataset) && mayHavePushedDeletes(dataset)) {
+        } else if (!push.getRestored() && mayRememberDeletes(dataset) && mayHavePushedDeletes(dataset)) {
             // A pusher of 0.4.0 looks for deletes only in a dataset with a stream.
             push.setStaleDeletes(true);
         }
@@ -112,8 +115,9 @@ public final class DeleteRules {
         return push.getManifest().getPartitionsList().stream().anyMatch(partition -> partition.getDeletes() > 0);
     }
 
-    /** A restore has only the deletes of its backup. */
-    private static boolean takesOverDeletes(PushOrBuilder push) {
-        return PushKind.of(push) == PushKind.FULL && !push.getRestored() && !push.getOfRestore();
+    /** A restore has only the deletes of its backup. Before format 5 it is known only by its second layer. */
+    private static boolean takesOverDeletes(ClusterState.Builder state, PushOrBuilder push) {
+        return PushKind.of(push) == PushKind.FULL
+                && !(States.inFormat(state, 5) ? push.getOfRestore() : push.getRestored());
     }
 }

@@ -6,7 +6,6 @@ import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
@@ -16,14 +15,12 @@ import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.KeySketch;
 import java.time.Instant;
 import java.util.List;
 
 /** The fold's rules for a push: WRITING, then SEALED, then ACTIVATED; or ABORTED from either of the first two. */
 final class PushRules {
-    /** Below this many keys, a large ratio between two versions says little. */
-    private static final long FEW_KEYS = 100;
-
     private static final int MOST_RUNNING = 16;
     private static final int MOST_ATTEMPTS = 1 << 18;
     private static final int FAILURE_CHARS = 4_096;
@@ -293,7 +290,7 @@ final class PushRules {
         }
         Confirmed confirmed = Confirmed.of(seal);
         States.requireLabelKept(dataset, push, confirmed);
-        checkKeyCount(dataset, push.getPatch(), States.keys(seal.getManifest()), confirmed);
+        KeyCounts.check(dataset, push, States.keys(seal.getManifest()), confirmed);
         // It has positions already if it carries erasures.
         List<Long> minPosition = !positioned
                 ? push.getMinPositionList()
@@ -304,6 +301,7 @@ final class PushRules {
                 .setStage(Push.Stage.SEALED)
                 .addAllInherits(seal.getInheritsList())
                 .setManifest(seal.getManifest())
+                .setKeySketch(KeySketch.isOne(seal.getKeySketch()) ? seal.getKeySketch() : push.getKeySketch())
                 .clearMinPosition()
                 .addAllMinPosition(minPosition)
                 .setAddedKeys(push.hasOver() || push.getRestoredDeltas() != 0 ? seal.getAddedKeys() : 0)
@@ -314,26 +312,8 @@ final class PushRules {
         replace(dataset, DeleteRules.sealed(state, dataset, sealed, seal));
     }
 
-    static void checkKeyCount(DatasetOrBuilder dataset, boolean patch, long keys, Confirmed confirmed) {
-        if (confirmed.has(keys == 0 ? Check.EMPTY : Check.KEY_COUNT)) {
-            return;
-        }
-        if (keys == 0) {
-            throw Rejections.conflict("The push is empty. If that is intended, add " + Check.EMPTY.flagOrSparkOption());
-        }
-        Version current = States.currentVersion(dataset);
-        long before = States.push(dataset, current.getPushId())
-                .map(push -> States.keys(dataset, push))
-                .orElse(0L);
-        boolean farOff = 2 * keys < before || keys > 4 * before;
-        if (!patch && before > 0 && Math.max(keys, before) >= FEW_KEYS && farOff) {
-            throw Rejections.conflict("The push has " + keys + " keys, but version " + current.getNumber() + " has "
-                    + before + ". If that is intended, add " + Check.KEY_COUNT.flagOrSparkOption());
-        }
-    }
-
     static void checkStreamedKeys(Dataset dataset, long keys, long streamed) {
-        if (streamed >= FEW_KEYS && 2 * keys < streamed) {
+        if (streamed >= KeyCounts.FEW_KEYS && 2 * keys < streamed) {
             throw Rejections.conflict(
                     "The push has " + keys + " keys, but " + dataset.getSpec().getName() + " has " + streamed
                             + " streamed ones, and it replaces all from before its as-of time. If that is intended, add "

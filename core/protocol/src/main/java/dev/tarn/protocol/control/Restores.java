@@ -61,8 +61,7 @@ public final class Restores {
                 lackingDeltas(dataset, deltas.getOver()).toBuilder()
                         .setRestoredDeltas(deltas.getId())
                         .setRestored(true)
-                        .setDeltasChecksum(seal.getManifest().getRowsChecksum())
-                        .clearStaleDeletes());
+                        .setDeltasChecksum(seal.getManifest().getRowsChecksum()));
         PushRules.replace(
                 dataset, deltas.toBuilder().setStage(Push.Stage.ACTIVATED).setManifest(seal.getManifest()));
     }

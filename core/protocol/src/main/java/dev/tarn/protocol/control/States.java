@@ -199,8 +199,8 @@ public final class States {
     }
 
     /** Refuses a manifest as the controller would refuse its seal. */
-    public static void checkKeyCount(Dataset dataset, boolean patch, Manifest manifest, Confirmed confirmed) {
-        PushRules.checkKeyCount(dataset, patch, keys(manifest), confirmed);
+    public static void checkKeyCount(Dataset dataset, Push push, Manifest manifest, Confirmed confirmed) {
+        KeyCounts.check(dataset, push, keys(manifest), confirmed);
     }
 
     /** Refuses a push without a label over a version with one, since every labelled write would stop counting. */

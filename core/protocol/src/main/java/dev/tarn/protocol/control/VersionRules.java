@@ -233,6 +233,7 @@ public final class VersionRules {
                         .clearMinPosition()
                         .clearKeepFrom()
                         .clearManifest()
+                        .clearKeySketch()
                         .clearRows()
                         .build());
             }

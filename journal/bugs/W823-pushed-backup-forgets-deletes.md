@@ -1,0 +1,13 @@
+# W823: a pushed backup forgot the dataset's ordered deletes
+
+A tester, which was a model, found it on release 0.4.0.
+
+**How it showed.** `tarn push` loaded a backup in which one key had been updated. A late put then revived another key, which had been deleted.
+
+**Cause.** A second layer stood both for "has deltas" and for "is a restore".
+
+**Fix.** From control format 5 on, only the push of `tarn restore` takes over no deletes. A key that the backup has, even as a delete, reads as the backup has it.
+
+**Test.** `PatchDeletesTest.aPushedBackupWithASecondLayerRemembersIt`. The simulation's oracle had shared the mistake, and now follows the manual.
+
+**Cost.** None.
