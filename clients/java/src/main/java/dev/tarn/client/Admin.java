@@ -388,6 +388,7 @@ public final class Admin {
     public CompletableFuture<List<Marks>> marks(Dataset dataset, int partition) {
         Call call = Call.newBuilder()
                 .setAskMarks(AskMarks.newBuilder()
+                        .setHeedsTrust(true)
                         .setDatasetId(dataset.getId())
                         .setPartition(partition)
                         .setGeneration(FeedRules.generation(dataset)))

@@ -1,6 +1,8 @@
 package dev.tarn.protocol;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.StreamRecord;
@@ -8,12 +10,17 @@ import dev.tarn.protocol.control.Generations;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** One partition's marks: for each source of each feed, the highest position that has counted. For one thread at a time. */
 public final class MarkTable {
-    private static final Comparator<Iterable<Long>> ORDER =
-            Comparators.lexicographical(Comparator.<Long>naturalOrder());
+    /** Of the mark with which a restore begins an epoch in each partition. */
+    public static final int NO_SOURCE = -1;
+
+    /** Of positions. */
+    public static final Comparator<Iterable<Long>> ORDER = Comparators.lexicographical(Comparator.<Long>naturalOrder());
 
     /** So that all of them fit one entry and one record. */
     private static final int MOST_MARKS = 100_000;
@@ -55,8 +62,28 @@ public final class MarkTable {
         return (!write.hasGeneration() || write.getGeneration() >= Generations.of(position)) && admit(write);
     }
 
-    /** Empty if nothing of that source has counted in that epoch. */
-    public List<Long> position(int feed, long epoch, int source) {
+    /**
+     * How far a source has come in the partition's rows. The position is empty if they have nothing of the source, and
+     * there is none if the marks can't tell.
+     */
+    public Optional<List<Long>> lookUp(int index, Feed feed, int source) {
+        List<Long> mark = position(index, feed.getEpoch(), source);
+        boolean unknown = feed.getTrust() == Feed.Trust.LOST
+                || (feed.getRestored()
+                        && position(index, feed.getEpoch(), NO_SOURCE).isEmpty())
+                || (partial && mark.isEmpty() && feed.getTrust() != Feed.Trust.WHOLE);
+        return unknown ? Optional.empty() : Optional.of(mark);
+    }
+
+    /** Those that have a mark in that epoch. */
+    public Set<Integer> sources(int feed, long epoch) {
+        Epoch known = feeds.get(feed);
+        return known == null || known.number != epoch
+                ? Set.of()
+                : Sets.difference(known.sources.keySet(), Set.of(NO_SOURCE));
+    }
+
+    private List<Long> position(int feed, long epoch, int source) {
         Epoch known = feeds.get(feed);
         return known == null || known.number != epoch
                 ? List.of()

@@ -8,14 +8,10 @@ import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
-import dev.tarn.known.KnownBug;
-import dev.tarn.log.MarkRecords;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Mark;
 import dev.tarn.proto.SetSettings;
-import dev.tarn.protocol.MarkTable;
 import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Keys;
 import java.time.Duration;
@@ -132,15 +128,6 @@ class AcceptedLossTest {
                     .map(server -> quiet.ask(server, 1).stamp())
                     .doesNotContain(11L);
         });
-    }
-
-    @Test
-    @KnownBug(value = "W551", failsWith = "a repeat from before the trim")
-    void aFeedsRepeatDoesNotCountOnceTheNoteOfItsMarksIsLost() {
-        Mark write = Mark.newBuilder().addPrevious(6).addPosition(7).build();
-        assertThat(new MarkTable().add(MarkRecords.lost(100)).admit(write))
-                .as("a repeat from before the trim")
-                .isFalse();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.Write;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Feed;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.feed.Marker;
@@ -11,6 +12,7 @@ import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Keys;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -58,9 +60,7 @@ class MarksTest {
             send(quiet, messages.subList(3, 200));
             lose(quiet, kept);
 
-            MarkTable marks = new MarkTable();
-            quiet.await(quiet.admin().marks(quiet.dataset(), 0)).forEach(marks::add);
-            assertThat(marks.position(0, 1, 0)).startsWith(2L);
+            assertThat(lookUp(quiet).orElseThrow()).startsWith(2L);
             send(quiet, messages.subList(200, 201));
             assertAllRead(quiet, 2);
             send(quiet, messages.subList(2, 201));
@@ -101,6 +101,46 @@ class MarksTest {
             send(quiet, messages.subList(3, 4));
             assertAllRead(quiet, 3);
         });
+    }
+
+    @Test
+    void marksAreUnknownOnceALossHasTakenTheirNoteAndALateRepeatDoesNotCount() {
+        play((quiet, messages) -> {
+            send(quiet, messages.subList(0, 3));
+            finish(quiet, quiet.write(AsOf.NOW, PUSHED));
+            lose(quiet, quiet.dataset().getMarkNotes(0));
+
+            assertThat(lookUp(quiet)).isEmpty();
+            assertThat(quiet.dataset().getFeeds(0).getTrust()).isEqualTo(Feed.Trust.LOST);
+            send(quiet, List.of(firstOfARun(quiet, 0, 2)));
+            assertAllRead(quiet, PUSHED);
+        });
+    }
+
+    @Test
+    void marksAreUnknownIfAPushHasMessagesThatTheLogHasLost() {
+        Quiet.play(quiet -> {
+            quiet.await(quiet.admin().submit(UserFeed.creation(Rows.DATASET)));
+            quiet.push(AsOf.NOW, 1_000);
+            send(quiet, List.of(firstOfARun(quiet, 0, 1)));
+            long kept = quiet.logEnd();
+            send(
+                    quiet,
+                    LongStream.range(2, 200)
+                            .mapToObj(n -> firstOfARun(quiet, 0, n))
+                            .toList());
+            quiet.push(AsOf.NOW, PUSHED);
+            lose(quiet, kept);
+
+            assertAllRead(quiet, PUSHED);
+            assertThat(lookUp(quiet)).isEmpty();
+        });
+    }
+
+    private static Optional<List<Long>> lookUp(Quiet quiet) {
+        MarkTable marks = new MarkTable();
+        quiet.await(quiet.admin().marks(quiet.dataset(), 0)).forEach(marks::add);
+        return marks.lookUp(0, quiet.dataset().getFeeds(0), 0);
     }
 
     private static void play(BiConsumer<Quiet, List<Write>> script) {

@@ -45,6 +45,7 @@ final class Commands {
     private final StreamMarker marker;
     private final LastCopies lastCopies;
     private final Erasures erasures;
+    private final LostMarks lostMarks;
     private final ControlLog log;
     private final LogAdmin admin;
     private final Executor schemaChecks;
@@ -58,6 +59,7 @@ final class Commands {
             StreamMarker marker,
             LastCopies lastCopies,
             Erasures erasures,
+            LostMarks lostMarks,
             ControlLog log,
             LogAdmin admin,
             Executor schemaChecks) {
@@ -66,6 +68,7 @@ final class Commands {
         this.marker = marker;
         this.lastCopies = lastCopies;
         this.erasures = erasures;
+        this.lostMarks = lostMarks;
         this.log = log;
         this.admin = admin;
         this.schemaChecks = schemaChecks;
@@ -181,7 +184,15 @@ final class Commands {
                     States.requireFormat(log.state(), 4, "Accepting a loss");
                     return erasures.recover(dataset(command));
                 })
-                .thenComposeAsync(_ -> append(command), loop)
+                .thenComposeAsync(
+                        _ -> {
+                            Dataset after = States.requireDataset(
+                                    rehearse(command), command.getDataset(), command.getDatasetId());
+                            return lostMarks.find(log.state(), after);
+                        },
+                        loop)
+                .thenComposeAsync(
+                        lost -> append(command.toBuilder().setMarksLost(lost).build()), loop)
                 .thenCompose(_ -> marker.markLoss(log, dataset(command)));
     }
 

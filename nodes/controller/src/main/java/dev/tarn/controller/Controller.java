@@ -131,6 +131,7 @@ public final class Controller implements CallHandler, AutoCloseable {
                 marker,
                 new LastCopies(loop, environment.log()),
                 erasures,
+                new LostMarks(loop, environment.transport(), environment.log()),
                 log,
                 admin,
                 environment.schemaChecks());

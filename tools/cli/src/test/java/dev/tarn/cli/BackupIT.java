@@ -19,6 +19,7 @@ import dev.tarn.local.LocalNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Definitions;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
@@ -43,6 +44,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -250,7 +252,9 @@ class BackupIT {
             Dataset dataset = TarnClient.await(client.admin().describe("halfway"));
             List<KeptMarks> marks = new ArrayList<>();
             files.backup().orElseThrow().readWhile(key -> !key.hasMarks() || marks.add(key.getMarks()));
-            FeedRewind rewind = FeedRewind.of(dataset.getSpec(), marks).orElseThrow();
+            FeedRewind rewind = FeedRewind.of(
+                            dataset.getSpec(), files.exported().orElseThrow().getWrites(), marks)
+                    .orElseThrow();
             PausedFeeds overtaken = rewind.pause(client, dataset);
             cluster.tarn("write", "halfway", file("late.jsonl", "{'id':'late','a':1}"), "--feed=late");
             assertThatThrownBy(() -> overtaken.requireAllOf(
@@ -376,7 +380,7 @@ class BackupIT {
             in.getMetaKeys().stream()
                     .filter(key -> key.startsWith("tarn."))
                     .forEach(key -> out.setMeta(key, in.getMeta(key)));
-            BackupFile.mark(definition.build(), false, out);
+            BackupFile.mark(definition.build(), Exported.getDefaultInstance(), out);
             out.create(in.getSchema(), copy.toFile()).appendAllFrom(in, true);
         }
     }
@@ -431,6 +435,68 @@ class BackupIT {
         CommandResult older = cluster.run("push", "dated", night, "--as-of", "10m");
         assertThat(older.exitCode()).as(older.toString()).isEqualTo(1);
         assertThat(older.stderr()).contains("before version 1");
+    }
+
+    @Test
+    void eachKeyOfAPatchedVersionKeepsItsOwnEventTime() throws IOException {
+        Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        IntFunction<Instant> hoursAgo = hours -> now.minus(Duration.ofHours(hours));
+        create("noted", schema(ID, "{'name':'a','type':'long','default':0}"));
+        cluster.tarn("push", "noted", file("night.jsonl", "{'id':'plain','a':0}"), "--as-of=" + hoursAgo.apply(4));
+        cluster.tarn(
+                "push",
+                "noted",
+                file("timed.jsonl", "{'id':'timed','a':0,'gone':false}\n{'id':'deleted','a':0,'gone':true}"),
+                "--patch",
+                "--delete-if=gone",
+                "--as-of=" + hoursAgo.apply(2));
+        cluster.tarn("push", "noted", file("cut.jsonl", "{'id':'cut','a':0}"), "--patch", "--as-of=now");
+
+        backUpAndRestore("noted");
+        cluster.tarn("dataset", "grow", "noted", "--partitions=2");
+        cluster.tarn("export", "noted", path("again.backup"));
+        assertThat(cluster.tarn("restore", "noted", path("again.backup"), "--confirm")
+                        .get("keys")
+                        .asInt())
+                .isEqualTo(3);
+
+        for (String key : List.of("plain", "timed", "deleted", "cut")) {
+            Map.of(5, 100, 3, 10, 1, 1)
+                    .forEach((hours, amount) -> write(
+                            "noted", RecordWrite.add(key, Map.of("a", amount)).at(hoursAgo.apply(hours))));
+        }
+        assertThat(Maps.transformValues(rows("noted"), row -> row.get("a").asInt()))
+                .isEqualTo(Map.of("plain", 11, "timed", 1, "deleted", 1, "cut", 111));
+        assertThat(cluster.tarn("explain", "noted", "timed")
+                        .at("/counts/applied")
+                        .asInt())
+                .isOne();
+        Dataset restored = TarnClient.await(client.admin().describe("noted"));
+        assertThat(States.keys(
+                        restored,
+                        States.push(restored, States.currentVersion(restored).getPushId())
+                                .orElseThrow()))
+                .isEqualTo(3);
+        cluster.tarn("verify", "noted");
+    }
+
+    @Test
+    void anEventThatAPatchHadCountedDoesNotCountOverItsExport() throws IOException {
+        create("late-event", schema(ID, A));
+        cluster.tarn("push", "late-event", file("night.jsonl", "{'id':'k','a':10}"), "--as-of=4h");
+        cluster.tarn("push", "late-event", file("hour.jsonl", "{'id':'k','a':11}"), "--patch", "--as-of=1h");
+        String cut = cluster.tarn("cut", "late-event").get("cut").asText();
+        cluster.tarn("export", "late-event", path("late.backup"));
+        cluster.tarn("export", "late-event", path("late.avro"));
+        write(
+                "late-event",
+                RecordWrite.add("k", Map.of("a", 1)).at(Instant.now().minus(Duration.ofHours(2))));
+
+        assertThat(cluster.run("push", "late-event", path("late.avro"), "--as-of", cut)
+                        .stderr())
+                .contains("Push a new .backup");
+        cluster.tarn("push", "late-event", path("late.backup"), "--as-of", cut, "--compress");
+        assertThat(rows("late-event").get("k").get("a").asInt()).isEqualTo(11);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tarn.input;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Definitions;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -40,13 +41,18 @@ public record BackupFile(String name, List<Path> paths, Definition definition) {
     private static final int RUN_BYTES = 128 << 10;
     private static final int WHOLE_FORMAT = 1;
     /** The same for a part, which earlier releases would take for the whole. */
-    private static final int FORMAT = 2;
+    private static final int PART_FORMAT = 2;
+    /** Some keys have event times of their own, which release 0.4.0 would drop. */
+    private static final int FORMAT = 3;
 
-    public static void mark(Definition definition, boolean isPart, DataFileWriter<?> file) {
+    public static void mark(Definition definition, Exported export, DataFileWriter<?> file) {
         file.setMeta(
                 KEY,
                 Definitions.newBuilder()
-                        .setFormat(isPart ? FORMAT : WHOLE_FORMAT)
+                        .setFormat(
+                                export.hasEventsNotedBeforeMs()
+                                        ? FORMAT
+                                        : export.hasPart() ? PART_FORMAT : WHOLE_FORMAT)
                         .addDatasets(definition)
                         .build()
                         .toByteArray());

@@ -2,7 +2,11 @@ package dev.tarn.input;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Funnels;
@@ -47,6 +51,7 @@ public final class InputFiles implements AutoCloseable {
     private final List<Path> paths;
     private final InputOptions options;
     private final List<Found> found;
+    private final ImmutableListMultimap<String, Found> foundByName;
     private final List<InputFile> files = new ArrayList<>();
     private final List<Path> copies = Collections.synchronizedList(new ArrayList<>());
     private long bytes;
@@ -58,6 +63,7 @@ public final class InputFiles implements AutoCloseable {
         this.paths = resolve();
         this.options = options;
         this.found = list(paths);
+        foundByName = Multimaps.index(found, file -> file.path().toString());
     }
 
     /** Lists and {@linkplain #open opens} the files. */
@@ -140,7 +146,7 @@ public final class InputFiles implements AutoCloseable {
                         .map(file -> file.modified().toInstant())
                         .max(Comparator.naturalOrder())
                         // S3, and some file systems, keep only whole seconds.
-                        .map(time -> time.getNano() == 0 ? time.plusSeconds(1) : time);
+                        .map(time -> time.toEpochMilli() % 1000 == 0 ? time.plusSeconds(1) : time);
     }
 
     public boolean canBeReadAgain() {
@@ -263,10 +269,36 @@ public final class InputFiles implements AutoCloseable {
     /** Refuses the input if a file has come, gone or changed since it was listed, as in a copy that still runs. */
     public void requireUnchanged() {
         for (Found changed : Sets.symmetricDifference(Set.copyOf(found), Set.copyOf(list(resolve())))) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    changed.path() + " changed while the input was read. Wait until it is written or copied");
+            throw changed(changed);
         }
+    }
+
+    /** The same for only the files of these rows, which is quick. */
+    public void requireUnchanged(List<Place> rows) {
+        for (String name : ImmutableSet.copyOf(Lists.transform(rows, Place::file))) {
+            foundByName.get(name).forEach(InputFiles::requireUnchanged);
+        }
+    }
+
+    /** The same for all files that were listed, whatever has come since. */
+    public void requireListedUnchanged() {
+        found.forEach(InputFiles::requireUnchanged);
+    }
+
+    private static void requireUnchanged(Found file) {
+        try {
+            if (!Found.of(file.path(), file.columns(), file.inFolder()).equals(file)) {
+                throw changed(file);
+            }
+        } catch (IOException e) {
+            throw InputSource.unreadable(file.path().toString(), e);
+        }
+    }
+
+    private static TarnException changed(Found file) {
+        return new TarnException(
+                ErrorCode.CONFLICT,
+                file.path() + " changed while the input was read. Wait until it is written or copied");
     }
 
     List<InputFile> list() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import dev.tarn.proto.Definition;
+import dev.tarn.proto.Exported;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -67,7 +68,7 @@ class JoinedFilesTest {
     void refusesBackups() throws IOException {
         ByteArrayOutputStream backup = new ByteArrayOutputStream();
         try (var out = new DataFileWriter<>(new GenericDatumWriter<>())) {
-            BackupFile.mark(Definition.getDefaultInstance(), false, out);
+            BackupFile.mark(Definition.getDefaultInstance(), Exported.getDefaultInstance(), out);
             out.create(BackupFile.SCHEMA, backup).append(ByteBuffer.allocate(0));
         }
         try (InputFiles files =

@@ -22,6 +22,12 @@ public record FeedEpoch(int index, Feed feed, long generation) {
     /** Finds or creates a feed, and changes it. The change runs again if another came first. Blocks. */
     public static FeedEpoch open(Admin admin, Dataset known, String name, Consumer<Feed.Builder> change) {
         for (Dataset dataset = current(admin, known); ; ) {
+            if (dataset.getLossUnmarked()) {
+                throw new TarnException(
+                        ErrorCode.UNAVAILABLE,
+                        "The controllers are still finding out what "
+                                + dataset.getSpec().getName() + " has lost");
+            }
             int index = indexFor(dataset, name);
             Feed before = FeedRules.at(dataset, index);
             Feed.Builder after = before.getName().isEmpty()
@@ -29,21 +35,14 @@ public record FeedEpoch(int index, Feed feed, long generation) {
                     : before.toBuilder();
             change.accept(after);
             if (after.getPaused() && (after.getEpoch() == before.getEpoch() || !after.getRestored())) {
-                throw new TarnException(
-                        ErrorCode.UNAVAILABLE,
-                        "The feed waits for a restore of " + dataset.getSpec().getName()
-                                + ". If that has failed, run `tarn restore` again");
+                throw waitsForRestore(dataset);
+            }
+            if (after.getEpoch() != before.getEpoch() && after.getTrust() != Feed.Trust.LOST) {
+                after.setTrust(FeedRules.trustOfNewEpoch(admin.state(), dataset));
             }
             try {
                 if (!after.build().equals(before)) {
-                    await(admin.submit(Command.newBuilder()
-                            .setDataset(dataset.getSpec().getName())
-                            .setDatasetId(dataset.getId())
-                            .setPutFeed(PutFeed.newBuilder()
-                                    .setIndex(index)
-                                    .setBefore(before)
-                                    .setAfter(after))
-                            .build()));
+                    replace(admin, dataset, index, after.build());
                 }
                 return new FeedEpoch(index, after.build(), FeedRules.generation(dataset));
             } catch (TarnException e) {
@@ -56,12 +55,35 @@ public record FeedEpoch(int index, Feed feed, long generation) {
         }
     }
 
+    public static TarnException waitsForRestore(Dataset dataset) {
+        return new TarnException(
+                ErrorCode.UNAVAILABLE,
+                "The feed waits for a restore of " + dataset.getSpec().getName()
+                        + ". If that has failed, run `tarn restore` again");
+    }
+
+    /** Throws CONFLICT unless the feed at that index is still as the given dataset has it. Blocks. */
+    public static void replace(Admin admin, Dataset dataset, int index, Feed after) {
+        await(admin.submit(Command.newBuilder()
+                .setDataset(dataset.getSpec().getName())
+                .setDatasetId(dataset.getId())
+                .setPutFeed(PutFeed.newBuilder()
+                        .setIndex(index)
+                        .setBefore(FeedRules.at(dataset, index))
+                        .setAfter(after))
+                .build()));
+    }
+
     /** Makes all of the feed's messages count again, and ends the epoch of its running senders. */
     public static Feed.Builder nextEpoch(Feed.Builder feed) {
-        return feed.setEpoch(feed.getEpoch() + 1)
-                .clearRounds()
-                .clearReplayFrom()
-                .clearRestored();
+        Feed last = feed.build();
+        return feed.clear()
+                .setName(last.getName())
+                .setSource(last.getSource())
+                .setDeleteFlag(last.getDeleteFlag())
+                .setPaused(last.getPaused())
+                .addAllEarlierReplays(Replays.of(last))
+                .setEpoch(last.getEpoch() + 1);
     }
 
     /** By the controllers' word. Blocks. */
@@ -72,6 +94,11 @@ public record FeedEpoch(int index, Feed feed, long generation) {
 
     public long epoch() {
         return feed.getEpoch();
+    }
+
+    /** Whether a sender must ask for its {@link FeedMarks} before it sends anything a second time. */
+    public boolean mayLackMarks() {
+        return feed.getTrust() != Feed.Trust.WHOLE && (feed.getTrust() != Feed.Trust.UNRECORDED || generation > 0);
     }
 
     /** If not, writes that the log has acknowledged since may not have counted. */

@@ -19,10 +19,12 @@ public final class FeedIds {
         this.rules = rules;
 
         sharesMerges = rules.merges() && rules.deleteIf() == null && feed.feed().getReplayFromCount() == 0;
+        // A restore goes on with the backup's pass.
+        boolean restored = feed.feed().getRestored() && feed.feed().getIdsEpoch() != 0;
         scope = Hashing.murmur3_128()
                         .newHasher()
-                        .putInt(feed.index())
-                        .putLong(feed.epoch())
+                        .putInt(restored ? feed.feed().getIdsIndex() : feed.index())
+                        .putLong(restored ? feed.feed().getIdsEpoch() : feed.epoch())
                         .putLong(round)
                         .hash()
                         .asLong()

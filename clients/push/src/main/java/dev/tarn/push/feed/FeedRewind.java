@@ -1,7 +1,9 @@
 package dev.tarn.push.feed;
 
 import static dev.tarn.client.TarnClient.await;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.MarkRecords;
@@ -12,12 +14,16 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.Mark;
+import dev.tarn.proto.Marks;
+import dev.tarn.proto.SavedWrites;
+import dev.tarn.protocol.MarkTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -25,28 +31,30 @@ import java.util.stream.IntStream;
  * backup's marks. It stays paused until the backup is served, since what it sends again would count twice in any earlier version. Blocks.
  */
 public final class FeedRewind {
-    /** Of a mark that only begins its epoch in a partition. */
-    private static final int NO_SOURCE = -1;
 
     private final List<Feed> feeds;
     private final Map<Integer, List<Mark>> marksByPartition;
+    private final SavedWrites writes;
+    private final boolean partial;
 
-    private FeedRewind(List<Feed> feeds, Map<Integer, List<Mark>> marksByPartition) {
+    private FeedRewind(
+            List<Feed> feeds, Map<Integer, List<Mark>> marksByPartition, SavedWrites writes, boolean partial) {
         this.feeds = feeds;
         this.marksByPartition = marksByPartition;
+        this.writes = writes;
+        this.partial = partial;
     }
 
-    /** Empty unless the backup says for each partition of the stream exactly which messages its rows have. */
-    public static Optional<FeedRewind> of(DatasetSpec saved, List<KeptMarks> partitions) {
+    /** Empty unless the backup has one set of marks for each partition of the stream. */
+    public static Optional<FeedRewind> of(DatasetSpec saved, SavedWrites writes, List<KeptMarks> partitions) {
         if (partitions.size() != saved.getPartitions() << saved.getDoublings()) {
             return Optional.empty();
         }
-        List<Feed> feeds = partitions.get(0).getFeedsList();
+        List<Feed> feeds = new ArrayList<>(partitions.get(0).getFeedsList());
         Map<Integer, List<Mark>> marks = new HashMap<>();
         for (KeptMarks kept : partitions) {
             List<Mark> own = kept.getMarks().getMarksList();
             if (!kept.hasMarks()
-                    || kept.getMarks().getPartial()
                     || !epochs(kept.getFeedsList()).equals(epochs(feeds))
                     || own.stream()
                             .anyMatch(mark -> mark.getFeed() >= feeds.size()
@@ -56,8 +64,23 @@ public final class FeedRewind {
                             .equals(own)) {
                 return Optional.empty();
             }
+            for (int index = 0; index < feeds.size(); index++) {
+                feeds.set(index, join(feeds.get(index), kept.getFeeds(index)));
+            }
         }
-        return Optional.of(new FeedRewind(feeds, marks));
+        return Optional.of(new FeedRewind(
+                feeds,
+                marks,
+                writes,
+                partitions.stream().anyMatch(kept -> kept.getMarks().getPartial())));
+    }
+
+    /** Partitions are saved at different times, and these two only rise within an epoch. */
+    private static Feed join(Feed one, Feed other) {
+        return one.toBuilder()
+                .setRounds(Math.max(one.getRounds(), other.getRounds()))
+                .setTrustValue(Math.max(one.getTrustValue(), other.getTrustValue()))
+                .build();
     }
 
     private static List<Long> epochs(List<Feed> feeds) {
@@ -76,8 +99,10 @@ public final class FeedRewind {
         saved.forEach((name, then) -> begun.put(name, FeedEpoch.open(client.admin(), dataset, name, feed -> {
             long epoch = Math.max(feed.getEpoch(), then.getEpoch()) + 1;
             long rounds = Math.max(feed.getRounds(), then.getRounds());
+            boolean keepsIds = then.getRestored() && then.getIdsEpoch() != 0;
             // A replay that stays in a command line must not begin anew.
             List<Long> replay = List.copyOf((feed.getReplayFromCount() > 0 ? feed : then).getReplayFromList());
+            List<Long> replays = Replays.of(then, feed);
             feed.clear()
                     .mergeFrom(then)
                     .setName(name)
@@ -87,6 +112,15 @@ public final class FeedRewind {
                     .addAllReplayFrom(replay)
                     .setBackupEpoch(then.getEpoch())
                     .setBackupRounds(then.getRounds())
+                    .clearEarlierReplays()
+                    .addAllEarlierReplays(replays)
+                    .setBackupDataset(writes.getDatasetId())
+                    .setBackupBeforeMs(writes.getBeforeMs())
+                    .setBackupMarksStarts(marksStarts(then))
+                    .setIdsIndex(keepsIds ? then.getIdsIndex() : feeds.indexOf(then))
+                    .setIdsEpoch(keepsIds ? then.getIdsEpoch() : then.getEpoch())
+                    .setTrust(lacksMarks(then) ? Feed.Trust.LOST : Feed.Trust.UNRECORDED)
+                    .setUnclaimed(true)
                     .setRestored(true)
                     .setPaused(true);
         })));
@@ -100,11 +134,42 @@ public final class FeedRewind {
         return new PausedFeeds(Map.copyOf(Maps.transformValues(begun, FeedEpoch::epoch)));
     }
 
+    /** A sender that names its source also marks where each partition begins, once it has run in the epoch. */
+    private boolean marksStarts(Feed feed) {
+        return feed.getUnclaimed()
+                ? feed.getBackupMarksStarts() || feed.getBackupEpoch() == 0
+                : !feed.getSource().isEmpty() && feed.getReplayFromCount() == 0 && !mayBePartial(feed);
+    }
+
+    private boolean mayBePartial(Feed feed) {
+        return partial && feed.getEpoch() != 0 && feed.getTrust() != Feed.Trust.WHOLE;
+    }
+
+    /** Whether the backup's rows may have messages of the feed that its marks don't show. */
+    boolean lacksMarks(Feed feed) {
+        int index = feeds.indexOf(feed);
+        List<MarkTable> tables = marksByPartition.values().stream()
+                .map(marks -> new MarkTable()
+                        .add(Marks.newBuilder()
+                                .addAllMarks(Iterables.filter(marks, mark -> mark.getFeed() == index))
+                                .setPartial(mayBePartial(feed))
+                                .build()))
+                .toList();
+        Set<Integer> sources = tables.stream()
+                .flatMap(table -> table.sources(index, feed.getEpoch()).stream())
+                .collect(toSet());
+        return (sources.isEmpty() ? Set.of(0) : sources)
+                .stream()
+                        .anyMatch(source -> tables.stream()
+                                .anyMatch(table ->
+                                        table.lookUp(index, feed, source).isEmpty()));
+    }
+
     private List<Mark> marks(int partition, Map<String, FeedEpoch> begun) {
         List<Mark> marks = new ArrayList<>();
         begun.values()
-                .forEach(epoch -> marks.add(
-                        in(epoch, Mark.newBuilder().setSource(NO_SOURCE).addPosition(0))));
+                .forEach(epoch -> marks.add(in(
+                        epoch, Mark.newBuilder().setSource(MarkTable.NO_SOURCE).addPosition(0))));
         for (Mark mark : marksByPartition.getOrDefault(partition, List.of())) {
             Feed feed = feeds.get(mark.getFeed());
             FeedEpoch epoch = begun.get(feed.getName());

@@ -4,7 +4,9 @@ import com.google.common.primitives.Longs;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Mark;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.MarkTable;
 import dev.tarn.push.write.Change;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +58,17 @@ public final class Marker {
                         .build()));
     }
 
-    /** What moves a partition's mark up to the last write, unless that went there. */
+    /** The position that the source has reached. Empty at first. */
+    public List<Long> last() {
+        return last;
+    }
+
+    /** The source has no more writes below this position. */
+    public void reach(long... position) {
+        last = Collections.max(List.of(last, Longs.asList(position)), MarkTable.ORDER);
+    }
+
+    /** What moves a partition's mark up to where the source is, unless it is there. */
     public Optional<Mark> passing(int partition) {
         List<Long> previous = lastByPartition.getOrDefault(partition, List.of());
         return previous.equals(last)

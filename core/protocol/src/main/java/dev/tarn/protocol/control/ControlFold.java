@@ -214,7 +214,7 @@ public final class ControlFold {
                 States.requireFormat(state, 4, "Recording that a dataset takes event times");
                 PushSchemas.openStream(dataset.setTakesEventTimes(true));
             }
-            case PUT_FEED -> FeedRules.put(state, dataset, command.getPutFeed());
+            case PUT_FEED -> FeedRules.put(state, dataset, command);
             case NOTE_MARKS -> FeedRules.note(dataset, command.getNoteMarks());
             case SET_QUOTA -> DatasetRules.setQuota(dataset, command.getSetQuota());
             case ACCEPT_LOSS -> {
@@ -229,9 +229,10 @@ public final class ControlFold {
                             dataset.getGenerationsCount() + 1L,
                             Generations.MOST);
                     dataset.setLossUnmarked(true);
+                    FeedRules.noteLoss(state, dataset, command.getMarksLost());
                 }
             }
-            case LOSS_MARKED -> Generations.begin(dataset, command);
+            case LOSS_MARKED -> Generations.begin(state, dataset, command);
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
             case SET_SETTINGS -> DatasetSettings.set(state, dataset, command.getSetSettings());
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());

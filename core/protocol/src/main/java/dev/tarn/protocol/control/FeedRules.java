@@ -5,6 +5,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.LogFault;
 import dev.tarn.proto.NoteMarks;
 import dev.tarn.proto.PutFeed;
 import dev.tarn.protocol.Limits;
@@ -38,9 +39,80 @@ public final class FeedRules {
         return partition < dataset.getMarkNotesCount() ? dataset.getMarkNotes(partition) : 0;
     }
 
-    static void put(ClusterStateOrBuilder state, Dataset.Builder dataset, PutFeed put) {
+    /** That of an epoch which begins now. */
+    public static Feed.Trust trustOfNewEpoch(ClusterStateOrBuilder state, DatasetOrBuilder dataset) {
+        if (!States.inFormat(state, 5)) {
+            return Feed.Trust.UNRECORDED;
+        }
+        return lacksRecords(dataset) ? Feed.Trust.MAY_BE_PARTIAL : Feed.Trust.WHOLE;
+    }
+
+    /** After the dataset's log fault has changed. A replica that is rebuilt from such a log may find no note. */
+    static void noteFault(Dataset.Builder dataset) {
+        if (lacksRecords(dataset)) {
+            dataset.getFeedsBuilderList().stream()
+                    .filter(feed -> feed.getTrust() == Feed.Trust.WHOLE)
+                    .forEach(feed -> feed.setTrust(Feed.Trust.MAY_BE_PARTIAL));
+        }
+    }
+
+    private static boolean lacksRecords(DatasetOrBuilder dataset) {
+        return dataset.getLogFault().getKind() == LogFault.Kind.RECORDS_MISSING;
+    }
+
+    /**
+     * A loss takes the marks back to the stream's surviving end. They still explain the rows if that end is at least this position.
+     * Otherwise a push has later writes, or the note with the earlier marks is gone.
+     */
+    public static long neededBelow(DatasetOrBuilder dataset, int partition) {
+        long note = noteOffset(dataset, partition);
+        return States.neededPushes(dataset).stream()
+                .filter(push -> push.getRewrites() == 0 && dataset.getStreamed())
+                .mapToLong(push ->
+                        push.hasCheckpointOf() ? States.minPosition(push).get(partition) : push.getCut(partition))
+                .reduce(note == 0 ? 0 : note + 1, Math::max);
+    }
+
+    /** As a loss is accepted. A running restore may have lost its marks in any case. */
+    static void noteLoss(ClusterStateOrBuilder state, Dataset.Builder dataset, boolean marksLost) {
+        dataset.getFeedsBuilderList().stream()
+                .filter(feed -> States.inFormat(state, 5) && (marksLost || feed.getPaused()))
+                .forEach(feed -> feed.setTrust(Feed.Trust.LOST));
+    }
+
+    /** Before the stream goes on at these offsets after a loss. */
+    static void noteLoss(ClusterStateOrBuilder state, Dataset.Builder dataset, List<Long> starts) {
+        noteLoss(
+                state,
+                dataset,
+                IntStream.range(0, starts.size())
+                        .anyMatch(partition -> Generations.offset(dataset, partition, neededBelow(dataset, partition))
+                                > starts.get(partition)));
+    }
+
+    /** Whether a sender of release 0.4.0 would take the feed's lack of marks to mean that the rows have none of its messages. */
+    public static boolean misleadsLastRelease(DatasetOrBuilder dataset, Feed feed) {
+        String topic = feed.getName().substring(0, feed.getName().indexOf('@') + 1);
+        boolean isNew = feed.getRestored() ? feed.getUnclaimed() && feed.getBackupEpoch() == 0 : feed.getRounds() == 0;
+        return (feed.getTrust() == Feed.Trust.LOST && !feed.getName().isEmpty())
+                || (isNew
+                        && !topic.isEmpty()
+                        && dataset.getFeedsList().stream()
+                                .anyMatch(other -> other.getName().startsWith(topic)
+                                        && other.getUnclaimed()
+                                        && other.getBackupEpoch() != 0));
+    }
+
+    static void put(ClusterStateOrBuilder state, Dataset.Builder dataset, Command command) {
+        PutFeed put = command.getPutFeed();
         States.requireFormat(state, 4, "A feed of this release");
         Feed after = put.getAfter();
+        if (States.inFormat(state, 5) && after.getPaused()) {
+            OldPrograms.refuseLastRelease(command, "take feeds back to a backup");
+        }
+        if (States.inFormat(state, 5) && misleadsLastRelease(dataset, after)) {
+            OldPrograms.refuseLastRelease(command, "continue a feed after this loss or restore");
+        }
         Limits.check("The size in bytes of a feed's name and offsets", after.getSerializedSize(), MOST_FEED_BYTES);
         int index = put.getIndex();
         if (index < 0

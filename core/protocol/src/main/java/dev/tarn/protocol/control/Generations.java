@@ -1,5 +1,6 @@
 package dev.tarn.protocol.control;
 
+import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
@@ -47,11 +48,12 @@ public final class Generations {
         return losses <= dataset.getLossesAccepted() - (dataset.getLossUnmarked() ? 1 : 0);
     }
 
-    static void begin(Dataset.Builder dataset, Command marked) {
+    static void begin(ClusterStateOrBuilder state, Dataset.Builder dataset, Command marked) {
         if (dataset.getLossUnmarked() && marked.getLossMarked() == dataset.getLossesAccepted()) {
             if (marked.getGeneration().getStartsCount() != dataset.getSpec().getPartitions()) {
                 throw Rejections.invalid("A generation needs a start in each partition");
             }
+            FeedRules.noteLoss(state, dataset, marked.getGeneration().getStartsList());
             dataset.setLossUnmarked(false).addGenerations(marked.getGeneration());
         }
     }

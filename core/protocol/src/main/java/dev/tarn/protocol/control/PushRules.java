@@ -119,6 +119,9 @@ final class PushRules {
             if (begin.getExported().hasEventsFromMs()) {
                 push.setEventsFromMs(begin.getExported().getEventsFromMs());
             }
+            if (States.inFormat(state, 5) && begin.getExported().hasEventsNotedBeforeMs()) {
+                push.setEventsNotedBeforeMs(begin.getExported().getEventsNotedBeforeMs());
+            }
             if (begin.getExported().hasEventsUnknownBeforeMs()) {
                 push.setEventsUnknownBeforeMs(begin.getExported().getEventsUnknownBeforeMs());
             }
@@ -304,7 +307,10 @@ final class PushRules {
                 .setKeySketch(KeySketch.isOne(seal.getKeySketch()) ? seal.getKeySketch() : push.getKeySketch())
                 .clearMinPosition()
                 .addAllMinPosition(minPosition)
-                .setAddedKeys(push.hasOver() || push.getRestoredDeltas() != 0 ? seal.getAddedKeys() : 0)
+                .setAddedKeys(
+                        push.hasOver() || push.getRestoredDeltas() != 0 || push.hasEventsNotedBeforeMs()
+                                ? seal.getAddedKeys()
+                                : 0)
                 .setRestored(restored || push.getRestored())
                 .setHeld(seal.getHold()
                         || (PushKind.of(push) == PushKind.FULL

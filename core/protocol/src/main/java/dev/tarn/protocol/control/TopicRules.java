@@ -58,6 +58,7 @@ final class TopicRules {
         dataset.clearLogFault();
         if (audit.hasFault()) {
             dataset.setLogFault(audit.getFault());
+            FeedRules.noteFault(dataset);
         }
         state.putDatasets(dataset.getSpec().getName(), dataset.build());
     }

@@ -59,8 +59,9 @@ public final class OldPushes {
                 .map(ms -> TarnException.remote(
                         ErrorCode.CONFLICT,
                         "Dataset " + name
-                                + " was pushed from an export in JSON Lines, or may have been by release 0.1.0. Neither"
-                                + " records whether the push has the events before " + Instant.ofEpochMilli(ms)
+                                + " has a push that doesn't record which keys have the events before "
+                                + Instant.ofEpochMilli(ms)
+                                + ". That is so for exported JSON Lines, for a push of release 0.1.0, and for a patched version that was exported as Avro or by release 0.4.0"
                                 + ". Push it again until no such version is kept, or"
                                 + " leave the event time out of a write that should count"));
     }

@@ -104,7 +104,10 @@ final class DeltaDraft {
             return;
         }
         if (write.hasEventMs()
-                && write.getEventMs() < layers.beneath().eventsFromMs()
+                && write.getEventMs()
+                        < Math.max(
+                                layers.beneath().eventsFromMs(),
+                                layers.beneath().notedBeforeMs())
                 && write.getEventMs() < reader.eventsFromMs(entry.key())) {
             return;
         }

@@ -72,6 +72,11 @@ public final class KeptKeys {
     }
 
     private @Nullable KeptKey first(StreamEntry entry) {
+        if (entry.kind() == Kind.ID) {
+            return kept().setContinues(true)
+                    .setEventsFromMs(EventNotes.eventsFromMs(entry.value()))
+                    .build();
+        }
         if (entry.kind() == Kind.PUT) {
             byte[] value =
                     entry.offset() < 0 ? snapshot.beneath().decode(entry.value()) : PackedValues.unpack(entry.value());

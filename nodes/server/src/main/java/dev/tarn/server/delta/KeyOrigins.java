@@ -43,8 +43,9 @@ public final class KeyOrigins {
             }
             origin.setOversized(true);
         }
-        Layers.Beneath beneath =
-                new RowReader(layers, codec, ColdPagePolicy.LOAD).owner(key).beneath();
+        RowReader reader = new RowReader(layers, codec, ColdPagePolicy.LOAD);
+        Layers.Beneath beneath = reader.owner(key).beneath();
+        origin.setEventsFromMs(reader.eventsFromMs(key));
         origin.setPatchId(beneath.patch() ? beneath.pushId() : 0);
         Layers.Beneath alone = beneath.under(beneath.checkpoint(), Long.MAX_VALUE, beneath.eventsFromMs());
         RowReader below = new RowReader(new Layers(layers.stream(), null, alone), codec, ColdPagePolicy.LOAD);

@@ -44,6 +44,7 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
      * @param patch whether the base is a patch, whose deletes are among its rows
      * @param label writes with another label don't count
      * @param discarded see {@link Discards#forgotten}
+     * @param notedBeforeMs none of the base's {@link EventNotes} has a later time; the lowest time if it has none, or is a patch
      */
     public record Beneath(
             @Nullable Base base,
@@ -55,7 +56,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
             long deletesFrom,
             boolean patch,
             String label,
-            ImmutableRangeSet<Long> discarded) {
+            ImmutableRangeSet<Long> discarded,
+            long notedBeforeMs) {
         public Beneath(
                 @Nullable Base base,
                 @Nullable Checkpoint checkpoint,
@@ -74,7 +76,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                     deletesFrom,
                     false,
                     "",
-                    ImmutableRangeSet.of());
+                    ImmutableRangeSet.of(),
+                    Long.MIN_VALUE);
         }
 
         public Beneath(@Nullable Base base, @Nullable Checkpoint checkpoint, long cut, long eventsFromMs) {
@@ -97,13 +100,24 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                     deletesFrom,
                     push.getPatch(),
                     push.getLabel(),
-                    Discards.forgotten(push, partition));
+                    Discards.forgotten(push, partition),
+                    push.hasEventsNotedBeforeMs() ? push.getEventsNotedBeforeMs() : Long.MIN_VALUE);
         }
 
         /** The same push, under another checkpoint or cut. */
         public Beneath under(@Nullable Checkpoint over, long laterCut, long laterEventsFromMs) {
             return new Beneath(
-                    base, over, laterCut, laterEventsFromMs, copiedBelow, pushId, deletesFrom, patch, label, discarded);
+                    base,
+                    over,
+                    laterCut,
+                    laterEventsFromMs,
+                    copiedBelow,
+                    pushId,
+                    deletesFrom,
+                    patch,
+                    label,
+                    discarded,
+                    notedBeforeMs);
         }
 
         /** Whether the other differs at most in which files hold the push's rows, as after a rewrite. */
@@ -118,7 +132,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                     deletesFrom,
                     other.patch,
                     other.label,
-                    other.discarded));
+                    other.discarded,
+                    other.notedBeforeMs));
         }
 
         public static Beneath of(@Nullable Base base, long cut) {

@@ -3,13 +3,12 @@ package dev.tarn.server.delta;
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Lookup.ColdPagePolicy;
 import java.util.function.BiConsumer;
 
 /**
  * The rows and deletes of several patches, as one. A checkpoint has given them one cut, but each still has events up to a time of
- * its own. So a row whose time is not the latest gets a <em>note</em> of it, under a key that no read finds.
+ * its own. So a row whose time is not the latest gets one of the {@link EventNotes}.
  */
 public final class MergedPatches implements LayerRows {
     private final long pushId;
@@ -32,14 +31,6 @@ public final class MergedPatches implements LayerRows {
         rows = new PatchRows(merged, reader);
     }
 
-    static byte[] noteKey(long pushId, byte[] key) {
-        return Checkpoint.partKey(~pushId, key, 0);
-    }
-
-    public static boolean isNote(long pushId, byte[] key) {
-        return Checkpoint.isPartKey(~pushId, key);
-    }
-
     @Override
     public boolean step(BiConsumer<byte[], byte[]> output) {
         return rows.step(stepBytes, (key, stored) -> {
@@ -49,7 +40,7 @@ public final class MergedPatches implements LayerRows {
             output.accept(key, stored);
             long eventsFromMs = reader.eventsFromMs(key);
             if (takesEvents && eventsFromMs != latestEventsFromMs) {
-                output.accept(noteKey(pushId, key), Longs.toByteArray(eventsFromMs));
+                output.accept(EventNotes.key(pushId, key), Longs.toByteArray(eventsFromMs));
             }
         });
     }

@@ -27,7 +27,7 @@ final class PatchRows {
         }
         scan = scan == null ? new BaseScan(requireNonNull(patch.beneath().base())) : scan;
         boolean more = scan.step(bytes, (key, stored) -> {
-            if (!MergedPatches.isNote(patch.beneath().pushId(), key)
+            if (!EventNotes.isKey(patch.beneath().pushId(), key)
                     && reader.owner(key).equals(patch)) {
                 action.accept(key, stored);
             }

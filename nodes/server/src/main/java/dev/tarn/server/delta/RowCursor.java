@@ -40,6 +40,9 @@ public final class RowCursor implements AutoCloseable {
     private Map<ByteString, StreamEntry> later = Map.of();
     private @Nullable BaseScan pushed;
     private KeyShare share = KeyShare.ALL;
+    /** Whether each key with an event time of its own also gives an {@link Kind#ID} entry, with a note of that. */
+    private boolean givesEventTimes;
+
     private long unfinished;
     private long orderedDeletes;
 
@@ -120,6 +123,7 @@ public final class RowCursor implements AutoCloseable {
 
     /** In place of {@link #next}: all that the version has of each key, for a backup. */
     public KeptKeys keptKeys() {
+        givesEventTimes = !codec.isBytes();
         return new KeptKeys(snapshot, reader, codec, this::nextEntry);
     }
 
@@ -162,6 +166,7 @@ public final class RowCursor implements AutoCloseable {
     }
 
     private void addPatched(byte[] key, byte[] stored) {
+        addEventTime(key);
         StreamEntry entry = reader.isDelete(reader.owner(key), stored)
                 ? CarriedDeletes.entry(stored)
                 : new StreamEntry(key, -1, Kind.PUT, stored);
@@ -170,7 +175,23 @@ public final class RowCursor implements AutoCloseable {
         }
     }
 
+    private void addEventTime(byte[] key) {
+        if (givesEventTimes && share.has(key) && !reader.isErased(key)) {
+            long eventsFromMs = reader.eventsFromMs(key);
+            if (eventsFromMs != snapshot.beneath().eventsFromMs()) {
+                next.add(new StreamEntry(key, -1, Kind.ID, EventNotes.value(eventsFromMs, key)));
+            }
+        }
+    }
+
     private void addPushed(byte[] key, byte[] stored) {
+        if (EventNotes.mayBeIn(snapshot.beneath())
+                && EventNotes.isKey(snapshot.beneath().pushId(), key)) {
+            EventNotes.owner(stored)
+                    .filter(owner -> !reader.owner(owner).beneath().patch())
+                    .ifPresent(this::addEventTime);
+            return;
+        }
         boolean carried = CarriedDeletes.isKey(snapshot.beneath(), key);
         StreamEntry entry = carried ? CarriedDeletes.entry(stored) : new StreamEntry(key, -1, Kind.PUT, stored);
         if (entry != null

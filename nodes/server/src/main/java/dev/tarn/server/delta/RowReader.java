@@ -3,7 +3,6 @@ package dev.tarn.server.delta;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.Part;
@@ -100,10 +99,10 @@ public final class RowReader {
     /** An add or an append of an earlier event is in the key's pushed row already. */
     long eventsFromMs(byte[] key) {
         Layers layers = owner(key);
-        byte[] note = layers.beneath().patch()
-                ? stored(layers, MergedPatches.noteKey(layers.beneath().pushId(), key))
+        byte[] note = EventNotes.mayBeIn(layers.beneath())
+                ? stored(layers, EventNotes.key(layers.beneath().pushId(), key))
                 : null;
-        return note == null ? layers.beneath().eventsFromMs() : Longs.fromByteArray(note);
+        return note == null ? layers.beneath().eventsFromMs() : EventNotes.eventsFromMs(note);
     }
 
     /** For a reader of one patch alone. */

@@ -13,7 +13,7 @@ import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.delta.CarriedDeletes;
-import dev.tarn.server.delta.MergedPatches;
+import dev.tarn.server.delta.EventNotes;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
@@ -45,6 +45,7 @@ public final class RewriteWriter {
     /** Whether a key stands for one of the ordered deletes that the push carries. They follow its rows. */
     private final Predicate<byte[]> isCarried;
 
+    private final Predicate<byte[]> isNote;
     private final Predicate<byte[]> isOwn;
 
     private final CompletableFuture<PartitionManifest> result = new CompletableFuture<>();
@@ -84,7 +85,8 @@ public final class RewriteWriter {
         blocks = new BatchAppender(batchLog, attempt);
         isCarried = key -> Checkpoint.isPartKey(original, key);
         KeyShare share = replica.share(replica.dataset().getSpec().getDoublings());
-        isOwn = key -> share.has(key) || MergedPatches.isNote(original, key);
+        isNote = key -> EventNotes.isKey(original, key);
+        isOwn = isNote.or(share::has);
     }
 
     /** A patch must keep the keys of later erasures, which the replica knows too, but not by their numbers. */
@@ -150,7 +152,9 @@ public final class RewriteWriter {
         boolean more = scan.step(resources.sizes().bulkChunk(), (key, stored) -> {
             bytes[0] += (long) key.length + stored.length;
             boolean carried = isCarried.test(key);
-            byte[] named = carried ? CarriedDeletes.deletedKey(stored) : key;
+            byte[] named = carried
+                    ? CarriedDeletes.deletedKey(stored)
+                    : isNote.test(key) ? EventNotes.owner(stored).orElse(key) : key;
             if (isOwn.test(named) && !isOmitted.test(named)) {
                 blocks.add(key, base.coding().recode(stored, coding));
                 deletes += carried ? 1 : 0;

@@ -224,7 +224,8 @@ public final class RowScans {
                     KeptMarks.newBuilder().setPartition(id.partition()).addAllFeeds(dataset.getFeedsList());
             // A restore sets the marks back first, and wakes the feeds only once the versions that they don't fit are
             // retired.
-            boolean fit = dataset.getFeedsList().stream().noneMatch(Feed::getPaused)
+            boolean fit = !dataset.getLossUnmarked()
+                    && dataset.getFeedsList().stream().noneMatch(Feed::getPaused)
                     && call.getVersion() >= dataset.getVersions(0).getNumber();
             if (kept.getFeedsCount() == 0) {
                 kept.setMarks(Marks.getDefaultInstance());

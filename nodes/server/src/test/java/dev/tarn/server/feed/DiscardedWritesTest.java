@@ -129,7 +129,8 @@ class DiscardedWritesTest {
                 -1,
                 false,
                 "",
-                ImmutableRangeSet.of(Range.closedOpen(backup, rows.cut())));
+                ImmutableRangeSet.of(Range.closedOpen(backup, rows.cut())),
+                Long.MIN_VALUE);
     }
 
     private static long n(BareReplica of, Layers version) {

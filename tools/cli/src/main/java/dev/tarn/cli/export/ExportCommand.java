@@ -45,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -108,7 +109,9 @@ public final class ExportCommand extends Subcommand {
     private void exportBatch(TarnClient client, String wanted) throws IOException {
         Dataset served = await(client.admin().describe(name));
         Push push = find(served, wanted);
-        if (States.pushBeneath(served, push.getId()).filter(Push::getRestored).isPresent()) {
+        if (States.pushBeneath(served, push.getId())
+                .filter(rows -> rows.getRestored() || rows.hasEventsNotedBeforeMs())
+                .isPresent()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "That batch restored a backup, part of which lies in another layer. Export it while it is served,"
@@ -331,14 +334,26 @@ public final class ExportCommand extends Subcommand {
         return version.getPushId();
     }
 
-    /** The rows of a version with patches have events up to different times, which one time in a file can't say. */
-    private static Exported.Builder age(ClusterState state, Dataset dataset, Version version) {
+    /** The keys of a version with patches have events up to different times, which only a backup can say. */
+    private Exported.Builder age(ClusterState state, Dataset dataset, Version version) {
         Exported.Builder age = age(state, dataset, version.getPushId(), version.getAsOfMs())
                 .setVersion(version.getNumber())
                 .setStreamed(dataset.getStreamed() || Restores.holdsStreamedWrites(dataset));
-        if (Patches.of(dataset, version).stream().anyMatch(patch -> patch.hasEventsFromMs() || age.hasEventsFromMs())) {
-            age.setEventsUnknownBeforeMs(Math.max(age.getEventsUnknownBeforeMs(), version.getAsOfMs()));
-        }
+        long ofBase = age.hasEventsFromMs() ? age.getEventsFromMs() : Long.MIN_VALUE;
+        Stream<Long> noted = States.pushBeneath(dataset, version.getPushId())
+                .filter(Push::hasEventsNotedBeforeMs)
+                .map(Push::getEventsNotedBeforeMs)
+                .stream();
+        Stream<Long> patched = Patches.of(dataset, version).stream()
+                .filter(patch -> patch.hasEventsFromMs() || age.hasEventsFromMs())
+                .map(patch -> patch.hasEventsFromMs() ? Math.max(ofBase, patch.getEventsFromMs()) : ofBase);
+        Stream.concat(noted, patched).max(Long::compare).ifPresent(latestMs -> {
+            if (ExportFile.isBackup(file) && States.inFormat(state, 5)) {
+                age.setEventsNotedBeforeMs(latestMs);
+            } else {
+                age.setEventsUnknownBeforeMs(Math.max(age.getEventsUnknownBeforeMs(), latestMs));
+            }
+        });
         return age;
     }
 

@@ -63,14 +63,14 @@ public final class ExportFile implements Closeable {
         this.file = file;
         this.age = age;
         lineEnd = ExportMark.lineEnd(age).getBytes(US_ASCII);
-        backup = name(file).endsWith(BackupFile.ENDING);
+        backup = isBackup(file);
         avroRows = isAvro(file) ? new AvroRows(codec) : null;
         draft = newTemporary();
         OutputStream stored = Files.newOutputStream(draft);
         out = new BufferedOutputStream(
                 name(file).endsWith(".gz") ? new GZIPOutputStream(stored, BUFFER_BYTES) : stored, BUFFER_BYTES);
         if (backup) {
-            BackupFile.mark(States.definition(dataset), age.hasPart(), avro);
+            BackupFile.mark(States.definition(dataset), age, avro);
         }
         if (!isJson()) {
             ExportMark.write(age, avro);
@@ -198,6 +198,10 @@ public final class ExportFile implements Closeable {
         try (out) {
             avro.close();
         }
+    }
+
+    static boolean isBackup(Path file) {
+        return name(file).endsWith(BackupFile.ENDING);
     }
 
     private static boolean isAvro(Path file) {

@@ -8,6 +8,7 @@ import dev.tarn.input.Input;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.Push;
@@ -25,17 +26,25 @@ import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
 import dev.tarn.server.delta.RestoredKeys;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a push what a backup has, as it was stored. */
 final class BackupRows {
     private final BackupFile file;
     private final PushJob job;
+    private final KeyEventTimes eventTimes;
     private final Set<KeyPrint> erased = ConcurrentHashMap.newKeySet();
+    private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
     private final LongAdder keys = new LongAdder();
     private final LongAdder rows = new LongAdder();
     /** The stored deltas differ with each restore, so the backup's own bytes tell a repeat. */
@@ -53,6 +62,7 @@ final class BackupRows {
     BackupRows(BackupFile file, PushJob job) {
         this.file = file;
         this.job = job;
+        eventTimes = new KeyEventTimes(job);
         requireFit(file, job.dataset());
     }
 
@@ -88,20 +98,30 @@ final class BackupRows {
     }
 
     /** @param exact whether the served version's ordered deletes are to be forgotten, as they are anyway if the backup has deltas */
-    TaskResult write(FilledColumns columns, boolean exact) {
+    List<TaskResult> write(FilledColumns columns, boolean exact) {
         TaskWriter task = job.newTask(Runtime.getRuntime().maxMemory() / 8);
         file.readInParallel(Input.threads(), run -> write(run, task, columns));
         if (deltas != null
                 || (exact && (job.dataset().getStreamed() || job.dataset().getFeedsCount() > 0))) {
             Deltas layer = deltas();
 
-            job.countKeysWithoutRows(keys.sum() - rows.sum());
             await(layer.job()
                     .seal(
                             List.of(await(layer.task().finish()).withRowsChecksum(deltasChecksum.sum())),
                             PushJob.Option.CONFIRM));
         }
-        return await(task.finish());
+        Optional<TaskResult> notes = eventTimes.finish();
+        long noted = notes.stream()
+                .flatMap(result -> result.partitions().stream())
+                .mapToLong(written -> written.totals().keys())
+                .sum();
+        job.countKeysWithoutRows(keys.sum() - rows.sum() - noted);
+        return Stream.concat(Stream.of(await(task.finish())), notes.stream()).toList();
+    }
+
+    /** Ask once it has written the rows. */
+    Collection<Feed> feeds() {
+        return feeds.values();
     }
 
     private void write(List<KeptKey> run, TaskWriter task, FilledColumns columns) {
@@ -111,6 +131,14 @@ final class BackupRows {
         for (KeptKey key : run) {
             if (key.hasErased()) {
                 erased.add(key.getErased());
+                continue;
+            }
+            key.getMarks()
+                    .getFeedsList()
+                    .forEach(feed -> feeds.merge(
+                            feed.getName(), feed, BinaryOperator.maxBy(Comparator.comparingLong(Feed::getEpoch))));
+            if (key.hasEventsFromMs()) {
+                eventTimes.add(key);
                 continue;
             }
             if (hasDurations

@@ -7,10 +7,8 @@ import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
-import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
@@ -25,8 +23,6 @@ import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedRewind;
 import dev.tarn.push.feed.PausedFeeds;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -55,13 +51,16 @@ final class DatasetRestore {
                     ErrorCode.CONFLICT,
                     "A restore replaces all rows and streamed writes of " + name + ". To go ahead, add --confirm");
         }
-        feeds = leaveFeeds ? Optional.empty() : rewind(backup, dataset);
+        feeds = leaveFeeds ? Optional.empty() : BackupFeeds.rewind(backup, export, dataset);
         if (feeds.isEmpty() && dataset.getFeedsList().stream().anyMatch(Feed::getPaused)) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "An unfinished restore has set the feeds of " + name
                             + " back, so they can't go on where they were. Run that restore again, or first give them up with `tarn feeds "
                             + name + " --forget FEED`");
+        }
+        if (feeds.isPresent()) {
+            BackupFeeds.requireEventTimes(client.admin().state(), export, dataset);
         }
         if (dataset.hasCanary()) {
             throw new TarnException(
@@ -115,7 +114,7 @@ final class DatasetRestore {
     }
 
     /** Call it once the backup is served, as that version. */
-    void resumeFeeds(long version) {
+    void resumeFeeds(long version, Consumer<String> notes) {
         if (hasRewoundFeeds()) {
             // The messages that are sent again would count twice there.
             retireBelow(version);
@@ -127,6 +126,12 @@ final class DatasetRestore {
             }
         }
         paused.resume(client.admin(), dataset);
+        for (Feed feed : FeedEpoch.current(client.admin(), dataset).getFeedsList()) {
+            if (feed.getTrust() == Feed.Trust.LOST && paused.epochs().containsKey(feed.getName())) {
+                notes.accept("A loss of the log has taken the record of what the feed " + feed.getName()
+                        + " had sent. It won't send anything again, and will say how to go on.");
+            }
+        }
     }
 
     private void retireBelow(long version) {
@@ -136,20 +141,5 @@ final class DatasetRestore {
                         .setDatasetId(dataset.getId())
                         .setRetireBelow(version)
                         .build()));
-    }
-
-    private static Optional<FeedRewind> rewind(BackupFile backup, Dataset dataset) {
-        List<KeptMarks> marks = new ArrayList<>();
-        backup.readWhile(key -> !key.hasMarks() || marks.add(key.getMarks()));
-        DatasetSpec saved = backup.definition().getSpec();
-        Optional<FeedRewind> rewind = FeedRewind.of(saved, marks)
-                .filter(_ -> saved.getPartitions() == dataset.getSpec().getPartitions());
-        if (rewind.isEmpty()
-                && (dataset.getFeedsCount() > 0 || marks.stream().anyMatch(kept -> kept.getFeedsCount() > 0))) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "The backup doesn't say exactly which of the feeds' messages it has. That is so for one of release 0.3.0 or with other partitions, and for one that was made during a restore or after a failed one, or while a feed was replayed, or wrote to a dataset that has grown. Add --leave-feeds, and then replay the feeds yourself");
-        }
-        return rewind;
     }
 }

@@ -20,14 +20,17 @@ import dev.tarn.push.write.StreamScan;
 import java.time.Instant;
 import java.util.List;
 
-/** For an export that doesn't name its writes in this stream: an addition past the push's cut may be in its rows too. */
+/** For an export that doesn't say which writes or events it has: an addition past the push's cut may be in its rows too. */
 final class ExportedAdditions {
     private ExportedAdditions() {}
 
     /** Throws if one was saved between the cut and the export's end. JSON Lines don't say when that was. */
     static void refuse(TarnClient client, PushJob job, Exported export) {
         Dataset dataset = job.dataset();
-        if (!export.hasWrites() || !dataset.getStreamed() || AsOf.namesWrites(export, dataset)) {
+        boolean mayHaveWrites = export.hasWrites() && !AsOf.namesWrites(export, dataset);
+        boolean mayHaveEvents = export.hasEventsUnknownBeforeMs()
+                && States.mayTakeEventTimes(client.admin().state(), dataset);
+        if (!dataset.getStreamed() || !(mayHaveWrites || mayHaveEvents)) {
             return;
         }
         Push push = States.push(dataset, job.target().pushId()).orElseThrow();
@@ -40,12 +43,29 @@ final class ExportedAdditions {
         for (int partition = 0; partition < ends.size(); partition++) {
             StreamScan.read(
                     client, dataset, partition, push.getCut(partition), ends.get(partition), (write, logged) -> {
-                        if (logged.appendTimeMs() <= endMs && (write.hasAdd() || write.hasAppend())) {
-                            throw refusal(logged.appendTimeMs());
+                        boolean mayBeInRows = mayHaveWrites && logged.appendTimeMs() <= endMs;
+                        if (write.hasAdd() || write.hasAppend()) {
+                            if (mayBeInRows) {
+                                throw refusal(logged.appendTimeMs());
+                            }
+                            if (mayHaveEvents
+                                    && write.hasEventMs()
+                                    && write.getEventMs() < export.getEventsUnknownBeforeMs()) {
+                                throw refusalOfEvent(write.getEventMs());
+                            }
                         }
-                        return logged.appendTimeMs() <= endMs;
+                        return mayBeInRows || mayHaveEvents;
                     });
         }
+    }
+
+    private static TarnException refusalOfEvent(long eventMs) {
+        return new TarnException(
+                ErrorCode.CONFLICT,
+                "An event of " + Instant.ofEpochMilli(eventMs)
+                        + " was saved after the push's as-of time, and the export doesn't say whether a"
+                        + " patch had counted it. Push a new .backup, which keeps each key's event time. To accept that it may count twice or not at all, add "
+                        + Check.EXPORTED_ADDITIONS.flag());
     }
 
     private static TarnException refusal(long savedMs) {

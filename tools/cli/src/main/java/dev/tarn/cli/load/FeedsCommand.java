@@ -36,13 +36,14 @@ public final class FeedsCommand extends Subcommand {
             if (forget != null) {
                 forget(client, forget);
             }
-            Listing feeds = new Listing("feeds", "name", "epoch", "replay_from", "unfinished");
+            Listing feeds = new Listing("feeds", "name", "epoch", "replay_from", "unfinished", "marks_lost");
             for (Feed feed : await(client.admin().describe(name)).getFeedsList()) {
                 if (!feed.getName().isEmpty()) {
                     ObjectNode row = Output.object()
                             .put("name", feed.getName())
                             .put("epoch", feed.getEpoch())
-                            .put("unfinished", feed.getUnfinished());
+                            .put("unfinished", feed.getUnfinished())
+                            .put("marks_lost", feed.getTrust() == Feed.Trust.LOST);
                     feed.getReplayFromList().forEach(row.putArray("replay_from")::add);
                     feeds.add(row);
                 }

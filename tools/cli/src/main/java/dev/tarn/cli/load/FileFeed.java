@@ -13,6 +13,7 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedIds;
+import dev.tarn.push.feed.FeedMarks;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.WriteRules;
@@ -51,7 +52,11 @@ final class FileFeed {
         this.admin = admin;
         this.dataset = dataset;
         epoch = FeedEpoch.open(admin, dataset, name, feed -> isRerun = !begin(feed, input, confirmed));
-        marker = new Marker(dataset.getSpec(), epoch.index(), epoch.epoch(), 0);
+        if (isRerun && epoch.mayLackMarks()) {
+            var _ = FeedMarks.ask(admin, dataset, epoch)
+                    .require(0, "Or push rows that have this input, and go on with the next one");
+        }
+        marker = new Marker(dataset.getSpec(), epoch.index(), epoch.epoch(), 0).onlyIn(epoch.generation());
         ids = new FeedIds(rules, epoch, 0);
     }
 

@@ -246,7 +246,7 @@ public final class FilePush {
         if (compress) {
             await(job.compress(rows.sample()));
         }
-        List<TaskResult> results = List.of(rows.write(unserved, exact));
+        List<TaskResult> results = rows.write(unserved, exact);
         files.requireUnchanged();
         expected.check(rows.keys());
         columns.leaveUnserved(unserved.empty());
@@ -257,6 +257,12 @@ public final class FilePush {
         job.checkKeyCount(results, sealWith);
         checkHiddenWrites();
         rows.erasures().proposeTo(client, job);
+        if (files.exported()
+                .filter(export ->
+                        export.getWrites().getDatasetId() != job.dataset().getId())
+                .isPresent()) {
+            BackupFeeds.noteInputs(admin, job.dataset(), rows.feeds());
+        }
         sealing = true;
         PushResult done = awaitDone(job.commit(results, sealWith));
         return new PushResult(done.pushId(), done.version(), rows.keys(), done.bytes());

@@ -97,11 +97,12 @@ public final class FileWrite {
         } catch (TarnException e) {
             throw WriteWindow.nothingSaved(e);
         }
-        WriteWindow window = new WriteWindow(sequence, write.schemas, rules.id() != null);
+        WriteWindow window = new WriteWindow(sequence, write.schemas, rules.id() != null, files::requireUnchanged);
         if (feed == null) {
             return new Result(
                     write.send(
                             window,
+                            files,
                             rules.id() != null && rules.merges() && dataset.getTakesIds()
                                     ? new Rerun(
                                             new LoggedIds(client, dataset, confirmed.has(Check.UNCHECKED_IDS)),
@@ -109,7 +110,7 @@ public final class FileWrite {
                                     : UnaryOperator.identity()),
                     false);
         }
-        long rows = write.send(window, feed::mark);
+        long rows = write.send(window, files, feed::mark);
         feed.finish();
         return new Result(rows, feed.isRerun());
     }
@@ -134,7 +135,7 @@ public final class FileWrite {
         return write;
     }
 
-    private long send(WriteWindow window, UnaryOperator<List<Change>> unsent) {
+    private long send(WriteWindow window, InputFiles files, UnaryOperator<List<Change>> unsent) {
         try {
             input.read(
                     List.of(window.receiver(row -> {
@@ -143,6 +144,8 @@ public final class FileWrite {
                         return unsent.apply(changes);
                     })),
                     bytes -> {});
+            // A file that was cut short just ends early.
+            files.requireListedUnchanged();
             long rows = window.finish();
             erasures.takeOver();
             return rows;

@@ -74,7 +74,7 @@ public final class RestoreCommand extends Subcommand {
                     : await(client.admin()
                             .group(name)
                             .activate(Lists.transform(pushes, PushResult::pushId), SWAP_TIMEOUT));
-            restores.forEach(restore -> restore.resumeFeeds(version));
+            restores.forEach(restore -> restore.resumeFeeds(version, this::note));
             report(
                     version,
                     pushes.stream().mapToLong(PushResult::keys).sum(),

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class WriteWindow {
 
     private final WriteSequence target;
     private final SchemaPlan schemas;
+    private final Consumer<List<Place>> check;
     private final Queue<Batch> inFlight = new ArrayDeque<>();
     private final List<Write> writes = new ArrayList<>();
     private final List<Place> places = new ArrayList<>();
@@ -43,8 +45,12 @@ final class WriteWindow {
 
     private boolean awaitsFirst;
 
-    /** @param awaitsFirst whether the first write is saved before later rows are sent, as a {@link Rerun} relies on */
-    WriteWindow(WriteSequence target, SchemaPlan schemas, boolean awaitsFirst) {
+    /**
+     * @param awaitsFirst whether the first write is saved before later rows are sent, as a {@link Rerun} relies on
+     * @param check throws if the rows that were read at these places must not be sent
+     */
+    WriteWindow(WriteSequence target, SchemaPlan schemas, boolean awaitsFirst, Consumer<List<Place>> check) {
+        this.check = check;
         this.awaitsFirst = awaitsFirst;
         this.target = target;
         this.schemas = schemas;
@@ -113,7 +119,7 @@ final class WriteWindow {
     private void send() {
         await(target.room());
         settle(false);
-        if (!places.isEmpty() && failure == null) {
+        if (!places.isEmpty() && failure == null && passesCheck()) {
             CompletableFuture<WriteResult> result = writes.isEmpty()
                     ? completedFuture(new WriteResult(WriteResult.Outcome.SAVED, List.of(), null))
                     : target.writeAsync(schemas.guard(List.copyOf(writes)));
@@ -122,6 +128,17 @@ final class WriteWindow {
         writes.clear();
         places.clear();
         batchBytes = 0;
+    }
+
+    private boolean passesCheck() {
+        try {
+            check.accept(places);
+            return true;
+        } catch (TarnException e) {
+            settle(true);
+            failure = failure == null ? e : failure;
+            return false;
+        }
     }
 
     private void settle(boolean all) {

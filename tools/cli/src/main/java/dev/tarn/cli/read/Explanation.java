@@ -98,7 +98,9 @@ public final class Explanation {
                         dataset.getSpec().getOrderBy(),
                         dataset.getSpec().getTtlMs(),
                         cut,
-                        owner.hasEventsFromMs() ? owner.getEventsFromMs() : Long.MIN_VALUE,
+                        page.getOrigin().hasEventsFromMs()
+                                ? page.getOrigin().getEventsFromMs()
+                                : owner.hasEventsFromMs() ? owner.getEventsFromMs() : Long.MIN_VALUE,
                         version.getLabel(),
                         Discards.forgotten(owner, ofRows)),
                 page.getOrigin(),

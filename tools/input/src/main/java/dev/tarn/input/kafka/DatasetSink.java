@@ -10,16 +10,16 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.Mark;
-import dev.tarn.proto.Marks;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.FeedMarks;
 import dev.tarn.push.feed.Marker;
+import dev.tarn.push.feed.Replays;
 import dev.tarn.push.feed.Resender;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.CountedWrites;
@@ -33,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -47,7 +46,6 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     private static final Duration STATE_PATIENCE = Duration.ofSeconds(10);
 
     private static final long BROKER_CLOCK_SLACK_MS = 1_000;
-    private static final int PARTITIONS_ASKED_AT_ONCE = 32;
 
     private final TarnClient client;
     private final Ingest.Options options;
@@ -59,7 +57,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     private final Dataset dataset;
     private final Resender resender;
     private final FlagCheck flag;
-    private final String feedName;
+    private final FeedIdentity identity;
     private FeedEpoch epoch;
     private boolean flagRecorded;
 
@@ -69,8 +67,8 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         this.schemas = schemas;
         this.topic = topic;
         dataset = schemas.dataset();
-        feedName = options.topic() + "@" + topic.feedName();
-        epoch = changeFeed(_ -> {});
+        identity = FeedIdentity.of(topic, options);
+        epoch = openFeed();
         String deleteIf = options.rules().deleteIf();
         flagRecorded = deleteIf == null || deleteIf.equals(epoch.feed().getDeleteFlag());
         flag = new FlagCheck(dataset, options.rules(), options.confirmed().has(Check.DELETE_FLAG) || flagRecorded);
@@ -141,6 +139,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
 
     @Override
     public void write(List<Change> changes) {
+        claim();
         resender.save(schemas, changes.iterator());
         if (!flagRecorded && flag.isKnown()) {
             // The next run may see no delete for a long time.
@@ -152,6 +151,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     @Override
     public void passMarks(Collection<Marker> sources) {
         requireKnownCurrent();
+        claim();
         List<CompletableFuture<Long>> appends = new ArrayList<>();
         IntStream.range(0, dataset.getSpec().getPartitions()).forEach(partition -> {
             List<Mark> marks = sources.stream()
@@ -188,16 +188,16 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
                 options.confirmed().has(Check.UNFINISHED_BATCH)));
     }
 
-    /** Begins an epoch at these offsets, unless the current one began there. */
+    /** Begins an epoch at these offsets, unless one has begun there. */
     void replayFrom(List<Long> offsets) {
-        if (epoch.feed().getReplayFromList().equals(offsets)) {
+        if (Replays.hasBegun(epoch.feed(), offsets)) {
             LOG.warn(
-                    "The replay from these offsets has begun already, and goes on. To begin it anew, first run `tarn feeds {} --forget {}`",
+                    "A replay from these offsets has begun before, so the feed goes on where it is. To begin it anew, first run `tarn feeds {} --forget {}`",
                     name(),
-                    feedName);
+                    identity.name());
         }
         epoch = changeFeed(feed -> {
-            if (!feed.getReplayFromList().equals(offsets)) {
+            if (!Replays.hasBegun(feed, offsets)) {
                 FeedEpoch.nextEpoch(feed).clearPaused().addAllReplayFrom(offsets);
             }
         });
@@ -205,10 +205,35 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
 
     /** After {@link Rounds.Outdated}. */
     void renewEpoch() {
-        if (FeedRules.indexOf(dataset(), feedName) < 0) {
-            throw new TarnException(ErrorCode.CONFLICT, "The feed " + feedName + " was forgotten while it ran");
+        Resender.patiently(() -> identity.takeOver(client.admin(), dataset, options.replayFrom()));
+        if (FeedRules.indexOf(dataset(), identity.name()) < 0) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The feed " + identity.name() + " was forgotten while it ran, or has passed to another group");
         }
-        epoch = changeFeed(_ -> {});
+        epoch = openFeed();
+    }
+
+    private FeedEpoch openFeed() {
+        return Resender.patiently(() -> {
+            FeedEpoch opened;
+            identity.takeOver(client.admin(), dataset, options.replayFrom());
+            do {
+                opened = FeedEpoch.open(
+                        client.admin(), dataset, identity.name(), feed -> feed.setSource(identity.source()));
+                // A whole restore may have come in between.
+            } while (opened.feed().getUnclaimed() && identity.takeOver(client.admin(), dataset, options.replayFrom()));
+            return opened;
+        });
+    }
+
+    /** Once the group has committed in a restored epoch, its offsets hold, and no other group may go on from the backup. */
+    private void claim() {
+        if (epoch.feed().getUnclaimed()) {
+            var _ = changeFeed(feed -> feed.setUnclaimed(feed.getUnclaimed() && feed.getEpoch() != epoch.epoch()));
+            epoch = new FeedEpoch(
+                    epoch.index(), epoch.feed().toBuilder().clearUnclaimed().build(), epoch.generation());
+        }
     }
 
     @Override
@@ -239,28 +264,15 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     }
 
     @Override
-    public List<MarkTable> marks() {
+    public FeedMarks marks() {
         return Resender.patiently(() -> {
             requireCurrent();
-            return IntStream.range(0, dataset.getSpec().getPartitions())
-                    .boxed()
-                    .gather(Gatherers.mapConcurrent(PARTITIONS_ASKED_AT_ONCE, this::marksOf))
-                    .toList();
+            return FeedMarks.ask(client.admin(), dataset, epoch);
         });
     }
 
-    private MarkTable marksOf(int partition) {
-        List<Marks> answers = await(client.admin().marks(dataset(), partition));
-        if (answers.isEmpty()) {
-            throw new TarnException(ErrorCode.UNAVAILABLE, "No replica of partition " + partition + " gives its marks");
-        }
-        MarkTable marks = new MarkTable();
-        answers.forEach(marks::add);
-        return marks;
-    }
-
     private FeedEpoch changeFeed(Consumer<Feed.Builder> change) {
-        return Resender.patiently(() -> FeedEpoch.open(client.admin(), dataset, feedName, change));
+        return Resender.patiently(() -> FeedEpoch.open(client.admin(), dataset, identity.name(), change));
     }
 
     @Override

@@ -52,8 +52,8 @@ final class FirstRun {
         this.ends = ends;
     }
 
-    /** Before the feed joins its group. */
-    void check() {
+    /** Whether the group reads the whole topic. Ask before the feed joins it. Throws if messages could count twice. */
+    boolean startsOver() {
 
         Map<TopicPartition, OffsetAndMetadata> offsets = offsets();
         if (!offsets.isEmpty()) {
@@ -72,6 +72,7 @@ final class FirstRun {
                 refusePushes(dataset);
             }
         }
+        return offsets.isEmpty();
     }
 
     /**

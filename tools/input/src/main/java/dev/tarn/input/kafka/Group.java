@@ -177,7 +177,7 @@ final class Group {
         for (TopicPartition source : partitions) {
             OffsetAndMetadata commit = commits.get(source);
             Note note = commit == null ? Note.NONE : Note.parse(source, commit.metadata());
-            rounds.replayed(source, note, ends)
+            rounds.replayed(source, commit != null, note, ends)
                     .or(() ->
                             Optional.ofNullable(commit).map(at -> new Start(at, true, own(source, at.offset(), note))))
                     .ifPresent(start -> starts.put(source, start));

@@ -10,6 +10,7 @@ import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.feed.Replays;
 import dev.tarn.push.write.Restore;
 import dev.tarn.push.write.WriteRules;
 import java.util.List;
@@ -106,7 +107,7 @@ public final class Ingest {
             try (DatasetSink sink = new DatasetSink(client, schemas, topic, options)) {
                 List<Long> replayFrom = options.replayFrom;
                 if (replayFrom != null) {
-                    if (!replayFrom.equals(sink.epoch().feed().getReplayFromList())) {
+                    if (!Replays.hasBegun(sink.epoch().feed(), replayFrom)) {
                         requireWithin(
                                 replayFrom, consumer.beginningOffsets(partitions), consumer.endOffsets(partitions));
                     }
@@ -134,8 +135,8 @@ public final class Ingest {
         Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
         FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends);
         Rounds rounds = new Rounds(sink, options.replayFrom != null);
-        if (!rounds.needsNoOffsets()) {
-            first.check();
+        if (!rounds.needsNoOffsets() && first.startsOver()) {
+            rounds.startOver();
         }
         Growth growth = new Growth(options.topic, options.grownAt, options.confirmed);
         growth.requireWithin(ends);

@@ -81,7 +81,11 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
 
     /** Differs between groups too. */
     String feedName() {
-        return shortName("/" + settings.get(ConsumerConfig.GROUP_ID_CONFIG));
+        return feedName(String.valueOf(settings.get(ConsumerConfig.GROUP_ID_CONFIG)));
+    }
+
+    String feedName(String group) {
+        return shortName("/" + group);
     }
 
     private String shortName(String ending) {

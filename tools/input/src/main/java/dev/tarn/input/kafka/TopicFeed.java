@@ -2,6 +2,7 @@ package dev.tarn.input.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
@@ -116,8 +117,8 @@ final class TopicFeed {
     private final Map<TopicPartition, Sender> senders = new HashMap<>();
     /** By offset, the writes of an {@link OldBatch} that have yet to count. */
     private final Map<TopicPartition, ListMultimap<Long, Change>> inherited = new HashMap<>();
-    /** Those that have marked a write since their marks were last passed on. */
-    private final Set<Marker> unpassed = new HashSet<>();
+    /** Partitions whose round the group doesn't know yet. A mark of it would silence the round that the group settles on. */
+    private final Set<TopicPartition> unannounced = new HashSet<>();
     /** Partitions that aren't read on, as their next message waits for a {@link Growth} or was refused. */
     private final Set<TopicPartition> held = new HashSet<>();
     /** Partitions whose progress is saved, but not yet committed. */
@@ -131,6 +132,9 @@ final class TopicFeed {
 
     /** Stops the feed once the messages before it are saved. */
     private @Nullable TarnException refusal;
+
+    /** Whether a partition has begun or moved on since the marks were last passed on. */
+    private boolean unpassed;
 
     private boolean needsOrder;
     private boolean joined;
@@ -190,11 +194,15 @@ final class TopicFeed {
         consumer.resume(Sets.difference(consumer.paused(), held).immutableCopy());
     }
 
-    /** Keeps the lowest mark recent, from which the feed starts over if the dataset loses writes. */
+    /** Tells all of the dataset's partitions how far each source has come. The feed starts over from there after a loss or a restore. */
     void passMarks() {
-        if (inBatch.isEmpty() && !unpassed.isEmpty()) {
-            sink.passMarks(unpassed);
-            unpassed.clear();
+        if (inBatch.isEmpty() && unpassed && unannounced.isEmpty()) {
+            senders.forEach((source, sender) -> sender.marker.reach(Rounds.before(
+                    progress(source).round(),
+                    sender.marker.last(),
+                    progress(source).saved().offset())));
+            sink.passMarks(Collections2.transform(senders.values(), Sender::marker));
+            unpassed = false;
             passedMs = sink.nowMs();
         }
     }
@@ -203,6 +211,7 @@ final class TopicFeed {
     void finish() {
         if (!saved.isEmpty() && group.commit(saved)) {
             saved.clear();
+            unannounced.clear();
         }
     }
 
@@ -266,7 +275,6 @@ final class TopicFeed {
             needsOrder |= needsOrder(change, message);
             batch.add(sender.marker.mark(change, Rounds.position(progress.round(), message)));
             batchBytes += change.bytes();
-            unpassed.add(sender.marker);
         }
     }
 
@@ -397,9 +405,12 @@ final class TopicFeed {
                                     .onlyIn(epoch.generation()),
                             new FeedIds(settings.rules, epoch, progress.round().number())));
             if (start.isNew()) {
+                unannounced.add(source);
                 saved.put(source, group.offset(progress));
             }
         });
+        unpassed = !assigned.isEmpty();
+        passedMs = 0;
         assigned.forEach(this::inherit);
         passSwitches();
         arrived = null;
@@ -430,6 +441,7 @@ final class TopicFeed {
         assigned.forEach((source, progress) -> {
             // Also past aborted messages alone, since other members may wait for the group to reach the end.
             boolean moved = position(source) != progress.saved().offset();
+            unpassed |= moved;
             if (progress.markSaved() || moved) {
                 saved.put(source, group.offset(progress));
             }
@@ -450,6 +462,7 @@ final class TopicFeed {
         if (!group.announce(notes, needsOrder)) {
             return false;
         }
+        unannounced.clear();
         saved.clear();
         sink.write(batch);
         writes += batch.size();
@@ -488,7 +501,8 @@ final class TopicFeed {
         @Override
         public void onPartitionsLost(Collection<TopicPartition> partitions) {
             List.of(assigned, senders, inherited, saved).forEach(Map::clear);
-            unpassed.clear();
+            unannounced.clear();
+            unpassed = false;
             held.clear();
             refusal = null;
             forgetBatch();

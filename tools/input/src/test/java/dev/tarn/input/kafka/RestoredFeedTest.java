@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.Mark;
+import dev.tarn.proto.Marks;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.FeedMarks;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,7 +31,27 @@ class RestoredFeedTest {
         assertThatThrownBy(() -> start(backupEpoch, epoch, round, start)).hasMessageContaining("--replay-from");
     }
 
+    @Test
+    void aRestoreWhoseMarksAreGoneGivesNoStart() {
+        assertThatThrownBy(() -> start(1, 1, 1, 0, new MarkTable()))
+                .hasMessageContaining("Nothing says which messages");
+    }
+
     private static long start(long backupEpoch, long epoch, long round, long start) {
+        Mark begun = Mark.newBuilder()
+                .setEpoch(3)
+                .setSource(MarkTable.NO_SOURCE)
+                .addPosition(0)
+                .build();
+        return start(
+                backupEpoch,
+                epoch,
+                round,
+                start,
+                new MarkTable().add(Marks.newBuilder().addMarks(begun).build()));
+    }
+
+    private static long start(long backupEpoch, long epoch, long round, long start, MarkTable table) {
         Feed feed = Feed.newBuilder()
                 .setEpoch(3)
                 .setRestored(true)
@@ -36,14 +60,14 @@ class RestoredFeedTest {
                 .build();
         Note note = new Note(
                 new Note.Origin(ENDS, 1, false, 0, 1), 0, null, new Note.Round(0, epoch, 0, round, start, start + 1));
-        return new Rounds(new WithoutMarks(new FeedEpoch(0, feed, 0)), false)
-                .replayed(new TopicPartition("t", 0), note, ENDS)
+        return new Rounds(new WithoutMarks(new FeedEpoch(0, feed, 0), table), false)
+                .replayed(new TopicPartition("t", 0), true, note, ENDS)
                 .orElseThrow()
                 .position()
                 .offset();
     }
 
-    private record WithoutMarks(FeedEpoch epoch) implements Rounds.Control {
+    private record WithoutMarks(FeedEpoch epoch, MarkTable table) implements Rounds.Control {
         @Override
         public void requireCurrent() {}
 
@@ -53,8 +77,8 @@ class RestoredFeedTest {
         }
 
         @Override
-        public List<MarkTable> marks() {
-            return List.of(new MarkTable());
+        public FeedMarks marks() {
+            return new FeedMarks(epoch, List.of(table));
         }
     }
 }

@@ -21,6 +21,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.FeedMarks;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.Restore;
@@ -713,8 +714,8 @@ class TopicFeedTest {
         }
 
         @Override
-        public List<MarkTable> marks() {
-            return marks;
+        public FeedMarks marks() {
+            return new FeedMarks(epoch(), marks);
         }
 
         @Override

@@ -1,0 +1,11 @@
+# W553: after a loss that reached back to a restore, `ingest` counted the backup again
+
+**Found.** The [independent check](../independent-check.md) found it, with `trials/check/features.py --loss`. Of 1,175 keys, 1,174 were wrong.
+
+**Cause.** A restore appends the backup's marks to the stream. The loss probably took that record and left the restored rows.
+
+**Fix.** The fix of [S620](S620-loss-replays-old-puts.md) covers it, since that record lies below the restore's cut. The look-up also answers unknown for a restored epoch that lacks the mark with which a restore begins it.
+
+**Test.** `MarksTest.marksAreUnknownIfAPushHasMessagesThatTheLogHasLost`, and `RestoredFeedTest.aRestoreWhoseMarksAreGoneGivesNoStart`.
+
+**Cost.** As for S620.

@@ -1,0 +1,90 @@
+package dev.tarn.cli.load;
+
+import dev.tarn.client.Admin;
+import dev.tarn.input.BackupFile;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Exported;
+import dev.tarn.proto.Feed;
+import dev.tarn.proto.KeptMarks;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.migrate.OldPushes;
+import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.FeedRewind;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** What a backup says of the feeds whose messages it has. */
+final class BackupFeeds {
+    private BackupFeeds() {}
+
+    /** Empty if there is no feed to take back. Throws if the backup's marks don't fit the dataset. */
+    static Optional<FeedRewind> rewind(BackupFile backup, Exported export, Dataset dataset) {
+        List<KeptMarks> marks = new ArrayList<>();
+        backup.readWhile(key -> !key.hasMarks() || marks.add(key.getMarks()));
+        DatasetSpec saved = backup.definition().getSpec();
+        boolean samePlaces = placement(saved).equals(placement(dataset.getSpec()));
+        Optional<FeedRewind> rewind =
+                FeedRewind.of(saved, export.getWrites(), marks).filter(_ -> samePlaces);
+        if (rewind.isEmpty()
+                && (dataset.getFeedsCount() > 0 || marks.stream().anyMatch(kept -> kept.getFeedsCount() > 0))) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    (samePlaces
+                                    ? "The backup doesn't say exactly which of the feeds' messages it has. That is so for one of release 0.3.0, and for one that was made during a restore or after a failed one, or while a feed was replayed, or wrote to a dataset that has grown. Add"
+                                    : "The backup says how far the feeds had come in each partition, but "
+                                            + dataset.getSpec().getName()
+                                            + " has other partitions or another --place-by. `tarn dataset restore` of the backup creates a dataset that fits. Or add")
+                            + " --leave-feeds, and then replay the feeds yourself");
+        }
+        return rewind;
+    }
+
+    /** Throws if the restore would give up rows whose messages might then be refused for their event times. */
+    static void requireEventTimes(ClusterState state, Exported export, Dataset dataset) {
+        long unknownBeforeMs = export.getEventsUnknownBeforeMs();
+        if (export.hasEventsUnknownBeforeMs()
+                && dataset.getFeedsCount() > 0
+                && States.mayTakeEventTimes(state, dataset)
+                && OldPushes.refusalOfEvent(state, dataset.getSpec().getName(), unknownBeforeMs - 1)
+                        .isEmpty()) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The backup doesn't say which keys have the events before " + Instant.ofEpochMilli(unknownBeforeMs)
+                            + ", as when release 0.4.0 saved a patched version. A feed would stop at such an event, and no rollback would be left."
+                            + " Restore it into a new dataset, or add --leave-feeds");
+        }
+    }
+
+    private static List<Integer> placement(DatasetSpec spec) {
+        return List.of(
+                spec.getPartitions(),
+                spec.getPlacingColumns() == 0 ? spec.getKeyColumnsCount() : spec.getPlacingColumns());
+    }
+
+    /**
+     * For a backup that is loaded without its marks: tells the dataset of the inputs that it has never seen, so that a rerun of one is
+     * refused. A topic's consumer group and Spark's checkpoint notice another dataset by themselves. Blocks.
+     */
+    static void noteInputs(Admin admin, Dataset dataset, Collection<Feed> saved) {
+        for (Feed then : saved) {
+            if (then.getInputsCount() > 0 && FeedRules.indexOf(dataset, then.getName()) < 0) {
+                var _ = FeedEpoch.open(admin, dataset, then.getName(), feed -> {
+                    if (feed.getInputsCount() == 0) {
+                        feed.addAllInputs(then.getInputsList())
+                                .setInputDetail(then.getInputDetail())
+                                .setUnfinished(then.getUnfinished())
+                                .setTrust(Feed.Trust.LOST);
+                    }
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package dev.tarn.input.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import dev.tarn.client.Admin;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.Replays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells which of a dataset's feeds a process continues. A feed's name has its consumer group, which changes with the dataset or by the user's
+ * choice. So a restored feed passes to the first group that reads the same topic by the same rules.
+ *
+ * @param source see {@link Feed#getSource}
+ * @param defaultNames those that the topic's default groups give, by which a feed of release 0.4.0 is known
+ */
+record FeedIdentity(String topic, String name, String source, Supplier<List<String>> defaultNames) {
+    private static final Pattern DEFAULT_GROUP = Pattern.compile("tarn-.+-[0-9a-f]{8,16}");
+
+    static FeedIdentity of(SourceTopic topic, Ingest.Options options) {
+        String prefix = options.topic() + "@";
+        return new FeedIdentity(
+                options.topic(),
+                prefix + topic.feedName(),
+                topic.sourceName() + "/"
+                        + Note.text(KeyHash.of(options.rules().text().getBytes(UTF_8))),
+                Suppliers.memoize(() -> topic.groups(DEFAULT_GROUP).stream()
+                        .map(group -> prefix + topic.feedName(group))
+                        .toList()));
+    }
+
+    /**
+     * Gives this name to the restored feed that it continues, and returns whether there was one. Blocks.
+     *
+     * @param replayFrom as the user gave it
+     */
+    boolean takeOver(Admin admin, Dataset known, @Nullable List<Long> replayFrom) {
+        Dataset dataset = FeedEpoch.current(admin, known);
+        while (true) {
+            Optional<Feed> found = predecessor(dataset, replayFrom);
+            if (found.isEmpty()) {
+                return false;
+            }
+            Dataset tried = dataset;
+            try {
+                rename(admin, dataset, found.get());
+                return true;
+            } catch (TarnException e) {
+                dataset = e.code() == ErrorCode.CONFLICT ? FeedEpoch.current(admin, known) : tried;
+                if (dataset.getFeedsList().equals(tried.getFeedsList())) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private void rename(Admin admin, Dataset dataset, Feed restored) {
+        // This group's notes say nothing of the backup's rounds.
+        Feed.Builder renamed =
+                restored.toBuilder().setName(name).setSource(source).setBackupDataset(0);
+        int index = FeedRules.indexOf(dataset, name);
+        if (index >= 0) {
+            Feed own = dataset.getFeeds(index);
+            renamed.clearEarlierReplays().addAllEarlierReplays(Replays.of(restored, own));
+            FeedEpoch.replace(
+                    admin,
+                    dataset,
+                    index,
+                    Feed.newBuilder().setEpoch(own.getEpoch()).build());
+        }
+        FeedEpoch.replace(admin, dataset, FeedRules.indexOf(dataset, restored.getName()), renamed.build());
+    }
+
+    /** Throws if the backup may have this feed's messages under another name, and doesn't say so for certain. */
+    Optional<Feed> predecessor(Dataset dataset, @Nullable List<Long> replayFrom) {
+        List<Feed> ofTopic = dataset.getFeedsList().stream()
+                .filter(feed -> feed.getName().startsWith(topic + "@") && feed.getInputsCount() == 0)
+                .toList();
+        Feed own = ofTopic.stream()
+                .filter(feed -> feed.getName().equals(name))
+                .findAny()
+                .orElse(null);
+        boolean replays = replayFrom != null && ofTopic.stream().noneMatch(feed -> Replays.hasBegun(feed, replayFrom));
+        if (own != null && !(isUnclaimed(own) && own.getBackupEpoch() == 0)) {
+            return Optional.empty();
+        }
+        if (ofTopic.stream().anyMatch(Feed::getPaused)) {
+            if (replays) {
+                return Optional.empty();
+            }
+            throw FeedEpoch.waitsForRestore(dataset);
+        }
+        List<Feed> candidates = ofTopic.stream()
+                .filter(feed -> feed.getRestored() && feed.getBackupEpoch() != 0)
+                .filter(feed ->
+                        feed.getUnclaimed() || (own != null && feed.getSource().equals(source)))
+                .toList();
+        List<Feed> same = candidates.stream().filter(this::hasSameSource).toList();
+        if (same.size() == 1 && isUnclaimed(same.getFirst())) {
+            return Optional.of(same.getFirst());
+        }
+        if (candidates.isEmpty() || replays) {
+            return Optional.empty();
+        }
+        throw new TarnException(
+                ErrorCode.CONFLICT,
+                "The restored backup has messages of a topic named " + topic + ", from "
+                        + String.join(" and ", Lists.transform(candidates, Feed::getName))
+                        + ". Nothing shows that this command goes on from there, so they could count twice. To go on where the backup ends, give"
+                        + " the consumer group of that time as group.id. To start elsewhere, give --replay-from new offsets. If this is another"
+                        + " feed, start it after the backup's, or give that up with `tarn feeds "
+                        + dataset.getSpec().getName() + " --forget FEED`");
+    }
+
+    private boolean hasSameSource(Feed feed) {
+        return feed.getSource().isEmpty()
+                ? defaultNames.get().contains(feed.getName())
+                : feed.getSource().equals(source);
+    }
+
+    private static boolean isUnclaimed(Feed feed) {
+        return feed.getRestored() && feed.getUnclaimed();
+    }
+}
