@@ -3,6 +3,7 @@ package dev.tarn.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
@@ -149,6 +150,25 @@ final class BatchNotes {
         return own.rows.isEmpty() ? null : rowsFolder(own.rows.first());
     }
 
+    /** The stored rows are not whole, and must be computed anew. */
+    void discardRows() throws IOException {
+        if (hasRound() && !mayRepeat) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Some of the stored rows of batch " + batch + " in " + new Path(checkpoint, ROWS_FOLDER)
+                            + " are gone, and a part of the batch may be saved."
+                            + " Put the files back. Or accept that its additions and appends count twice, and run once with "
+                            + Check.REPEATED_BATCH.sparkOption());
+        }
+        deleteRows();
+        own.rows.clear();
+    }
+
+    /** Whether some of the batch may have been sent with marks. */
+    boolean hasRound() {
+        return !own.rounds.isEmpty();
+    }
+
     /** Has the rows written to a new folder, and makes them the batch's. It looks after it has noted them, as {@link #round} does. */
     Path storeRows(RowWriter writer) throws IOException {
         // Other rows must not take the marks of those that are gone.
@@ -237,6 +257,57 @@ final class BatchNotes {
         own.datasets.add(datasetId);
     }
 
+    /** Throws if a restore has taken the dataset back to a backup that may lack the batches before this one. */
+    void requireInBackup(FeedEpoch epoch) throws IOException {
+        Feed feed = epoch.feed();
+        var entry = feed.getRestored() ? list().lowerEntry(batch) : null;
+        if (entry == null || !entry.getValue().datasets.equals(own.datasets)) {
+            return;
+        }
+        Noted previous = entry.getValue();
+        boolean hasGoneOn =
+                Stream.concat(previous.rounds.stream(), own.rounds.stream()).anyMatch(round -> round.isOf(epoch));
+        boolean isInBackup = previous.rounds.stream().anyMatch(round -> round.epoch() == feed.getBackupEpoch())
+                && previous.isAmong(SavedWrites.newBuilder()
+                        .setDatasetId(feed.getBackupDataset())
+                        .setBeforeMs(feed.getBackupBeforeMs())
+                        .build());
+        if (!hasGoneOn && !isInBackup) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The dataset was restored from a backup that may lack batches before " + batch + " of " + checkpoint
+                            + ", and Spark can't read those again."
+                            + " Start a new checkpoint at the first rows that the dataset lacks. Or push rows that have those batches, and run once with "
+                            + Check.EARLIER_DATASET.sparkOption());
+        }
+    }
+
+    /**
+     * Throws if the dataset has a batch that the checkpoint doesn't know of, as when that was put back from a copy.
+     *
+     * @param mark the feed's highest, which begins with a round and a batch
+     */
+    void requirePast(List<Long> mark) throws IOException {
+        if (mayRepeat || mark.isEmpty() || mark.get(1) < batch) {
+            return;
+        }
+        NavigableMap<Long, Noted> all = list();
+        if (all.higherKey(batch) != null) {
+            throw replaced();
+        }
+        Noted now = all.getOrDefault(batch, own);
+        if (mark.get(1) > batch
+                || (now.attempts.isEmpty() && now.rounds.stream().noneMatch(round -> round.number() == mark.get(0)))) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The dataset has batch " + mark.get(1) + " of this query, which " + checkpoint
+                            + " doesn't know to be written, as if it had been put back from a copy."
+                            + " Additions and appends that Spark reads again would count twice. Use the latest checkpoint, or start a new one at the first rows that the"
+                            + " dataset lacks. Or accept that, and run once with "
+                            + Check.REPEATED_BATCH.sparkOption());
+        }
+    }
+
     /**
      * The round in which the batch's writes are marked, by any driver. It looks after it has noted one, so of two drivers one
      * sees the other.
@@ -248,7 +319,12 @@ final class BatchNotes {
         if (noted.isPresent()) {
             return noted.get();
         }
-        Round mine = fresh.get();
+        // The backup's marks keep out the part of the batch that it has, but only in the round that made them.
+        Optional<Round> restored = own.rounds.stream()
+                .filter(round -> feed.feed().getRestored())
+                .max(Comparator.comparingLong(Round::epoch))
+                .map(round -> new Round(feed.index(), feed.epoch(), round.source(), round.number()));
+        Round mine = restored.orElseGet(fresh);
         // Another driver may have saved the batch before in a higher one.
         long number = highest(
                         list().headMap(batch).values().stream()

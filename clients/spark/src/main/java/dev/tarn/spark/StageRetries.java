@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerJobEnd;
 import org.apache.spark.scheduler.SparkListenerJobStart;
@@ -40,7 +42,7 @@ final class StageRetries extends SparkListener implements AutoCloseable {
     /** The stage that was run again, or an empty text. It completes once the last job's events have all been seen. */
     private final CompletableFuture<String> verdict = new CompletableFuture<>();
 
-    // Only the listener's thread uses these.
+    // Only the listener's thread uses these before the verdict.
     private final Set<Object> shuffles = new HashSet<>();
     private @Nullable String retried;
     private int lastJob = -1;
@@ -61,7 +63,7 @@ final class StageRetries extends SparkListener implements AutoCloseable {
     <T> List<T> collect(JavaRDD<T> results) {
         context.setLocalProperty(LAST_JOB, id);
         List<T> collected = results.collect();
-        String stage = retriesAreSafe ? "" : await(verdict.orTimeout(1, MINUTES));
+        String stage = retriedStage();
         if (!stage.isEmpty()) {
             throw new TarnException(
                     ErrorCode.UNAVAILABLE,
@@ -71,6 +73,29 @@ final class StageRetries extends SparkListener implements AutoCloseable {
                             + " the same rows");
         }
         return collected;
+    }
+
+    /**
+     * Whether the jobs so far can be trusted. If not, it discards all of their shuffles, since a later one may mix rows from before and
+     * after the loss.
+     */
+    boolean keepIfSound() {
+        context.setLocalProperty(LAST_JOB, id);
+        // A job without tasks, whose events follow all others.
+        var unused = JavaSparkContext.fromSparkContext(context).emptyRDD().collect();
+        if (retriedStage().isEmpty()) {
+            return true;
+        }
+        MapOutputTrackerMaster outputs = (MapOutputTrackerMaster) context.env().mapOutputTracker();
+        shuffles.stream()
+                .map(Integer.class::cast)
+                .filter(outputs::containsShuffle)
+                .forEach(outputs::unregisterAllMapAndMergeOutput);
+        return false;
+    }
+
+    private String retriedStage() {
+        return retriesAreSafe ? "" : await(verdict.orTimeout(1, MINUTES));
     }
 
     @Override

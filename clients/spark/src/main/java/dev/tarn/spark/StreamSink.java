@@ -4,6 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
+import dev.tarn.proto.Feed;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
@@ -11,6 +12,7 @@ import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.FeedMarks;
 import dev.tarn.push.feed.Resender;
 import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.Restore;
@@ -18,6 +20,7 @@ import dev.tarn.push.write.WriteRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.avro.Schema;
 import org.apache.hadoop.conf.Configuration;
@@ -48,6 +51,8 @@ final class StreamSink implements Sink {
     private final boolean nullItems;
     private final Confirmed confirmed;
     private @Nullable Round round;
+    /** The last whose marks were compared with the checkpoint. */
+    private @Nullable FeedEpoch checked;
 
     StreamSink(SinkOptions options) {
         target = options.target();
@@ -70,19 +75,25 @@ final class StreamSink implements Sink {
                 return;
             }
             Path folder = notes.storedRows();
+            JavaRDD<Row> entries = folder == null
+                    ? null
+                    : new StoredBatch(spark, hadoop, folder).entries().orElse(null);
+            if (folder != null && entries == null) {
+                notes.discardRows();
+                folder = null;
+            }
             StructType columns = folder == null ? batch.schema() : new StoredBatch(spark, hadoop, folder).columns();
             String plan = notes.plan();
             String name = plan != null ? plan : query + "/" + batchId;
             dev.tarn.proto.Dataset dataset = patiently(target, client -> register(client, columns));
             notes.feed(dataset.getId(), Restore.of(dataset), confirmed.has(Check.EARLIER_DATASET));
             StreamRows rows = new StreamRows(forTasks(dataset), rules, columns, name, plan == null);
-            if (folder == null) {
-                JavaRDD<Row> entries = entries(batch, rows, notes.oldAttempts() != null);
-                folder = notes.storeRows(path -> new StoredBatch(spark, hadoop, path).write(entries, columns));
+            if (entries == null) {
+                entries = store(batch, hadoop, rows, notes);
             } else {
                 compute(batch);
             }
-            write(spark, new StoredBatch(spark, hadoop, folder).entries(), rows, notes, "spark-" + query, batchId);
+            write(spark, entries, rows, notes, "spark-" + query, batchId);
             notes.savedBy(logTimeMs(rows));
             notes.markSaved();
         } catch (IOException e) {
@@ -95,8 +106,10 @@ final class StreamSink implements Sink {
         batch.queryExecution().toRdd().count();
     }
 
-    /** @param begun whether a release that stored no batch has sent some of this one */
-    private JavaRDD<Row> entries(Dataset<Row> batch, StreamRows rows, boolean begun) {
+    private JavaRDD<Row> store(Dataset<Row> batch, Configuration hadoop, StreamRows rows, BatchNotes notes)
+            throws IOException {
+        // A release that stored no batch may have sent some of this one.
+        boolean begun = notes.oldAttempts() != null;
         if (!begun) {
             IdRules.of(rows.dataset(), rules).requireSafe();
         } else if (rules.merges()
@@ -108,7 +121,15 @@ final class StreamSink implements Sink {
                             + " that isn't deterministic, such as uuid(). Additions and appends of that batch could"
                             + " count twice. To accept that, run once with " + Check.UNFINISHED_BATCH.sparkOption());
         }
-        return batch.queryExecution().toRdd().toJavaRDD().mapPartitions(task -> rows.entries(task, begun));
+        Path folder = notes.storeRows(path ->
+                new StoredBatch(batch.sparkSession(), hadoop, path).write(batch, task -> rows.entries(task, begun)));
+        return new StoredBatch(batch.sparkSession(), hadoop, folder)
+                .entries()
+                .orElseThrow(
+                        () -> new TarnException(
+                                ErrorCode.UNAVAILABLE,
+                                folder
+                                        + " lacks rows that were just stored there. None of them was sent. Check its file system, and start the query again"));
     }
 
     /** The dataset with the batch's columns. */
@@ -137,30 +158,58 @@ final class StreamSink implements Sink {
                 .sorted(spark, entries, placement::partition);
         FeedEpoch feed;
         do {
-            FeedEpoch opened = patiently(
-                    target, client -> FeedEpoch.open(client.admin(), rows.dataset(), feedName, unchanged -> {}));
+            FeedEpoch opened = open(rows, feedName, notes);
             Round noted = notes.round(opened, () -> ownRound(rows, opened));
             sorted.foreachPartition(new StreamTask(
-                    target, rows, noted, batch, notes.oldAttempts(), confirmed.has(Check.UNFINISHED_BATCH)));
+                    target,
+                    rows,
+                    noted,
+                    opened.generation(),
+                    batch,
+                    notes.oldAttempts(),
+                    confirmed.has(Check.UNFINISHED_BATCH)));
             feed = opened;
             // No write counts after one that the log has lost.
         } while (!feed.holdsIn(patiently(target, client -> FeedEpoch.current(client.admin(), rows.dataset()))));
     }
 
+    /** Throws if the dataset's rows and the checkpoint disagree on how far the query has come. */
+    private FeedEpoch open(StreamRows rows, String name, BatchNotes notes) throws IOException {
+        FeedEpoch feed = change(rows, name, unchanged -> {});
+        if (checked != null && checked.epoch() == feed.epoch() && checked.generation() == feed.generation()) {
+            return feed;
+        }
+        if (!confirmed.has(Check.EARLIER_DATASET)) {
+            notes.requireInBackup(feed);
+        }
+        boolean isLost = feed.feed().getTrust() == Feed.Trust.LOST;
+        if (feed.feed().getRounds() > 0) {
+            FeedMarks marks = patiently(target, client -> FeedMarks.ask(client.admin(), rows.dataset(), feed));
+            if (notes.hasRound() && !confirmed.has(Check.UNFINISHED_BATCH)) {
+                var unused = marks.require(
+                        source(),
+                        "Or run once with " + Check.UNFINISHED_BATCH.sparkOption()
+                                + ", which sends all of the unfinished batch");
+            }
+            notes.requirePast(marks.highest());
+        }
+        checked = isLost ? change(rows, name, FeedEpoch::nextEpoch) : feed;
+        return checked;
+    }
+
+    private FeedEpoch change(StreamRows rows, String name, Consumer<Feed.Builder> change) {
+        return patiently(target, client -> FeedEpoch.open(client.admin(), rows.dataset(), name, change));
+    }
+
+    private int source() {
+        return Math.floorMod(checkpoint.hashCode(), SOURCES);
+    }
+
     private Round ownRound(StreamRows rows, FeedEpoch feed) {
         if (round == null || !round.isOf(feed) || round.number() > feed.feed().getRounds()) {
-            FeedEpoch drawn = patiently(
-                    target,
-                    client -> FeedEpoch.open(
-                            client.admin(),
-                            rows.dataset(),
-                            feed.feed().getName(),
-                            next -> next.setRounds(next.getRounds() + 1)));
-            round = new Round(
-                    drawn.index(),
-                    drawn.epoch(),
-                    Math.floorMod(checkpoint.hashCode(), SOURCES),
-                    drawn.feed().getRounds());
+            FeedEpoch drawn = change(rows, feed.feed().getName(), next -> next.setRounds(next.getRounds() + 1));
+            // If the epoch has changed meanwhile, the batch is sent again once that has been checked.
+            round = new Round(feed.index(), feed.epoch(), source(), drawn.feed().getRounds());
         }
         return round;
     }

@@ -26,15 +26,18 @@ record StreamTask(
         Target target,
         StreamRows rows,
         Round round,
+        long generation,
         long batch,
         @Nullable Attempt old,
-        boolean confirmed) implements VoidFunction<Iterator<Row>> {
+        boolean confirmed)
+        implements VoidFunction<Iterator<Row>> {
     @Override
     public void call(Iterator<Row> entries) {
         if (!entries.hasNext()) {
             return;
         }
-        Marker marker = new Marker(rows.dataset().getSpec(), round.feed(), round.epoch(), round.source());
+        Marker marker =
+                new Marker(rows.dataset().getSpec(), round.feed(), round.epoch(), round.source()).onlyIn(generation);
         PooledClient.use(target, connection -> {
             connection
                     .resender()

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import dev.tarn.client.Cut;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.TestCluster;
@@ -15,10 +16,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -31,6 +37,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** Structured Streaming on real Spark, the shaded jar and a real cluster. */
 @Tag("long")
@@ -43,6 +52,7 @@ class SparkStreamIT {
     private static TestCluster cluster;
     private static SparkSession spark;
     private static volatile boolean logDies;
+    private static volatile boolean shuffleIsLost;
 
     @TempDir
     Path dir;
@@ -179,8 +189,121 @@ class SparkStreamIT {
         FileUtils.deleteDirectory(dir.resolve("events").toFile());
         Files.move(dir.resolve("copy"), dir.resolve("checkpoint"));
         arrive(4);
-        run(adding(events()));
+        assertThatThrownBy(() -> run(adding(events()))).hasMessageContaining("put back from a copy");
+        assertViews(11, 11);
+        run(adding(events()).option("confirm", "repeated-batch"));
         assertViews(13, 13);
+        arrive(2);
+        run(adding(events()));
+        assertViews(14, 14);
+    }
+
+    @Test
+    void aQueryGoesOnOnlyFromABackupThatHasItsEarlierBatches() throws Exception {
+        create("stream-restored");
+        String backup = dir.resolve("all.backup").toString();
+        arrive(2);
+        run(adding(events()));
+        arrive(20);
+        dieBeforeSaved(1);
+        // A backup vouches only for what is older than its replicas' lag.
+        Instant sent = Instant.now();
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            Files.deleteIfExists(Path.of(backup));
+            long ageMs = Duration.between(sent, Instant.now()).toMillis();
+            return cluster.tarn("export", name, backup).get("lag_ms").asLong() < ageMs;
+        });
+
+        cluster.tarn("restore", name, backup, "--confirm");
+        run(adding(events()));
+        assertViews(11, 11);
+
+        arrive(2);
+        run(adding(events()));
+        cluster.tarn("restore", name, backup, "--confirm");
+        arrive(4);
+        assertThatThrownBy(() -> run(adding(events()))).hasMessageContaining("may lack batches before 3");
+        run(adding(events()).option("confirm", "earlier-dataset"));
+        assertViews(13, 13);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBatchThatHasLostStoredRowsIsNotCalledSaved(boolean emptied) throws Exception {
+        create("stream-emptied-" + emptied);
+        arrive(2);
+        dieBeforeSaved(0);
+        Path part = Iterables.getOnlyElement(FileUtils.listFiles(
+                        dir.resolve("checkpoint/tarn-rows").toFile(), new String[] {"parquet"}, true))
+                .toPath();
+        byte[] whole = Files.readAllBytes(part);
+        Files.delete(part);
+        if (emptied) {
+            Files.createFile(part);
+        }
+
+        assertThatThrownBy(() -> run(adding(events()))).hasMessageContaining("stored rows of batch 0");
+        Files.write(part, whole);
+        run(adding(events()));
+        assertViews(1, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRandomShuffleThatLosesItsOutputLosesNoRow(boolean adaptive) throws Exception {
+        create("stream-salted-" + adaptive);
+        SparkSession session = spark.newSession();
+        session.conf().set("spark.sql.adaptive.enabled", adaptive);
+        session.conf().set("spark.sql.adaptive.coalescePartitions.enabled", false);
+        // As Spark 4.0 and 4.1 have them.
+        session.conf().set("spark.sql.shuffle.orderIndependentChecksum.enabled", false);
+        session.conf().set("spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch", false);
+        arrive(400);
+        shuffleIsLost = true;
+        UDF1<Long, Long> losing = views -> {
+            if (TaskContext.getPartitionId() == 6 && shuffleIsLost) {
+                shuffleIsLost = false;
+                MapOutputTrackerMaster outputs =
+                        (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+                int shuffle = CollectionConverters.asJava(
+                                outputs.shuffleStatuses().keySet())
+                        .stream()
+                        .mapToInt(id -> (int) id)
+                        .max()
+                        .orElseThrow();
+                throw new FetchFailedException(
+                        SparkEnv.get().blockManager().blockManagerId(), shuffle, 0, 0, 6, "lost", null);
+            }
+            return views;
+        };
+
+        DataStreamWriter<Row> query = adding(events(session)
+                .withColumn("id", col("recent"))
+                .withColumn("salt", expr("java_method('java.lang.Math', 'random')"))
+                .repartition(8, col("salt"))
+                .drop("salt")
+                .withColumn(
+                        "views",
+                        udf(losing, DataTypes.LongType).asNondeterministic().apply(col("views"))));
+        if (adaptive) {
+            assertThatThrownBy(() -> run(query)).hasMessageContaining("Start the query again");
+        }
+        run(query);
+
+        assertThat(shuffleIsLost).isFalse();
+        cluster.tarn("export", name, dir.resolve("rows.jsonl").toString());
+        assertThat(Files.readAllLines(dir.resolve("rows.jsonl")))
+                .filteredOn(row -> row.contains("\"views\":1,"))
+                .size()
+                .isEqualTo(400);
+    }
+
+    /** The driver fails as it marks the batch saved, when all of its rows have been sent. */
+    private void dieBeforeSaved(int batch) throws IOException {
+        Path blocked = Files.createDirectories(dir.resolve("checkpoint/tarn-1/." + batch + "-saved.crc/blocked"));
+        assertThatThrownBy(() -> run(adding(events()))).hasMessageContaining(batch + "-saved");
+        FileUtils.deleteDirectory(blocked.getParent().toFile());
+        Files.deleteIfExists(dir.resolve("checkpoint/tarn-1/" + batch + "-saved"));
     }
 
     @Test
@@ -236,7 +359,11 @@ class SparkStreamIT {
     }
 
     private Dataset<Row> events() {
-        return spark.readStream()
+        return events(spark);
+    }
+
+    private Dataset<Row> events(SparkSession session) {
+        return session.readStream()
                 .schema("id long, views long, recent long")
                 .csv(dir.resolve("events").toString());
     }
