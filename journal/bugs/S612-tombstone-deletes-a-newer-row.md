@@ -16,7 +16,7 @@
 
 **What has no fix.** A push brings a row with the time T, and a tombstone is sent after T. If its delete came before T the row must stay, and otherwise it must go. The push and the topic are the same in both cases, so only `--delete-if` can tell. If the topic also gets the new row, that put heals it.
 
-**Limits.** Writes from before format 5, and those of clients of 0.4.0, set no flag, since they never ask the controllers. A forgotten feed no longer counts as a writer.
+**Limits.** Writes from before format 5, and those of clients of 0.4.0, are noticed only if the dataset had no feed then, since such clients ask the controllers only to open the stream. A forgotten feed no longer counts as a writer.
 
 **Cost.** The first plain put or set of an ordered dataset needs the controllers, also once after the upgrade. One such write makes the feed ask for the confirmation from then on. The control state has a new field in format 5.
 

@@ -147,6 +147,7 @@ public final class ControlFold {
             }
             if (format >= 5 && !States.inFormat(state, 5)) {
                 AbortReasons.dropEarlier(state);
+                FeedRules.inferPlainRows(state);
             }
             state.setRaisedFormat(format);
         }

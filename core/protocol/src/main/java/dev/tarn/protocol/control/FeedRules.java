@@ -1,5 +1,6 @@
 package dev.tarn.protocol.control;
 
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -166,6 +167,22 @@ public final class FeedRules {
     }
 
     static Dataset.Builder notePlainRows(ClusterStateOrBuilder state, Dataset.Builder dataset, Command command) {
-        return command.getPlainRows() && States.inFormat(state, 5) ? dataset.setTakesPlainRows(true) : dataset;
+        boolean isOld = command.hasSeen() && command.getSeen().getKnownFormat() < 5;
+        boolean plain = command.getPlainRows() || (isOld && isOrderedWithoutFeeds(dataset));
+        return plain && States.inFormat(state, 5) ? dataset.setTakesPlainRows(true) : dataset;
+    }
+
+    /** Format 4 didn't record who writes, but a stream that no feed has written has had another writer. */
+    static void inferPlainRows(ClusterState.Builder state) {
+        state.build().getDatasetsMap().forEach((name, dataset) -> {
+            if (dataset.getStreamed() && isOrderedWithoutFeeds(dataset)) {
+                state.putDatasets(
+                        name, dataset.toBuilder().setTakesPlainRows(true).build());
+            }
+        });
+    }
+
+    private static boolean isOrderedWithoutFeeds(DatasetOrBuilder dataset) {
+        return !dataset.getSpec().getOrderBy().isEmpty() && dataset.getFeedsCount() == 0;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.tarn.input.kafka.Partitioners.Keyed;
+import dev.tarn.known.KnownBug;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,14 @@ class PartitionersTest {
         IntStream.range(0, KEYS).forEach(key -> topic.put(key % 3, message(key, true)));
         assertThat(findsAMovedKey(3)).isFalse();
         assertThat(findsAMovedKey(4)).as("with an empty last partition").isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "W647", failsWith = "a growth under a producer's own rule")
+    void aGrowthUnderAProducersOwnRuleIsFound() {
+        IntStream.of(3, 4)
+                .forEach(count -> IntStream.range(0, KEYS).forEach(key -> topic.put(key % count, message(key, true))));
+        assertThat(findsAMovedKey(4)).as("a growth under a producer's own rule").isTrue();
     }
 
     private boolean findsAMovedKey(int count) {
