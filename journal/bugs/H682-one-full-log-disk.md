@@ -11,3 +11,5 @@ If half of the regions have such a node, none is benched for it: the controllers
 **Cost.** A node with under 5% or 512 MiB free is out of the in-sync sets, though it could follow for a little longer.
 
 **Test.** `SupervisorTest.aFullNodeSitsOutUnlessMostRegionsAreFull`, which failed before the fix.
+
+**Rerun.** In one run of the script, none of the bystander's 1,653 writes failed.

@@ -1,0 +1,155 @@
+package dev.tarn.cli;
+
+import static dev.tarn.client.TarnClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.RecordDataset;
+import dev.tarn.client.RecordWrite;
+import dev.tarn.client.TarnClient;
+import dev.tarn.embedded.EmbeddedOptions;
+import dev.tarn.embedded.EmbeddedReader;
+import dev.tarn.known.KnownBug;
+import dev.tarn.local.LocalNode;
+import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.log.LogAdmin;
+import dev.tarn.log.Topic;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests that fail or wait, though the cluster could answer them. */
+@Tag("long")
+class OutagesIT {
+    private static final String SCHEMA = """
+            {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "int"}, {"name": "text", "type": "string"}]}""";
+    private static final Map<String, String> ROW = Map.of("text", "a");
+
+    private final TestCluster cluster = TestCluster.shared();
+    private final TarnClient client = TarnClient.connect(cluster.config(), "east");
+
+    @AfterEach
+    void close() {
+        client.close();
+    }
+
+    @Test
+    @KnownBug(value = "H689", failsWith = "the only writer's exit status", racy = true)
+    void aWriteQuotaSlowsALoneLoader(@TempDir Path dir) throws IOException {
+        create("slowed", 12);
+        cluster.tarn("dataset", "quota", "slowed", "--write-bytes-per-second=30000");
+        Random random = new Random(1);
+        byte[] noise = new byte[750];
+        Path rows = Files.write(
+                dir.resolve("rows.jsonl"),
+                IntStream.range(0, 1_500)
+                        .mapToObj(id -> {
+                            random.nextBytes(noise);
+                            return "{\"id\": %d, \"text\": \"%s\"}"
+                                    .formatted(id, Base64.getEncoder().encodeToString(noise));
+                        })
+                        .toList());
+        CommandResult result = cluster.run("write", "slowed", rows.toString());
+        assertThat(result.exitCode())
+                .as("the only writer's exit status: %s", result)
+                .isZero();
+    }
+
+    @Test
+    @KnownBug(value = "H690", failsWith = "a short read as its region falls silent", racy = true)
+    void aShortReadGoesToAnotherRegion() {
+        RecordDataset rows = create("hasty", 1);
+        rows.write(List.of(RecordWrite.put(1, ROW)));
+        rows.getAll(List.of(1));
+        whilePaused(
+                node -> node.role() == Role.SERVER && node.region().equals("east"),
+                () -> assertThat(rows.getAllAsync(List.of(1), ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(700))))
+                        .as("a short read as its region falls silent")
+                        .succeedsWithin(Duration.ofSeconds(10)));
+    }
+
+    @Test
+    @KnownBug(value = "H692", failsWith = "the plain write")
+    void aPlainWritePassesAnothersFirstWriteWithAnId() {
+        RecordDataset rows = create("first-id", 2);
+        rows.write(List.of(RecordWrite.put(0, ROW)));
+        whilePaused(node -> node.role() == Role.CONTROLLER, () -> {
+            var _ = rows.writeAsync(List.of(RecordWrite.put(1, ROW).withId("event")));
+            assertThat(rows.writeAsync(List.of(RecordWrite.put(2, ROW))).thenAccept(result -> result.requireSaved()))
+                    .as("the plain write")
+                    .succeedsWithin(Duration.ofSeconds(5));
+        });
+    }
+
+    @Test
+    @KnownBug(value = "H697", failsWith = "the regions that lead without a home")
+    void allRegionsLeadOnceTheHomeIsRemoved() {
+        create("homeless", 6);
+        Topic stream = Topic.stream(await(client.admin().describe("homeless")));
+        try (LogAdmin log = new KafkaLogAdmin(cluster.config())) {
+            cluster.tarn("dataset", "set", "homeless", "--home=west");
+            Awaitility.await()
+                    .atMost(Duration.ofMinutes(2))
+                    .until(() -> await(log.describe(stream))
+                                    .orElseThrow()
+                                    .leadingRegions()
+                                    .size()
+                            == 1);
+            cluster.tarn("dataset", "set", "homeless", "--home", "");
+            Awaitility.await("the regions that lead without a home")
+                    .atMost(Duration.ofSeconds(30))
+                    .until(() -> await(log.describe(stream))
+                                    .orElseThrow()
+                                    .leadingRegions()
+                                    .size()
+                            == 3);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "H694", failsWith = "the reader's lag", racy = true)
+    void anEmbeddedReadersLagStaysLowWhileTheControllersAreFrozen(@TempDir Path dir) {
+        create("embedded", 1);
+        try (EmbeddedReader reader =
+                EmbeddedReader.open(client, EmbeddedOptions.of("embedded", dir), Duration.ofMinutes(1))) {
+            whilePaused(node -> node.role() == Role.CONTROLLER, () -> {
+                for (int look = 0; look < 250; look++) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+                    assertThat(reader.status().lagMs()).as("the reader's lag").isLessThan(10_000);
+                }
+            });
+        }
+    }
+
+    private RecordDataset create(String name, int partitions) {
+        cluster.tarn("dataset", "create", name, "--key=id", "--partitions=" + partitions, "--schema", SCHEMA);
+        return client.records(name);
+    }
+
+    private void whilePaused(Predicate<NodeConfig> which, Runnable step) {
+        List<LocalNode> nodes = cluster.local().nodes(which);
+        nodes.forEach(LocalNode::pause);
+        try {
+            step.run();
+        } finally {
+            nodes.forEach(LocalNode::resume);
+        }
+    }
+}
