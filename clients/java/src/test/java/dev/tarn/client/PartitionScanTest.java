@@ -49,6 +49,15 @@ class PartitionScanTest {
     }
 
     @Test
+    void thoseThatDidNotAnswerAreNamed() {
+        stand("west-0", at(5).setBeforeLoss(true));
+        PartitionScan scan = new PartitionScan(new Servers(), () -> 1, state, dataset, 1, 0);
+        scan.leastLagMs();
+
+        assertThat(scan.unheard()).hasSize(8).contains("east-0").doesNotContain("west-0");
+    }
+
+    @Test
     void noneThatRunsAndIsBehind() {
         stand("east-0", at(5).setMayLackLost(true));
         stand("west-0", at(7));

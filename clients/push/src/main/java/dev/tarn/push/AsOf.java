@@ -54,17 +54,23 @@ public final class AsOf {
                 throw new TarnException(
                         ErrorCode.INVALID,
                         "Dataset " + dataset.getSpec().getName() + " takes streamed writes, so the push must say which"
-                                + " of them the export has"
-                                + (exported.hasAsOfMs()
-                                        ? ". It has none after " + Instant.ofEpochMilli(exported.getAsOfMs())
-                                        : "")
-                                + ". Give --as-of a `tarn cut` from just before the export, or the time when that"
-                                + " began, or restore it into a new dataset");
+                                + " of them the export has. " + advice(exported)
+                                + ", or restore it into a new dataset");
             }
             return claims(exported, client, dataset)
                     .thenApply(
                             events -> BeginPush.newBuilder().setExported(events).build());
         });
+    }
+
+    private static String advice(Exported exported) {
+        Instant time = Instant.ofEpochMilli(exported.getAsOfMs());
+        if (!exported.hasWrites()) {
+            return "It has only the rows of a push, so give "
+                    + (exported.hasAsOfMs() ? "--as-of " + time : "that push's --as-of");
+        }
+        return (exported.hasAsOfMs() ? "It has none after " + time + ". " : "")
+                + "Give --as-of a `tarn cut` from just before the export, or the time when that began";
     }
 
     /** The same moment, for the rows of an export, which says by itself which events they have. */

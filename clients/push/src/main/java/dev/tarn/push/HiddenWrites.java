@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * The saved writes that a push as of now hides: those between the served push's cut and its own. A patch hides only those
+ * The saved writes that a push hides: those between the served push's cut and its own. A patch hides only those
  * of its keys, which it must {@linkplain #notePatched name}. Any thread may do that.
  */
 @Internal
@@ -149,8 +149,8 @@ public final class HiddenWrites {
         if (late > 0 || unreadUntilMs.get() > inputMs) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    "The input was written at " + Instant.ofEpochMilli(inputMs - SLACK_MS)
-                            + ", so it lacks later writes. With --as-of now the push "
+                    "The input dates from " + Instant.ofEpochMilli(inputMs - SLACK_MS)
+                            + ", so it lacks later writes. With this --as-of the push "
                             + (late > 0
                                     ? "would hide " + count(late) + " from after that"
                                     : "may hide some, but " + whyUnread)
@@ -166,7 +166,7 @@ public final class HiddenWrites {
         if (whole && seen == 0) {
             return Optional.empty();
         }
-        return Optional.of("As of now, the push hides "
+        return Optional.of("The push hides "
                 + (whole ? count(seen) : seen > 0 ? "at least " + count(seen) : "any earlier saved writes")
                 + ", whose effects its rows should have"
                 + (whole ? "." : ". Not all were counted, since " + whyUnread));

@@ -20,6 +20,7 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.function.Function;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,14 @@ final class ExportedInputs {
     /** The names that {@code tarn export} writes, but for those of Spark's own output. */
     private static final Pattern NAME =
             Pattern.compile("(?i)(?!part-\\d{5}-)(.*\\.(avro|jsonl|ndjson|json|txt)|[^.]*)(\\.gz)?");
+
+    /** A lambda that captures a relocated class can't be deserialized. */
+    private record IsSuspect(SuspectKeys suspects) implements Function<Row, Boolean> {
+        @Override
+        public Boolean call(Row entry) {
+            return !suspects.ledgersOf(RowEncoder.key(entry)).isEmpty();
+        }
+    }
 
     private ExportedInputs() {}
 
@@ -44,10 +53,9 @@ final class ExportedInputs {
         Inheritance erasures = Inheritance.ofJob(push.client, push.job.dataset(), exports, confirmed);
         SuspectKeys suspects = erasures.suspects();
         if (!suspects.isEmpty()) {
-            entries.map(RowEncoder::key)
-                    .filter(key -> !suspects.ledgersOf(key).isEmpty())
+            entries.filter(new IsSuspect(suspects))
                     .take(1)
-                    .forEach(erasures::requireUnsuspected);
+                    .forEach(entry -> erasures.requireUnsuspected(RowEncoder.key(entry)));
         }
     }
 

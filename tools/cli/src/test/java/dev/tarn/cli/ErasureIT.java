@@ -1,6 +1,5 @@
 package dev.tarn.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -22,7 +21,6 @@ import dev.tarn.proto.LedgerState;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.TestCluster;
-import java.io.File;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -231,8 +229,9 @@ class ErasureIT {
         call(
                 "people/write",
                 "{'writes':[{'key':'gone-streamed','value':{'t':4,'n':4}},{'key':'gone-pushed','add':{'n':1}},{'key':'kept','add':{'n':10}}]}");
-        assertThat(filesWith("of gone-away people, who lived by the old mill")).isNotEmpty();
-        assertThat(filesWith("gone-"))
+        assertThat(ClusterFiles.with(cluster, "of gone-away people, who lived by the old mill"))
+                .isNotEmpty();
+        assertThat(ClusterFiles.with(cluster, "gone-"))
                 .anyMatch(file -> file.contains("kafka"))
                 .anyMatch(file -> file.contains("replicas"));
 
@@ -273,7 +272,7 @@ class ErasureIT {
                     .untilAsserted(() -> assertThat(
                                     TarnClient.await(erasures.status(number)).waitingFor())
                             .isEmpty());
-            assertThat(filesWith("gone-")).isEmpty();
+            assertThat(ClusterFiles.with(cluster, "gone-")).isEmpty();
             done.set(true);
             reads.join();
             // This client still holds the first dictionary.
@@ -309,7 +308,33 @@ class ErasureIT {
         assertThat(call("people/get", get).get("values")).hasToString("[{\"n\":11},null,null]");
 
         cluster.tarn("push", "people", wordy, "--as-of=now", "--compress", "--confirm");
-        assertThat(filesWith("of gone-")).isEmpty();
+        assertThat(ClusterFiles.with(cluster, "of gone-")).isEmpty();
+    }
+
+    @Test
+    void anEmbeddedReaderWithoutRoomForARewriteDropsTheErasedRows() throws Exception {
+        cluster.tarn("dataset", "create", "cramped", "--key=id", "--partitions=1", "--purge-within=8s");
+        cluster.tarn(
+                "push",
+                "cramped",
+                file(IntStream.range(0, 2_000)
+                        .mapToObj(i -> "{'id':'tenant-%d.','text':'%s'}".formatted(i, "x".repeat(8_000)))
+                        .toArray(String[]::new)));
+        Path copy = dir.resolve("copy");
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east");
+                EmbeddedReader reader = EmbeddedReader.open(
+                        client, EmbeddedOptions.of("cramped", copy).withMaxDiskBytes(24_000_000), PATIENCE)) {
+            assertThat(ClusterFiles.with(copy, "tenant-7.")).isNotEmpty();
+            cluster.tarn("erase", "cramped", "tenant-7.");
+            await().atMost(Duration.ofMinutes(2))
+                    .pollInterval(Duration.ofSeconds(1))
+                    .untilAsserted(() -> {
+                        assertThat(ClusterFiles.with(copy, "tenant-7.")).isEmpty();
+                        assertThat(ClusterFiles.with(copy, "tenant-1999.")).isNotEmpty();
+                    });
+            assertThat(reader.records().get("tenant-8.").value()).isNotNull();
+        }
+        cluster.tarn("dataset", "delete", "cramped", "--confirm");
     }
 
     private static String text(String id) {
@@ -322,24 +347,6 @@ class ErasureIT {
 
     private static String row(String id, int n) {
         return "{'id':'%s','t':%d,'n':%d}".formatted(id, n, n);
-    }
-
-    private List<String> filesWith(String text) {
-        List<String> found = new ArrayList<>();
-        for (File file : com.google.common.io.Files.fileTraverser()
-                .depthFirstPreOrder(cluster.file().getParent().toFile())) {
-            try {
-                // Kafka's indexes hold no keys, and are large.
-                if (file.isFile()
-                        && !file.getName().matches("[0-9]+\\.(time)?index")
-                        && Files.readString(file.toPath(), ISO_8859_1).contains(text)) {
-                    found.add(file.getPath());
-                }
-            } catch (IOException e) {
-                assertThat(file).doesNotExist();
-            }
-        }
-        return found;
     }
 
     private String exported(String name, String... options) throws IOException {

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import dev.tarn.proto.Exported;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Partitions;
 import java.util.List;
 
 /** Takes the files that several runs of {@code tarn export --part} have written as one export. */
@@ -33,8 +34,7 @@ final class ExportParts {
         return List.of(
                 mark.getPart().toBuilder().clearNumber().build(),
                 mark.getWrites().getDatasetId(),
-                mark.getLossesAccepted(),
-                mark.getEndsCount());
+                mark.getLossesAccepted());
     }
 
     private static Exported join(Exported one, Exported other) {
@@ -42,9 +42,11 @@ final class ExportParts {
         both.getWritesBuilder()
                 .setBeforeMs(Math.min(
                         one.getWrites().getBeforeMs(), other.getWrites().getBeforeMs()));
-        // A part has -1 for the partitions of the others.
-        for (int partition = 0; partition < both.getEndsCount(); partition++) {
-            both.setEnds(partition, Math.max(one.getEnds(partition), other.getEnds(partition)));
+        // A part has -1 for the partitions of the others. The dataset may have grown between the two.
+        both.clearEnds();
+        for (int partition = 0; partition < Math.max(one.getEndsCount(), other.getEndsCount()); partition++) {
+            both.addEnds(Math.max(
+                    Partitions.at(one.getEndsList(), partition), Partitions.at(other.getEndsList(), partition)));
         }
         return both.build();
     }

@@ -140,6 +140,18 @@ public final class InputFiles implements AutoCloseable {
 
     /** By when all files were written. Empty with a pipe, whose rows may be newer. */
     public Optional<Instant> written() {
+        return batchTime().or(this::modified);
+    }
+
+    /** The as-of time of the push whose rows the files have, if they are an export of only those. It opens the files. */
+    public Optional<Instant> batchTime() {
+        return open(false)
+                .exported()
+                .filter(export -> export.hasAsOfMs() && !export.hasWrites())
+                .map(batch -> Instant.ofEpochMilli(batch.getAsOfMs()));
+    }
+
+    private Optional<Instant> modified() {
         return paths.stream().anyMatch(InputFiles::isPipe)
                 ? Optional.empty()
                 : found.stream()

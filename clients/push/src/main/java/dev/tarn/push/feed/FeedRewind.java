@@ -47,7 +47,11 @@ public final class FeedRewind {
 
     /** Empty unless the backup has one set of marks for each partition of the stream. */
     public static Optional<FeedRewind> of(DatasetSpec saved, SavedWrites writes, List<KeptMarks> partitions) {
-        if (partitions.size() != saved.getPartitions() << saved.getDoublings()) {
+        if (partitions.stream()
+                        .map(kept -> kept.getPartition() % saved.getPartitions())
+                        .distinct()
+                        .count()
+                != saved.getPartitions()) {
             return Optional.empty();
         }
         List<Feed> feeds = new ArrayList<>(partitions.get(0).getFeedsList());

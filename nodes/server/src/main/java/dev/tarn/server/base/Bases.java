@@ -77,8 +77,11 @@ public final class Bases {
         });
     }
 
-    /** Whether it keeps a base whose rewrite has been loaded since the last update. */
+    /** Whether it keeps a base whose rewrite has been loaded since the last update, or one that may have to go before that. */
     public boolean keepsReplaced() {
+        if (byPush.values().stream().anyMatch(this::isReadersCopyOfErasedRows)) {
+            return true;
+        }
         return byPush.values().stream()
                         .anyMatch(rewrite -> rewrite.push().getRewrites() != 0
                                 && rewrite.whole().isPresent())
@@ -208,7 +211,27 @@ public final class Bases {
                 .or(() -> whole().stream()
                         .filter(base -> base.push().getId() == push.getId()
                                 || base.push().getRewrites() == push.getId())
+                        .filter(base -> !mustGo(base))
                         .findFirst());
+    }
+
+    /** No purge waits for an embedded reader, and it can read from the servers until it has the rewrite. */
+    private boolean mustGo(HostedBase replaced) {
+        return isReadersCopyOfErasedRows(replaced)
+                && (replica.host().room().basesStalled()
+                        || replica.dataset().getLedger().getPurgedThrough()
+                                > replaced.push().getOmitsThrough());
+    }
+
+    private boolean isReadersCopyOfErasedRows(HostedBase base) {
+        Dataset dataset = replica.dataset();
+        Push held = base.push();
+        return replica.host().embedded()
+                && dataset.hasLedger()
+                && Rewrites.layers(dataset).stream()
+                        .filter(push -> push.getId() == held.getId() || push.getId() == held.getRewrites())
+                        .anyMatch(push -> !States.running(held)
+                                && Rewrites.storage(dataset, push).getOmitsThrough() > held.getOmitsThrough());
     }
 
     private Optional<Beneath> beneath(Push push, HostedBase hosted, long cut) {

@@ -17,6 +17,7 @@ import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.server.delta.EventNotes;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -82,6 +83,9 @@ public final class BatchScan {
                     if (attempts.contains(block.attempt())) {
                         totals.accumulateAndGet(block.totals(), BlockTotals::plus);
                         block.forEach((key, value) -> {
+                            if (EventNotes.isKey(push.getRewrites() != 0 ? push.getRewrites() : push.getId(), key)) {
+                                return;
+                            }
                             if (codec.updates().isUnfinished(value, 0, value.length)) {
                                 deletes.increment();
                             } else if (!erased.contains(codec.placement(), key)) {

@@ -118,8 +118,7 @@ public final class ExportCommand extends Subcommand {
                             + " without --batch");
         }
         Dataset dataset = PushSchemas.preview(served, push.getId());
-        Exported age = age(client.admin().state(), dataset, push.getId(), push.getAsOfMs())
-                .build();
+        Exported age = batchAge(client.admin().state(), dataset, push);
         try (ExportFile out = new ExportFile(file, dataset, age)) {
             long deletes = new BatchScan(client, dataset, out).run(push);
             long rows = out.finish(age);
@@ -130,6 +129,26 @@ public final class ExportCommand extends Subcommand {
                 markFailed();
             }
         }
+    }
+
+    /** A checkpoint or a merge has a later time than its rows. A merge's rows are no older than the full push beneath it. */
+    private static Exported batchAge(ClusterState state, Dataset dataset, Push push) {
+        long dated = States.withFormer(dataset).stream()
+                .filter(version ->
+                        push.getMergesCount() > 0 && version.getPatchesList().contains(push.getId()))
+                .map(Version::getPushId)
+                .findFirst()
+                .orElse(push.getId());
+        Exported.Builder age = age(
+                state,
+                dataset,
+                push.getId(),
+                States.pushBeneath(dataset, dated).map(Push::getAsOfMs).orElse(0L));
+        if (push.getMergesCount() > 0 && push.hasEventsFromMs()) {
+            // Each row has the events up to its own patch's time, which the file can't say.
+            age.setEventsUnknownBeforeMs(Math.max(age.getEventsUnknownBeforeMs(), push.getEventsFromMs()));
+        }
+        return age.build();
     }
 
     /** False if it must start over. */

@@ -192,7 +192,7 @@ public final class PushCommand extends Subcommand {
         FilePush push = newPush(client, begin(client, files, given));
         push.deleteIf(deleteIf);
 
-        if (given.equals(AsOf.NOW)) {
+        if (given.equals(AsOf.NOW) || push.abortingOnFailure(files::batchTime).isPresent()) {
             push.findHiddenWrites(files, confirm.checks());
         } else if (!confirm.checks().has(Check.EXPORTED_ADDITIONS)) {
             push.checkAdditions(client, files);
