@@ -8,7 +8,6 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.ReadSource;
 import dev.tarn.client.ValueViews;
-import dev.tarn.client.session.Horizons;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -45,7 +44,6 @@ final class LocalFirstReads implements ReadSource {
     private final ReadSource servers;
     private final ReadRight right;
     private final StaleCopy stale = new StaleCopy();
-    private final Horizons horizons = new Horizons();
     private final Loop loop;
 
     LocalFirstReads(Follower follower, ReadService replicas, ReadSource servers, ReadRight right, Loop loop) {
@@ -160,7 +158,7 @@ final class LocalFirstReads implements ReadSource {
             if (result != null) {
                 local.increment();
                 if (options.session() != null) {
-                    horizons.offerTo(options.session(), serving.view().dataset(), loop.nowMs());
+                    servers.offerHorizon(options.session(), serving.view().dataset());
                 }
             }
             return Optional.ofNullable(result);

@@ -28,6 +28,10 @@ public interface ReadSource {
         return read(dataset, keys, view, options).thenApply(result -> shape.apply(ValueViews.of(result)));
     }
 
+    /** Lets the session shorten its next token, as a read from here would. */
+    @Internal
+    default void offerHorizon(Session session, Dataset dataset) {}
+
     /** Whether the current thread is one that reads need, and so must not wait for one. */
     boolean isOwnThread();
 

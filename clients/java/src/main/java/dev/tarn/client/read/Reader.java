@@ -144,6 +144,11 @@ public final class Reader implements ReadSource {
     }
 
     @Override
+    public void offerHorizon(Session session, Dataset dataset) {
+        router.offerHorizon(session, dataset);
+    }
+
+    @Override
     public boolean isOwnThread() {
         for (ReadLane lane : lanes) {
             if (lane.lane.isCurrent()) {

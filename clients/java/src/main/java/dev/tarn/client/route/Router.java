@@ -1,5 +1,6 @@
 package dev.tarn.client.route;
 
+import dev.tarn.client.Session;
 import dev.tarn.client.control.ControlView;
 import dev.tarn.client.session.Horizons;
 import dev.tarn.proto.ClusterState;
@@ -53,6 +54,14 @@ public final class Router {
             throw new TarnException(ErrorCode.NOT_FOUND, "There is no dataset named " + name);
         }
         return route;
+    }
+
+    /** As a read from the servers does, or the token of a session that makes none would never be shortened. */
+    public void offerHorizon(Session session, Dataset dataset) {
+        Route route = dataset.hasHorizon() ? find(dataset.getSpec().getName()) : null;
+        if (route != null) {
+            route.horizons.offerTo(session, route.dataset, loop.nowMs());
+        }
     }
 
     /** Completes once each of the dataset's servers in our region has answered or failed to. */

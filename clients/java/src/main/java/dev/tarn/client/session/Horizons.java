@@ -14,23 +14,16 @@ public final class Horizons {
     private Horizon spread = Horizon.getDefaultInstance();
     private Horizon newest = spread;
     private long newestSinceMs;
-    private long datasetId;
 
     /** Lets the session shorten its next token. */
     public void offerTo(Session session, Dataset dataset, long nowMs) {
         if (dataset.hasHorizon()) {
-            session.offer(dataset, usable(dataset, nowMs));
+            session.offer(dataset, usable(dataset.getHorizon(), nowMs));
         }
     }
 
     /** The latest that a token may name. */
-    private synchronized Horizon usable(Dataset dataset, long nowMs) {
-        Horizon recorded = dataset.getHorizon();
-        if (dataset.getId() != datasetId) {
-            datasetId = dataset.getId();
-            spread = Horizon.getDefaultInstance();
-            newest = spread;
-        }
+    private synchronized Horizon usable(Horizon recorded, long nowMs) {
         if (nowMs - newestSinceMs >= SPREAD_MS) {
             spread = newest;
         }

@@ -84,12 +84,8 @@ public final class Handover {
         });
     }
 
-    /** As a read does, or the token of a session that only writes would never be shortened. */
     void offerHorizon(Session session, Dataset dataset) {
-        Route route = dataset.hasHorizon() ? router.find(dataset.getSpec().getName()) : null;
-        if (route != null) {
-            route.horizons.offerTo(session, route.dataset, loop.nowMs());
-        }
+        router.offerHorizon(session, dataset);
     }
 
     private Round open(Place place, Dataset dataset) {
