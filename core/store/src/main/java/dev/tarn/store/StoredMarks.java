@@ -40,12 +40,17 @@ public enum StoredMarks {
             if (chunk == null) {
                 return;
             }
-            for (StreamEntry entry : chunk.entries(ids)) {
-                if (entry.offset() < to && StoredWrites.number(entry) == number) {
-                    reader.accept(StoredWrites.parse(Marks.parser(), StoredWrites.afterNumber(entry)));
-                }
-            }
+            read(chunk, to, reader);
             next = chunk.to();
+        }
+    }
+
+    /** Gives those of one chunk that lie below an offset. */
+    public void read(FeedChunk chunk, long to, Consumer<Marks> reader) {
+        for (StreamEntry entry : chunk.entries(Set.of(Kind.ID))) {
+            if (entry.offset() < to && StoredWrites.number(entry) == number) {
+                reader.accept(StoredWrites.parse(Marks.parser(), StoredWrites.afterNumber(entry)));
+            }
         }
     }
 }

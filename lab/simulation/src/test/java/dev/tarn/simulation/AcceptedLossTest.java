@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.client.Cut;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
+import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
@@ -127,6 +129,30 @@ class AcceptedLossTest {
             assertThat(quiet.world.line("east", 0))
                     .map(server -> quiet.ask(server, 1).stamp())
                     .doesNotContain(11L);
+        });
+    }
+
+    @Test
+    @KnownBug(value = "W669", failsWith = "a retried write that the push has")
+    void aWriteThatAPushHasStaysARepeatThoughTheLogHasLostIt() {
+        Quiet.play(quiet -> {
+            Runnable write = () -> quiet.await(quiet.client
+                            .tarn()
+                            .records(Rows.DATASET)
+                            .writeAsync(
+                                    List.of(RecordWrite.put(3L, Rows.fields(30)).withId("once"))))
+                    .requireSaved();
+            long kept = writeWhatWillBeLost(quiet);
+            write.run();
+            quiet.push(AsOf.NOW, 1_000);
+            loseAndAccept(quiet, kept);
+
+            write.run();
+            quiet.runFor(2_000);
+
+            assertThat(quiet.read(3, ReadOptions.DEFAULT))
+                    .as("a retried write that the push has")
+                    .isEqualTo(1_000);
         });
     }
 

@@ -3,8 +3,12 @@ package dev.tarn.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.Write;
+import dev.tarn.proto.Call;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.KeptMarks;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.feed.Marker;
@@ -134,6 +138,43 @@ class MarksTest {
 
             assertAllRead(quiet, PUSHED);
             assertThat(lookUp(quiet)).isEmpty();
+        });
+    }
+
+    @Test
+    void aBackupFromAHaltedReplicaHasTheMarksOfTheLostWritesAndOfLaterOnes() {
+        play((quiet, messages) -> {
+            send(quiet, messages.subList(0, 3));
+            long kept = quiet.logEnd();
+            send(quiet, messages.subList(3, 200));
+            quiet.lose(quiet.stream(), kept);
+            quiet.runFor(8_000);
+
+            ScanRows.Builder scan = ScanRows.newBuilder()
+                    .setDatasetId(quiet.dataset().getId())
+                    .setScanId(1)
+                    .setBackup(true);
+            for (int later : List.of(200, 202)) {
+                scan.addLaterBuilder()
+                        .setValue(messages.get(later).record().toBuilder()
+                                .setFormat(4)
+                                .build()
+                                .toByteString());
+            }
+            Reply reply = quiet.await(quiet.world
+                    .network
+                    .transport(quiet.client.process())
+                    .call(
+                            servers(quiet).getFirst().config.address(),
+                            Call.newBuilder().setScanRows(scan).build(),
+                            10_000));
+
+            KeptMarks saved = reply.getRowPage().getKept(0).getMarks();
+            assertThat(new MarkTable()
+                            .add(saved.getMarks())
+                            .lookUp(0, saved.getFeeds(0), 0)
+                            .orElseThrow())
+                    .startsWith(200L);
         });
     }
 

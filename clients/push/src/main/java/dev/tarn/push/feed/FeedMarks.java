@@ -54,7 +54,7 @@ public record FeedMarks(FeedEpoch epoch, List<MarkTable> partitions) {
                                 "Nothing says which messages of the feed "
                                         + epoch.feed().getName()
                                         + " the rows have, since the log has lost that record or a backup was"
-                                        + " loaded without it. Sent again, they could count twice or replace newer rows. `tarn restore` of a backup from before then brings the record back. "
+                                        + " loaded without it. Sent again, they could count twice or replace newer rows. `tarn restore` brings the record back, from a backup that was made before any such loss was accepted. "
                                         + wayOn)))
                 .toList();
     }

@@ -5,8 +5,10 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
+import dev.tarn.proto.Marks;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyShare;
+import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
@@ -15,6 +17,7 @@ import dev.tarn.store.BaseScan;
 import dev.tarn.store.DiscardedIds;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.Lookup.ColdPagePolicy;
+import dev.tarn.store.StoredMarks;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
@@ -37,6 +40,7 @@ public final class RowCursor implements AutoCloseable {
     private final StreamedKeys streamed;
     private final PatchRows patched;
     private final Queue<StreamEntry> next = new ArrayDeque<>();
+    private final MarkTable laterMarks = new MarkTable();
     private Map<ByteString, StreamEntry> later = Map.of();
     private @Nullable BaseScan pushed;
     private KeyShare share = KeyShare.ALL;
@@ -95,8 +99,14 @@ public final class RowCursor implements AutoCloseable {
                 }
             }
             later = draft.entries();
+            StoredMarks.COUNTED.read(chunk, chunk.to(), laterMarks::add);
         }
         later.values().stream().filter(entry -> !reader.isErased(entry.key())).forEach(next::add);
+    }
+
+    /** The marks that explain its rows, given those below its position. */
+    public Marks marks(Marks below) {
+        return laterMarks.add(below).toMarks(position());
     }
 
     /** Call it before the first row. */

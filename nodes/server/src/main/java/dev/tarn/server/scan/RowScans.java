@@ -211,14 +211,14 @@ public final class RowScans {
             }
             if (call.getBackup()) {
                 KeptKeys keys = cursor.keptKeys();
-                Queue<Long> unmarked = new ArrayDeque<>(List.of(cursor.position()));
+                Queue<RowCursor> unmarked = new ArrayDeque<>(List.of(cursor));
                 return page -> completedFuture(
-                        fill(unmarked.isEmpty() ? page : page.addKept(marksBelow(unmarked.remove(), call)), keys));
+                        fill(unmarked.isEmpty() ? page : page.addKept(marksOf(unmarked.remove(), call)), keys));
             }
             return page -> completedFuture(fill(page, cursor));
         }
 
-        private KeptKey marksBelow(long position, ScanRows call) {
+        private KeptKey marksOf(RowCursor cursor, ScanRows call) {
             Dataset dataset = replica.dataset();
             KeptMarks.Builder kept =
                     KeptMarks.newBuilder().setPartition(id.partition()).addAllFeeds(dataset.getFeedsList());
@@ -229,8 +229,9 @@ public final class RowScans {
                     && call.getVersion() >= dataset.getVersions(0).getNumber();
             if (kept.getFeedsCount() == 0) {
                 kept.setMarks(Marks.getDefaultInstance());
-            } else if (fit && call.getLaterCount() == 0) {
-                LiveSteps.call(() -> replica.writer().marksBelow(position, replica.streamPartition()))
+            } else if (fit) {
+                LiveSteps.call(() -> replica.writer().marksBelow(cursor.position(), replica.streamPartition()))
+                        .map(cursor::marks)
                         .ifPresent(kept::setMarks);
             }
             return KeptKey.newBuilder().setContinues(true).setMarks(kept).build();
