@@ -11,6 +11,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,13 +140,7 @@ class GrowthTest {
     @Test
     void aSmallerOneCanFollowOneThatWasCalledOff() {
         Quiet.play(spec(1_000), quiet -> {
-            quiet.put(0, 1);
-            List<SimServer> away = quiet.world.servers.stream()
-                    .filter(server -> !server.config.region().equals("east"))
-                    .toList();
-            away.forEach(SimNode::crash);
-            var _ = quiet.admin().grow(Rows.DATASET, 8, Duration.ofMinutes(1));
-            quiet.runFor(3_000);
+            List<SimServer> away = beginInEastAlone(quiet, 8);
             grow(quiet, 1);
             away.forEach(SimNode::start);
             grow(quiet, 2);
@@ -170,6 +165,52 @@ class GrowthTest {
             assertThat(Rewrites.unsplit(quiet.dataset())).isEmpty();
             assertThat(application.behind()).isEmpty();
         });
+    }
+
+    /** S825. */
+    @Test
+    void oneThatIsCalledOffLeavesNoFiles() {
+        Quiet.play(spec(1_000), quiet -> {
+            beginInEastAlone(quiet, 2);
+            Path dir = quiet.world.line("east", 1).getFirst().disk.dir();
+            assertThat(dir).isDirectoryRecursivelyContaining("glob:**/replicas/*-1");
+            grow(quiet, 1);
+            quiet.runFor(5_000);
+            assertThat(dir.resolve("replicas")).isDirectoryNotContaining("glob:**-1");
+        });
+    }
+
+    /** H827. */
+    @Test
+    void aServerMayMissTheChangeToASmallerOne() {
+        Quiet.play(spec(1_000), quiet -> {
+            List<SimServer> away = beginInEastAlone(quiet, 8);
+            quiet.world.servers("east").forEach(SimNode::crash);
+            grow(quiet, 1);
+            away.forEach(SimNode::start);
+            grow(quiet, 2);
+            quiet.runFor(20_000);
+            assertThat(quiet.dataset().hasGrowth()).isFalse();
+
+            quiet.world.servers("east").forEach(SimNode::start);
+            quiet.runFor(10_000);
+            assertThat(KEYS)
+                    .map(key -> quiet.ask(quiet.world.servers("east").getFirst(), key)
+                            .stamp())
+                    .doesNotContain(Quiet.REFUSED);
+        });
+    }
+
+    /** Returns the other regions' servers, which are down so that the growth can't end. */
+    private static List<SimServer> beginInEastAlone(Quiet quiet, int partitions) {
+        quiet.put(0, 1);
+        List<SimServer> away = quiet.world.servers.stream()
+                .filter(server -> !server.config.region().equals("east"))
+                .toList();
+        away.forEach(SimNode::crash);
+        var _ = quiet.admin().grow(Rows.DATASET, partitions, Duration.ofMinutes(1));
+        quiet.runFor(3_000);
+        return away;
     }
 
     private static void grow(Quiet quiet, int partitions) {

@@ -168,10 +168,7 @@ public final class HostedReplica {
                             latest.getLossesAccepted(), latest.getLogFault().getMessage()));
                 }
                 stream.view.setPredatesLoss(predatesLoss());
-                if (id.partition() >= Partitions.count(latest)
-                        && doublings > Partitions.placedDoublings(latest)
-                        && !halted()) {
-                    // It is left from a larger growth that was called off.
+                if (isFromAGrowthCalledOff()) {
                     rebuildStream(stream);
                     return;
                 }
@@ -180,6 +177,13 @@ public final class HostedReplica {
                 stream.trim(this);
             }
         });
+    }
+
+    /** Whether it has given up keys that it should have, by a state that is newer than its disk. */
+    boolean isFromAGrowthCalledOff() {
+        return owner().firstFormat().isPresent()
+                && doublings > Partitions.keptDoublings(dataset, id.partition())
+                && !halted();
     }
 
     /** Gives up the keys that have moved. That is noted first, since the next start may find an older control state. */

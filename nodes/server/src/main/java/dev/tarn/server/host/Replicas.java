@@ -121,6 +121,10 @@ public final class Replicas {
             sweeper.start();
             if (firstFormat.isEmpty() && unpublished.isEmpty()) {
                 firstFormat = OptionalInt.of(States.format(host.state().get()));
+                hosted.values().stream()
+                        .filter(HostedReplica::isFromAGrowthCalledOff)
+                        .toList()
+                        .forEach(replica -> replica.update(replica.dataset(), false));
             }
         }
     }

@@ -3,6 +3,7 @@ package dev.tarn.server.space;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Placement;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.base.SpareBases;
 import dev.tarn.server.host.Host;
@@ -139,7 +140,9 @@ public final class Sweeper {
     private boolean movedAway(Stored stored, Dataset dataset) {
         Placement placement =
                 States.placement(dataset, host.holder().region(), stored.id().partition());
-        return placement.getReplicasCount() > 0 && !stored.halted();
+        // The state is newer than the disk, so a partition that it lacks is left from a growth that was called off.
+        boolean calledOff = stored.id().partition() >= Partitions.placed(dataset);
+        return (placement.getReplicasCount() > 0 || calledOff) && !stored.halted();
     }
 
     private void ended(String failure) {
