@@ -2,10 +2,11 @@
 
 **Found by** a tester, a model.
 
-**Cause.** To finish an interrupted run, the command gave any dataset with equal settings the saved schemas, quota and group.
+**Cause.** To finish an interrupted run, the command gave any dataset with equal settings the saved schemas and quota.
 
-**Fix.** A dataset that has been pushed or written to is named and left alone if its quota differs, if its schemas have parted from the saved ones, or if it isn't in the saved group. The command then exits with 1, as for other settings.
+**Fix.** A dataset that has been pushed or written to is named and left alone if its quota differs, or if its schemas have parted from the saved ones. The command then exits with 1, as for other settings.
+A saved group that is missing is still created, as a missing dataset is, and the command says so.
 
 **Cost.** None.
 
-**Test.** `DefinitionsIT`, whose three tests failed before the fix.
+**Test.** `DefinitionsIT`, whose two tests failed before the fix.

@@ -102,10 +102,13 @@ public final class HiddenWrites {
     }
 
     private void read(int partition) {
-        long served = Generations.offset(dataset, partition, StreamScan.servedCut(dataset, partition));
+        long servedCut = StreamScan.servedCut(dataset, partition);
+        long served = Generations.offset(dataset, partition, servedCut);
         long trim = Generations.offset(dataset, partition, dataset.getTrim(partition));
         long end = Generations.offset(dataset, partition, push.getCut(partition));
-        long first = Longs.max(served, trim, end - MOST_RECORDS / push.getCutCount());
+        // The served push may be newer than this one's input, and have writes from after it.
+        long wanted = inputMs == Long.MAX_VALUE ? served : 0;
+        long first = Longs.max(wanted, trim, end - MOST_RECORDS / push.getCutCount());
         String why = first == trim ? "a checkpoint has trimmed the stream" : "the stream is too long to search";
         if (first > served && first >= end) {
             leaveUnread(push.getAsOfMs(), why);
@@ -119,7 +122,9 @@ public final class HiddenWrites {
                     && !write.hasErased()
                     && !write.hasRestored()
                     && AppendWindows.admit(write, logged.appendTimeMs())) {
-                hidden.add(write);
+                if (logged.offset() >= servedCut) {
+                    hidden.add(write);
+                }
                 if (logged.appendTimeMs() > inputMs) {
                     afterInput.add(write);
                 }
@@ -154,7 +159,11 @@ public final class HiddenWrites {
                             + (late > 0
                                     ? "would hide " + count(late) + " from after that"
                                     : "may hide some, but " + whyUnread)
-                            + ". To keep them, give --as-of the time up to which the job's input is complete. To discard them, add "
+                            + ". To keep them, "
+                            + (States.currentVersion(dataset).getAsOfMs() > inputMs
+                                    ? "run the job again, since a newer push or checkpoint has passed this input"
+                                    : "give --as-of the time up to which the job's input is complete")
+                            + ". To discard them, add "
                             + Check.HIDDEN_WRITES.flag());
         }
     }

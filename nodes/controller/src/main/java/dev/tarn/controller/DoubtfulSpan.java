@@ -122,8 +122,9 @@ final class DoubtfulSpan {
         }
         if (logged.offset() < current.getCut(partition)) {
             if (!record.hasHeartbeat() && !record.hasErased() && logged.appendTimeMs() > timeMs) {
-                throw refusal("which is before the cut of version " + current.getNumber()
-                        + ". Give a later --as-of; only a rollback brings older data back");
+                throw refusal(
+                        "which is before the cut of version " + current.getNumber()
+                                + ". Run the job again on newer data, since a later --as-of would hide the writes that this input lacks. Only a rollback brings older data back");
             }
         } else if ((record.hasAdd() || record.hasAppend()) && (exported || !record.hasEventMs())) {
             throw refusal("and an addition or append was saved at " + Instant.ofEpochMilli(logged.appendTimeMs())

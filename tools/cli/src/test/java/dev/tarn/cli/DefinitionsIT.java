@@ -40,20 +40,6 @@ class DefinitionsIT {
         assertThat(cluster.tarn("dataset", "quota", "rationed")).isEqualTo(lifted);
     }
 
-    @Test
-    void itBringsNoGroupBack() throws IOException {
-        fill("one-half", "{'id':1,'n':1}");
-        fill("other-half", "{'id':1,'n':1}");
-        cluster.tarn("group", "create", "halves", "one-half", "other-half");
-        String saved = dir.resolve("saved").toString();
-        cluster.tarn("dataset", "save", saved, "one-half", "other-half");
-        cluster.tarn("dataset", "restore", saved);
-        cluster.tarn("group", "delete", "halves");
-
-        assertRefused(saved, "tarn group create halves");
-        assertThat(cluster.tarn("group", "list").toString()).doesNotContain("halves");
-    }
-
     private void assertRefused(String saved, String words) {
         CommandResult result = cluster.run("dataset", "restore", saved);
         assertThat(result.exitCode()).as("%s", result).isOne();

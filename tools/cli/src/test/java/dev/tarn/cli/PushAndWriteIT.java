@@ -112,7 +112,7 @@ class PushAndWriteIT {
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':1,'trust':5,'gone':null}");
 
         cluster.tarn("push", name, night, "--as-of", "now", "--confirm");
-        cluster.tarn("push", name, night, "--as-of", "now");
+        cluster.tarn("push", name, night, "--as-of", "now", "--confirm=hidden-writes");
     }
 
     @Test

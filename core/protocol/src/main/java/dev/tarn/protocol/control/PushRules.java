@@ -244,10 +244,11 @@ final class PushRules {
                             Math::max);
         }
         if (begin.getResolvedAsOfMs() < current.getAsOfMs()) {
-            throw Rejections.conflict("The push is as of " + Instant.ofEpochMilli(begin.getResolvedAsOfMs())
-                    + ", which is before version " + current.getNumber() + " ("
-                    + Instant.ofEpochMilli(current.getAsOfMs())
-                    + "). Give a later --as-of; only a rollback brings older data back");
+            throw Rejections.conflict(
+                    "The push is as of " + Instant.ofEpochMilli(begin.getResolvedAsOfMs())
+                            + ", which is before version " + current.getNumber() + " ("
+                            + Instant.ofEpochMilli(current.getAsOfMs())
+                            + "). Run the job again on newer data, since a later --as-of would hide the writes that this input lacks. Only a rollback brings older data back");
         }
         return begin.getResolvedAsOfMs();
     }

@@ -138,16 +138,7 @@ abstract class DefinitionsCommand extends AdminCommand {
 
         private void restoreGroup(Admin admin, GroupDefinition group, List<String> restored) {
             List<String> members = group.getMembersList();
-            if (restored.containsAll(members)
-                    && members.stream()
-                            .map(admin.state()::getDatasetsOrThrow)
-                            .anyMatch(member -> !States.neverLoaded(member)
-                                    && !member.getGroup().equals(group.getName()))) {
-                note("The group " + group.getName()
-                        + " is not restored, since its datasets are in use without it. If you want it, run: tarn group create "
-                        + group.getName() + " " + String.join(" ", members));
-                markFailed();
-            } else if (restored.containsAll(members)) {
+            if (restored.containsAll(members)) {
                 await(admin.group(group.getName()).create(members));
                 note("Restored the group " + group.getName() + ". Push its members with --hold, and then activate it.");
             } else if (!Collections.disjoint(restored, members)) {
