@@ -9,6 +9,7 @@ import dev.tarn.proto.Reply;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.proto.SealPush;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
@@ -83,7 +84,8 @@ final class Resealer {
                         dataset,
                         push.getId(),
                         "It can't take over the ordered deletes of the served version, of which the log has lost a part."
-                                + " Push again, with --confirm to do without those deletes");
+                                + " Push again, with " + Check.LOST_DELETES.flagOrSparkOption()
+                                + " to do without those deletes");
             }
             activity.after(RETRY_MS, () -> work(datasetId, round + 1));
         });
