@@ -11,3 +11,5 @@
 **Cost.** A transaction's marker is a hole too. Such a feed therefore stops on a transactional topic that is compacted without a lag, or whose configs it may not describe, until that is changed or `--confirm=compacted-updates` is given.
 
 **Test.** `CompactionTest.rowsThatAddOrMergeNeedEveryMessage`, which failed with the fix taken out.
+
+W880 and H882 then replaced the test by age with a look at the stored batches, which removed that cost.

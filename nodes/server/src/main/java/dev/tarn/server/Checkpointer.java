@@ -242,6 +242,8 @@ final class Checkpointer {
                 seal.clearMinPosition()
                         .getManifestBuilder()
                         .setSchemaId(schemas.currentId())
+                        .setInputWasMarked(merged.getLast().getInputWasMarked())
+                        .setInputEndedLines(merged.getLast().getInputEndedLines())
                         .addAllLackedColumns(ColumnPaths.lackedByAll(merged, schemas));
             }
             return send(Command.newBuilder().setSealPush(seal));

@@ -87,6 +87,21 @@ class ChecksIT {
         return name;
     }
 
+    @Test
+    void aCutFileIsRefusedAfterARestoreAndAsAPatch() throws IOException {
+        String name = create("cut");
+        String rows = IntStream.range(0, 1000).mapToObj(id -> id + ",12345\n").collect(joining("", "id,n\n", ""));
+        String whole = file("whole.csv", rows);
+        String cut = file("cut.csv", rows.substring(0, rows.length() - 3));
+        String backup = dir.resolve("cut.backup").toString();
+        cluster.tarn("push", name, whole);
+        cluster.tarn("export", name, backup);
+        cluster.tarn("restore", name, backup, "--confirm");
+        assertRefused(cluster.run("push", name, cut, "--as-of", "now"), "--confirm=open-line");
+        cluster.tarn("push", name, whole, "--patch", "--as-of", "now");
+        assertRefused(cluster.run("push", name, cut, "--patch", "--as-of", "now"), "--confirm=open-line");
+    }
+
     /** A job's output, whose part 1 was empty. */
     private String night(int rows) throws IOException {
         Path folder = Files.createDirectories(dir.resolve("night-" + rows));

@@ -5,6 +5,7 @@ import dev.tarn.input.s3.S3Files;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
@@ -32,12 +33,24 @@ public final class InputEnds {
         this.files = files;
     }
 
-    /** Returns what this push's manifest should say of its input. */
-    public Manifest requireLikeServed(Dataset dataset, Confirmed confirmed) {
-        Manifest served = States.pushBeneath(
-                        dataset, States.currentVersion(dataset).getPushId())
+    /** What the served full push, or the last patch, says of its input. A restore hands that on. */
+    public static Manifest served(Dataset dataset, boolean patch) {
+        Version version = States.currentVersion(dataset);
+        Manifest served = (patch
+                        ? version.getPatchesList().reversed().stream()
+                                .findFirst()
+                                .flatMap(id -> States.push(dataset, id))
+                        : States.pushBeneath(dataset, version.getPushId()))
                 .orElse(Push.getDefaultInstance())
                 .getManifest();
+        return Manifest.newBuilder()
+                .setInputWasMarked(served.getInputWasMarked())
+                .setInputEndedLines(served.getInputEndedLines())
+                .build();
+    }
+
+    /** Returns what this push's manifest should say of its input. */
+    public Manifest requireLike(Manifest served, Confirmed confirmed) {
         List<Path> folders = files.stream()
                 .filter(file -> Shards.isNumbered(file.path()))
                 .map(file -> file.path().toAbsolutePath().getParent())

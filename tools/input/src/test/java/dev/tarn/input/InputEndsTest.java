@@ -65,7 +65,7 @@ class InputEndsTest {
 
     private void push(Path path, Check... confirmed) {
         try (InputFiles files = InputFiles.find(List.of(path))) {
-            var manifest = files.ends().requireLikeServed(dataset.build(), Confirmed.of(confirmed));
+            var manifest = files.ends().requireLike(InputEnds.served(dataset.build(), false), Confirmed.of(confirmed));
             dataset.getPushesBuilder(0).setManifest(manifest);
         }
     }

@@ -8,10 +8,12 @@ import dev.tarn.client.Admin;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.Input;
+import dev.tarn.input.InputEnds;
 import dev.tarn.input.InputFiles;
 import dev.tarn.input.Place;
 import dev.tarn.input.Receiver;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.Manifest;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
@@ -185,9 +187,8 @@ public final class FilePush {
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
         FilledColumns unserved = unservedIn(files, codec);
         Confirmed confirmed = PushJob.Option.of(options).confirmed();
-        if (!job.target().patch() && files.exported().isEmpty()) {
-            columns.noteInput(files.ends().requireLikeServed(job.dataset(), confirmed));
-        }
+        Manifest served = InputEnds.served(job.dataset(), job.target().patch());
+        columns.noteInput(files.exported().isPresent() ? served : files.ends().requireLike(served, confirmed));
         if (!confirmed.has(Check.REMOVED_COLUMN)) {
             schemas.requireShown();
             codec = codec.newestOnly();
@@ -242,6 +243,7 @@ public final class FilePush {
 
     private PushResult restore(BackupRows rows, InputFiles files, PushJob.Option... options) {
         PushColumns columns = job.checkColumns(new SchemaPlan(job.dataset(), Map.of()), Map.of(), options);
+        columns.noteInput(InputEnds.served(job.dataset(), false));
         FilledColumns unserved = unservedIn(files, DatasetCodec.of(job.dataset()));
         if (compress) {
             await(job.compress(rows.sample()));

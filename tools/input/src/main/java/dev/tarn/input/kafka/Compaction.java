@@ -20,25 +20,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Judges whether a hole in a topic's offsets can hide a message that the dataset needs. Transactions' markers leave holes too, so
- * only a hole's age can show it harmless. Times are 0 if they are unknown.
+ * Judges whether a hole in a topic's offsets can hide a message that the dataset needs. Times are 0 if they are unknown.
  */
 final class Compaction {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
 
     /**
-     * How long compaction surely keeps messages.
+     * How long compaction surely keeps tombstones.
      *
-     * @param supersededMs for those that a later message of their key follows
      * @param assumed whether the topic's settings are hidden from this user
      */
-    record Keeps(long tombstonesMs, long supersededMs, boolean assumed) {
-        static final Keeps ALL = new Keeps(Long.MAX_VALUE, Long.MAX_VALUE, false);
+    record Keeps(boolean compacted, long tombstonesMs, boolean assumed) {
+        static final Keeps ALL = new Keeps(false, Long.MAX_VALUE, false);
     }
 
     /** The topic. */
     interface Source {
         Keeps keeps();
+
+        /** Whether each offset in {@code [from, to)} has its record, be that a transaction's marker or an aborted message. */
+        boolean hasAll(TopicPartition source, long from, long to);
 
         /** The timestamp of the last message below the offset. */
         long timeBefore(TopicPartition source, long offset);
@@ -67,9 +68,6 @@ final class Compaction {
      * @param chosen whether somebody chose the offset, which says that the rows lack everything from there on
      */
     long coveredUntilMs(boolean chosen) {
-        if (updates && !confirmed.has(Check.COMPACTED_UPDATES)) {
-            return 0;
-        }
         OptionalLong pushedMs = pushedAsOfMs(dataset.get());
         return pushedMs.isEmpty() ? unstreamedUntilMs : chosen ? 0 : pushedMs.getAsLong();
     }
@@ -92,33 +90,40 @@ final class Compaction {
 
     void check(TopicPartition source, PartitionProgress.Hole hole) {
         Keeps keeps = topic.keeps();
-        if (keeps.equals(Keeps.ALL)) {
+        if (!keeps.compacted()) {
             return;
         }
         long afterMs = hole.afterMs() > 0 ? hole.afterMs() : topic.timeBefore(source, hole.offset());
         long ageMs = afterMs > 0 ? Math.abs(clock.getAsLong() - afterMs) : Long.MAX_VALUE - 1;
-        String gone = "messages of %s are gone from offset %d on, %s. %s"
-                .formatted(
-                        source,
-                        hole.offset(),
-                        afterMs > 0 ? "and may be %,d ms old".formatted(ageMs) : "and nothing shows their age",
-                        keeps.assumed()
-                                ? "Without the right to describe the topic's configs, the feed must assume that compaction keeps"
-                                : "Its compaction keeps");
-        if (updates && ageMs >= keeps.supersededMs()) {
+        boolean tooOld = ageMs >= keeps.tombstonesMs() && hasRows(dataset.get());
+        boolean matters = (updates && !warned.contains(Check.COMPACTED_UPDATES))
+                || (tooOld && !warned.contains(Check.MISSED_DELETES));
+        if (!matters || topic.hasAll(source, hole.offset(), hole.end())) {
+            return;
+        }
+        String gone = "compaction has dropped messages of %s between the offsets %d and %d"
+                .formatted(source, hole.offset(), hole.end());
+        if (updates) {
             doubt(
                     Check.COMPACTED_UPDATES,
-                    "Updates may have been missed: %s a key's earlier messages for %,d ms (min.compaction.lag.ms)"
-                            .formatted(gone, keeps.supersededMs()),
-                    "Rows that merge, add or append need every message. Set that lag higher than the feed is ever behind,"
-                            + " push a new batch, and go on with --replay-from where that ends. If a key's last message"
-                            + " always says all that its earlier ones did, add ");
+                    "Updates may have been missed: " + gone,
+                    "Rows that merge, add or append need every message. Set min.compaction.lag.ms higher than the feed is"
+                            + " ever behind the messages' timestamps, push a new batch, and go on with --replay-from where that"
+                            + " ends. If a key's last message always says all that its earlier ones did, add ");
         }
-        if (ageMs >= keeps.tombstonesMs() && hasRows(dataset.get())) {
+        if (tooOld) {
             doubt(
                     Check.MISSED_DELETES,
-                    "Deletes may have been missed: %s tombstones for %,d ms (delete.retention.ms)"
-                            .formatted(gone, keeps.tombstonesMs()),
+                    "Deletes may have been missed: %s, %s. %s tombstones for %,d ms (delete.retention.ms)"
+                            .formatted(
+                                    gone,
+                                    afterMs > 0
+                                            ? "which may be %,d ms old".formatted(ageMs)
+                                            : "and nothing shows their age",
+                                    keeps.assumed()
+                                            ? "The feed may not describe the topic's configs, and assumes that it keeps"
+                                            : "The topic keeps",
+                                    keeps.tombstonesMs()),
                     "Push a new batch, which drops the deleted keys, and then run once with ");
         }
     }

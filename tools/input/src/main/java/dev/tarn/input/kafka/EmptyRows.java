@@ -38,13 +38,19 @@ final class EmptyRows {
         return !unknown.isEmpty() && !content.isEmpty() && content.stream().noneMatch(present::contains);
     }
 
-    /** Whether the row lies within a field, as with Debezium, Kafka Connect's JSON or CloudEvents. */
+    /** Whether the row lies within a field, as with Debezium, Maxwell, Kafka Connect's JSON or CloudEvents. */
     boolean isEnvelope() {
         boolean named = (cells.containsKey("op") && (unknown.contains("after") || unknown.contains("before")))
-                || (cells.containsKey("schema") && unknown.contains("payload"));
+                || (cells.containsKey("schema") && unknown.contains("payload"))
+                || ((cells.containsKey("specversion") || cells.keySet().containsAll(Set.of("database", "table")))
+                        && unknown.contains("data"));
         return (named && !present.containsAll(content))
-                || (hasNoContent()
-                        && unknown.stream().anyMatch(name -> !present.containsAll(columns(fields(cells.get(name))))));
+                || unknown.stream().anyMatch(name -> holdsTheRow(columns(fields(cells.get(name)))));
+    }
+
+    /** An envelope's own fields, such as its type or time, may have the names of columns. */
+    private boolean holdsTheRow(Set<String> inner) {
+        return !present.containsAll(inner) && (hasNoContent() || inner.size() >= present.size());
     }
 
     private Set<String> columns(Set<String> names) {

@@ -189,6 +189,12 @@ final class Growth {
         }
     }
 
+    void endBatch() {
+        if (partitioners != null) {
+            partitioners.forgetTails();
+        }
+    }
+
     private MovedKey moved(String sign) {
         return new MovedKey("its key " + sign
                 + ", as after a topic has gained partitions, so older messages can overwrite"

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** How far a feed has read one partition, and which holes it has passed, for {@link Compaction} to judge. */
 final class PartitionProgress {
 
-    /** Missing offsets from this one on. Their messages were written after that time, which is 0 if unknown. */
-    record Hole(long offset, long afterMs) {}
+    /** Offsets that gave no message, from this one on and below the end. Their messages were written after that time, which is 0 if unknown. */
+    record Hole(long offset, long end, long afterMs) {}
 
     private record End(long offset, long timeMs) {}
 
@@ -96,14 +96,14 @@ final class PartitionProgress {
     /** Producers set timestamps, so those count only where the group's own record is missing. */
     private void noteHole() {
         if (hole == null) {
-            hole = new Hole(read.offset(), caughtUpMs > 0 ? caughtUpMs : lastMessageMs);
+            hole = new Hole(read.offset(), read.offset(), caughtUpMs > 0 ? caughtUpMs : lastMessageMs);
         }
     }
 
-    /** Shows the oldest hole since the last call, if there is one. */
+    /** Shows the holes since the last call as one, if there are any. */
     void checkHoles(Consumer<Hole> check) {
         if (hole != null) {
-            check.accept(hole);
+            check.accept(new Hole(hole.offset, read.offset(), hole.afterMs));
             hole = null;
         }
     }

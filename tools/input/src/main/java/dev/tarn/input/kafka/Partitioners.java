@@ -2,15 +2,16 @@ package dev.tarn.input.kafka;
 
 import com.google.common.hash.Hashing;
 import dev.tarn.protocol.KeyHash;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds keys that a growth has moved, by where the usual producers put a key now. It needs no memory for each key, and the key's two
@@ -46,8 +47,11 @@ final class Partitioners {
     /** By partition and hash of the row's key: whether one of its latest messages needs order. */
     private final Map<Integer, Map<Long, Boolean>> tails = new HashMap<>();
 
-    private @Nullable Set<Rule> current;
-    private boolean proven;
+    /** Those that explain all that was seen of the last partition. */
+    private final Set<Rule> current = EnumSet.allOf(Rule.class);
+    /** The hashes of some keys there. */
+    private final Set<Long> proof = new HashSet<>();
+
     private boolean anyNeedsOrder;
 
     Partitioners(int count, Tails topic) {
@@ -57,16 +61,18 @@ final class Partitioners {
 
     /** The other partition that takes the key now, if there is one and the order of their messages can matter. */
     OptionalInt movedTo(Keyed message, int partition) {
-        anyNeedsOrder |= message.needsOrder;
         explaining.removeIf(rule -> rule.place(message.messageKey, count) != partition);
-        if (!explaining.isEmpty()) {
+        note(message, partition);
+        if (!explaining.isEmpty() || current.isEmpty()) {
             return OptionalInt.empty();
         }
-        for (Rule rule : current()) {
+        var _ = tail(count - 1);
+        boolean proven = Math.pow(count, proof.size()) >= 1 << PROOF_BITS;
+        for (Rule rule : current) {
             int other = rule.place(message.messageKey, count);
             if (other != partition) {
                 // Too few messages to prove the rule are few enough to look the key up in.
-                Boolean later = tail(other, _ -> {}).get(KeyHash.of(message.rowKey));
+                Boolean later = tail(other).get(KeyHash.of(message.rowKey));
                 if ((proven && anyNeedsOrder) || (later != null && (later || message.needsOrder))) {
                     return OptionalInt.of(other);
                 }
@@ -75,29 +81,34 @@ final class Partitioners {
         return OptionalInt.empty();
     }
 
-    private Set<Rule> current() {
-        if (current == null) {
-            Set<Rule> fitting = EnumSet.allOf(Rule.class);
-            Set<Long> keys = new HashSet<>();
-            var _ = tail(count - 1, message -> {
-                fitting.removeIf(rule -> rule.place(message.messageKey, count) != count - 1);
-                keys.add(KeyHash.of(message.messageKey));
-            });
-            proven = Math.pow(count, keys.size()) >= 1 << PROOF_BITS;
-            current = fitting;
-        }
-        return current;
+    /** After each batch, since producers may only just have begun to use the new count. */
+    void forgetTails() {
+        tails.clear();
     }
 
-    private Map<Long, Boolean> tail(int partition, Consumer<Keyed> reader) {
-        return tails.computeIfAbsent(partition, _ -> {
-            Map<Long, Boolean> keys = new HashMap<>();
-            topic.read(partition, message -> {
-                keys.merge(KeyHash.of(message.rowKey), message.needsOrder, Boolean::logicalOr);
-                anyNeedsOrder |= message.needsOrder;
-                reader.accept(message);
-            });
-            return keys;
-        });
+    private Map<Long, Boolean> tail(int partition) {
+        Map<Long, Boolean> keys = tails.get(partition);
+        if (keys == null) {
+            List<Keyed> latest = new ArrayList<>();
+            topic.read(partition, latest::add);
+            keys = new HashMap<>();
+            tails.put(partition, keys);
+            latest.forEach(message -> note(message, partition));
+        }
+        return keys;
+    }
+
+    private void note(Keyed message, int partition) {
+        anyNeedsOrder |= message.needsOrder;
+        Map<Long, Boolean> keys = tails.get(partition);
+        if (keys != null) {
+            keys.merge(KeyHash.of(message.rowKey), message.needsOrder, Boolean::logicalOr);
+        }
+        if (partition == count - 1) {
+            current.removeIf(rule -> rule.place(message.messageKey, count) != partition);
+            if (proof.size() < PROOF_BITS) {
+                proof.add(KeyHash.of(message.messageKey));
+            }
+        }
     }
 }

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Feed;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -186,8 +185,11 @@ final class Screen {
     private boolean hasOtherWriters(Dataset dataset) {
         return dataset.getTakesPlainRows()
                 || dataset.getFeedsList().stream()
-                        .map(Feed::getName)
-                        .anyMatch(name -> !name.isEmpty() && !name.startsWith(options.topic() + "@"));
+                                .filter(feed -> !feed.getName().isEmpty())
+                                .map(FeedIdentity::origin)
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     /** The topic orders a tombstone among its own rows, but not among another writer's. */

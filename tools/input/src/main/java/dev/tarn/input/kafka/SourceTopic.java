@@ -29,13 +29,16 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
 
 /** A topic of the user's own Kafka cluster. */
 final class SourceTopic implements Compaction.Source, AutoCloseable {
@@ -45,7 +48,7 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
     private static final int MESSAGES_PER_POLL = 8;
 
     private static final Compaction.Keeps KAFKAS_DEFAULTS =
-            new Compaction.Keeps(Duration.ofDays(1).toMillis(), 0, true);
+            new Compaction.Keeps(true, Duration.ofDays(1).toMillis(), true);
 
     private final String topic;
     private final Map<String, Object> settings = new HashMap<>();
@@ -53,6 +56,7 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
     private final Supplier<Uuid> id = Suppliers.memoize(() -> describe().topicId());
     private final Supplier<Compaction.Keeps> keeps =
             Suppliers.memoizeWithExpiration(this::askKeeps, Duration.ofMinutes(1));
+    private @Nullable StoredBatches batches;
 
     SourceTopic(String topic, String defaultGroup, Map<String, String> given) {
         this.topic = topic;
@@ -128,6 +132,9 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
     @Override
     public void close() {
         admin.close(Duration.ZERO);
+        if (batches != null) {
+            batches.close();
+        }
     }
 
     Consumer<byte[], byte[]> newConsumer() {
@@ -189,6 +196,20 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
     }
 
     @Override
+    public boolean hasAll(TopicPartition source, long from, long to) {
+        var _ = currentPartitions();
+        Node leader = describe().partitions().get(source.partition()).leader();
+        if (leader == null || leader.isEmpty()) {
+            throw new TimeoutException(source + " has no leader");
+        }
+        if (batches == null) {
+            batches = new StoredBatches(new ConsumerConfig(ConsumerConfig.appendDeserializerToConfig(
+                    settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())));
+        }
+        return batches.hasAll(leader, id.get(), source, from, to);
+    }
+
+    @Override
     public long timeBefore(TopicPartition source, long offset) {
         AtomicLong timeMs = new AtomicLong(Long.MIN_VALUE);
         for (long to = offset, width = NEIGHBOURS; to > 0 && timeMs.get() == Long.MIN_VALUE; to -= width, width *= 8) {
@@ -209,9 +230,8 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
                     admin.describeConfigs(List.of(resource)).all().thenApply(all -> requireNonNull(all.get(resource))));
             return config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)
                     ? new Compaction.Keeps(
+                            true,
                             Long.parseLong(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG)
-                                    .value()),
-                            Long.parseLong(config.get(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG)
                                     .value()),
                             false)
                     : Compaction.Keeps.ALL;

@@ -470,6 +470,7 @@ final class TopicFeed {
     }
 
     private void forgetBatch() {
+        growth.endBatch();
         batch.clear();
         needsOrder = false;
         inBatch.clear();

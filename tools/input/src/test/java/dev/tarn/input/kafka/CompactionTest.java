@@ -1,5 +1,6 @@
 package dev.tarn.input.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tarn.proto.Dataset;
@@ -9,10 +10,17 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.write.WriteRules;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +32,8 @@ class CompactionTest implements Compaction.Source {
 
     private final Dataset.Builder dataset =
             Dataset.newBuilder().addVersions(Version.getDefaultInstance()).setStreamed(true);
-    private Compaction.Keeps keeps = new Compaction.Keeps(1_000, 0, false);
+    private Compaction.Keeps keeps = new Compaction.Keeps(true, 1_000, false);
+    private boolean onlyMarkers;
     private WriteRules rules = WriteRules.WHOLE_ROWS;
     private Confirmed confirmed = Confirmed.NONE;
     private long lastMessageMs;
@@ -71,14 +80,32 @@ class CompactionTest implements Compaction.Source {
             confirmed = Confirmed.of(Check.MISSED_DELETES);
             keeps = Compaction.Keeps.ALL;
             assertHole(start(false, 0)).doesNotThrowAnyException();
-            keeps = new Compaction.Keeps(1_000, 1_000, false);
-            assertHole(start(true, RECENT)).doesNotThrowAnyException();
-            keeps = new Compaction.Keeps(1_000, 0, false);
+            keeps = new Compaction.Keeps(true, Long.MAX_VALUE, false);
+            onlyMarkers = true;
+            assertHole(start(true, OLD)).doesNotThrowAnyException();
+            onlyMarkers = false;
             assertHole(start(true, NOW))
                     .hasMessageContainingAll("min.compaction.lag.ms", "--confirm=compacted-updates");
             confirmed = Confirmed.of(Check.COMPACTED_UPDATES);
             assertHole(start(true, NOW)).doesNotThrowAnyException();
         }
+    }
+
+    @Test
+    void storedBatchesTellMarkersFromWhatCompactionHasDropped() {
+        MemoryRecords marker = MemoryRecords.withEndTransactionMarker(
+                7, 0, 0, 1, (short) 0, new EndTransactionMarker(ControlRecordType.COMMIT, 0));
+        assertThat(StoredBatches.wholeUntil(marker, 7)).isEqualTo(8);
+        assertThat(StoredBatches.wholeUntil(marker, 6)).isEqualTo(6);
+        MemoryRecordsBuilder thinned =
+                MemoryRecords.builder(ByteBuffer.allocate(200), Compression.NONE, TimestampType.CREATE_TIME, 7);
+        thinned.appendWithOffset(8, 0, new byte[1], new byte[1]);
+        assertThat(StoredBatches.wholeUntil(thinned.build(), 7)).isEqualTo(7);
+    }
+
+    @Override
+    public boolean hasAll(TopicPartition source, long from, long to) {
+        return onlyMarkers;
     }
 
     private static Group.Start start(boolean committed, long caughtUpMs) {

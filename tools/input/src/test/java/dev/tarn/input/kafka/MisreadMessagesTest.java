@@ -39,12 +39,14 @@ class MisreadMessagesTest implements Screen.Schemas {
         dataset = dataset("at", ID + N + AT);
         send("a", null);
         dataset = dataset.toBuilder()
-                .addFeeds(Feed.newBuilder().setName("t@group"))
+                .addFeeds(Feed.newBuilder().setName("t@group").setSource("east/a"))
+                .addFeeds(Feed.newBuilder().setName("t@earlier").setSource("east/b"))
                 .addFeeds(Feed.getDefaultInstance())
                 .build();
         assertThat(feed()).containsExactly("a");
-        dataset =
-                dataset.toBuilder().addFeeds(Feed.newBuilder().setName("other")).build();
+        dataset = dataset.toBuilder()
+                .addFeeds(Feed.newBuilder().setName("t@other").setSource("west/a"))
+                .build();
         assertThatThrownBy(this::feed).hasMessageContainingAll("--delete-if", "--confirm=tombstone-times");
         dataset = dataset.toBuilder().clearFeeds().setTakesPlainRows(true).build();
         assertThatThrownBy(this::feed).hasMessageContaining("other writers");
@@ -90,6 +92,17 @@ class MisreadMessagesTest implements Screen.Schemas {
             mode = each;
             assertThatThrownBy(this::feed).hasMessageContaining("envelope");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'type':'update','row':{'id':'a','n':2}}",
+                "{'specversion':'1.0','id':'e','type':'update','data':{'n':2}}"
+            })
+    void norIsOneWithAFieldThatHasAColumnsName(String value) {
+        dataset = dataset("", ID + N + ",{'name':'type','type':'string'}");
+        anEnvelopeIsNoRow(value);
     }
 
     @Test

@@ -28,6 +28,17 @@ class PartitionersTest {
     }
 
     @Test
+    void findsKeysThatMoveWhileTheirOldPartitionIsRead() {
+        send(KEYS, 1, true);
+        Partitioners check =
+                new Partitioners(2, (other, reader) -> topic.get(other).forEach(reader));
+        assertThat(topic.get(0)).allMatch(message -> check.movedTo(message, 0).isEmpty());
+        send(10, 2, true);
+        check.forgetTails();
+        assertThat(topic.get(0)).anyMatch(message -> check.movedTo(message, 0).isPresent());
+    }
+
+    @Test
     void aProducersOwnRuleIsNoGrowth() {
         IntStream.range(0, KEYS).forEach(key -> topic.put(key % 3, message(key, true)));
         assertThat(findsAMovedKey(3)).isFalse();
