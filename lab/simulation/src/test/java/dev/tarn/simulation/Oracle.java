@@ -94,6 +94,21 @@ final class Oracle {
             return new Version(Stream.concat(Stream.of(next), kept).toList(), this);
         }
 
+        boolean hasFullPushOf(Version other) {
+            Push full = pushes.getFirst();
+            return !full.rows.isEmpty()
+                    && full.rows.equals(other.pushes.getFirst().rows)
+                    && label().equals(other.label());
+        }
+
+        Version withPatchesOf(Version other) {
+            return new Version(
+                    Stream.concat(pushes.stream(), other.pushes.stream().skip(1))
+                            .distinct()
+                            .toList(),
+                    replaced);
+        }
+
         boolean takes(Push next) {
             return next.patch
                     ? next.label.equals(label()) && next.cut.writes >= pushes.getLast().cut.writes

@@ -42,6 +42,10 @@ final class RandomUser {
     }
 
     RandomUser(Simulation simulation, Multiset<String> done, boolean erases) {
+        this(simulation, done, erases, false);
+    }
+
+    RandomUser(Simulation simulation, Multiset<String> done, boolean erases, boolean repeats) {
         this.erases = erases;
         this.simulation = simulation;
         this.done = done;
@@ -50,8 +54,11 @@ final class RandomUser {
         oracle = new Oracle(world.oneIn(2));
         judge = new Judge(oracle);
         writes = new UserWrites(simulation, DATASET, oracle, judge);
-        spec = someSpec();
+        spec = repeats ? someSpec().toBuilder().setKeep(32).clearRetireMs().build() : someSpec();
         versions = new UserVersions(world, spec, oracle, judge, writes, done);
+        if (repeats) {
+            versions.drawRepeats();
+        }
         reads = new UserReads(simulation, DATASET, judge);
     }
 

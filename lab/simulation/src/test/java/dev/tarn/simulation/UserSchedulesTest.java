@@ -53,6 +53,21 @@ class UserSchedulesTest {
     }
 
     @Test
+    void everyAnswerIsTheOraclesThroughRepeatsAndRollbacksBeneathPatches() {
+        long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 50);
+        Multiset<String> done = ConcurrentHashMultiset.create();
+        Schedules.check(
+                Long.getLong("simulation.seed", 1),
+                count,
+                _ -> Shape.of(3, 1),
+                simulation -> new RandomUser(simulation, done, simulation.world.oneIn(3), true).run());
+        System.out.println(count + " schedules passed, with " + done);
+        if (count >= 40) {
+            assertThat(done).contains("answer", "patch", "rollback", "rollback beneath patches");
+        }
+    }
+
+    @Test
     void everyAnswerIsTheOracles() {
         long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 20);
         Multiset<String> done = ConcurrentHashMultiset.create();

@@ -1,5 +1,6 @@
 package dev.tarn.simulation;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import dev.tarn.client.Cut;
@@ -13,6 +14,7 @@ import dev.tarn.push.TaskResult;
 import dev.tarn.simulation.Oracle.Version;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,6 +65,7 @@ final class UserVersions {
     private int highestRankOfFullPush;
     private boolean inDoubt;
     private SimBackup backup;
+    private boolean repeats;
 
     UserVersions(World world, DatasetSpec spec, Oracle oracle, Judge judge, UserWrites writes, Multiset<String> done) {
         this.world = world;
@@ -76,13 +79,23 @@ final class UserVersions {
         keepsPrevious = spec.getKeep() > 1 && spec.getRetireMs() == 0 && spec.getCheckpointMs() == 0;
     }
 
+    /** Has it repeat pushes, and roll them back beneath their patches. The dataset must keep every full push. */
+    void drawRepeats() {
+        repeats = true;
+    }
+
     /** None once a command's outcome was unknown, since the user can't tell any more which version another would replace. */
     List<Runnable> choices() {
         if (inDoubt) {
             return List.of();
         }
-        List<Runnable> choices = new ArrayList<>(
-                List.of(this::cut, this::begin, this::begin, this::rollBack, this::rollBackTo, this::overlap));
+        List<Runnable> choices = new ArrayList<>(List.of(
+                this::cut,
+                this::begin,
+                this::begin,
+                this::rollBack,
+                repeats ? this::rollBackPush : this::rollBackTo,
+                this::overlap));
         if (!jobs.isEmpty()) {
             Job job = world.pick(jobs);
             Runnable activate = () -> activate(job);
@@ -91,6 +104,9 @@ final class UserVersions {
                 Runnable next = job.held ? () -> tryOut(job) : () -> hold(job);
                 choices.addAll(List.of(next, next, next));
             }
+        }
+        if (repeats) {
+            choices.addAll(Collections.nCopies(4, this::pushAtOnce));
         }
         return choices;
     }
@@ -138,6 +154,14 @@ final class UserVersions {
         both.stream().filter(job -> job.held && !inDoubt).forEach(this::activate);
     }
 
+    private void pushAtOnce() {
+        int others = jobs.size();
+        begin();
+        if (jobs.size() > others) {
+            activate(jobs.getLast());
+        }
+    }
+
     private void cut() {
         commands.attempt("cut", Cut.take(client.tarn(), RandomUser.DATASET), true)
                 .ifPresent(cut -> cuts.add(moment(AsOf.cut(cut))));
@@ -153,12 +177,16 @@ final class UserVersions {
                 : world.oneIn(2) ? cuts.getLast() : world.pick(cuts);
         boolean patch = patches && !current.equals(Version.EMPTY) && world.oneIn(2);
         String label = patch || world.oneIn(2) ? current.label() : writes.someLabel();
+        // A repeat draws no rows, but its name must still tell when it began.
+        commands.rowsPushed += repeats ? 1 : 0;
         var data = new Oracle.Push(
                 (patch ? "patch " : "push ") + commands.rowsPushed,
                 patch,
                 label,
                 moment.cut(),
-                commands.someRows(patch, writes));
+                repeats && !patch && !current.equals(Version.EMPTY) && world.oneIn(2)
+                        ? current.pushes().getFirst().rows()
+                        : commands.someRows(patch, writes));
         PushOptions options = (patch ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT).withLabel(label);
         var begun = PushJob.begin(client.tarn(), RandomUser.DATASET, moment.asOf(), 0, options);
         // A dataset with erasures pins a cut for half of its --purge-within.
@@ -209,8 +237,14 @@ final class UserVersions {
         CompletableFuture<PushResult> served = job.held
                 ? client.admin().releasePush(RandomUser.DATASET, idOf(job)).thenCompose(_ -> job.push.awaitDone())
                 : job.push.commit(List.of(job.written), PushJob.Option.CONFIRM);
-        serve("activate", job, served.thenApply(PushResult::version))
-                .ifPresent(number -> becomes(number, versionOf(job)));
+        serve("activate", job, served.thenApply(PushResult::version)).ifPresent(number -> {
+            Version next = versionOf(job);
+            // A repeat's rollback goes back past the push that it repeats.
+            while (!job.data.patch() && wayBack.lastEntry().getValue().hasFullPushOf(next)) {
+                wayBack.pollLastEntry();
+            }
+            becomes(number, next);
+        });
     }
 
     private Optional<Long> serve(String what, Job job, CompletableFuture<Long> command) {
@@ -259,11 +293,40 @@ final class UserVersions {
 
     private void rollBack() {
         var before = wayBack.lowerEntry(firstNumberOf(current));
-        if (before != null) {
+        // With no earlier push, the manual lets the rollback of a repeat bring back the patches that it dropped.
+        if (before != null && !(repeats && before.getKey() == 0)) {
             boolean valid =
                     keepsPrevious && canary == null && before.getKey() > 0 && firstNumberOf(current) == told.lastKey();
             rollBack(client.admin().rollBack(RandomUser.DATASET), before.getValue(), valid);
         }
+    }
+
+    private void rollBackPush() {
+        // Chance alone seldom has a patch over a second full push.
+        for (int left = world.random.nextInt(8);
+                left > 0 && !inDoubt && (current.pushes().size() == 1 || wayBack.size() < 4);
+                left--) {
+            pushAtOnce();
+        }
+        Version target = Iterables.getLast(
+                Iterables.filter(wayBack.values(), earlier -> !current.hasFullPushOf(earlier)), Version.EMPTY);
+        if (inDoubt || target.equals(Version.EMPTY)) {
+            return;
+        }
+        Version next = target.withPatchesOf(current);
+        boolean valid = canary == null
+                && (next.equals(target)
+                        || (keepsPrevious
+                                && target.pushes().size() == 1
+                                && target.label().equals(current.label())));
+        var command = client.admin()
+                .versions(RandomUser.DATASET, Duration.ofMinutes(1))
+                .rollBack(null, true);
+        change(next.equals(target) ? "rollback" : "rollback beneath patches", command, next, valid)
+                .ifPresent(number -> {
+                    wayBack.tailMap(firstNumberOf(target), false).clear();
+                    becomes(number, next);
+                });
     }
 
     private void rollBackTo() {

@@ -143,7 +143,9 @@ final class Pushes {
         if (afterMs > 0) {
             retireFormer(state, dataset, afterMs);
         }
-        if (afterMs == 0 || dataset.getVersionsCount() == 1) {
+        if (afterMs == 0
+                || dataset.getVersionsCount() == 1
+                || (spec.getRetireMs() == 0 && KeptVersions.haveOnePush(dataset))) {
             return;
         }
         Version successor = dataset.getVersions(1);

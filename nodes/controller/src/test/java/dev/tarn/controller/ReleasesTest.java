@@ -18,6 +18,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.TryPush;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.States;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -207,6 +208,26 @@ class ReleasesTest {
         run(rollBack());
         assertThat(kept()).containsExactly("2=104", "3=105");
         assertThat(pushed(105).getOver()).isEqualTo(101);
+    }
+
+    @Test
+    void aDatasetThatKeepsOnePushCanStillUndoItsPatch() {
+        create(DatasetSpec.newBuilder().setKeep(1));
+        push(101, 102);
+        run(command().setBeginPush(BeginPush.newBuilder().setPushId(103).setPatch(true)));
+        load(103, false);
+        cluster.loop.runFor(150_000);
+        assertThat(kept()).containsExactly("2=102", "3=102");
+    }
+
+    @Test
+    void anAbortedCanaryDoesntPutOffACheckpoint() {
+        create(DatasetSpec.newBuilder());
+        push(101);
+        long since = Patches.baseHeartbeats(current());
+        canary(102, "east");
+        run(command().setAbortPush(AbortPush.newBuilder().setPushId(102)));
+        assertThat(Patches.baseHeartbeats(current())).isEqualTo(since);
     }
 
     @Test

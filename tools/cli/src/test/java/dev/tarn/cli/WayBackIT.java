@@ -34,6 +34,19 @@ class WayBackIT {
     }
 
     @Test
+    void aPatchOfOnlyDeletesNeedsNoOtherColumn() throws IOException {
+        cluster.tarn("dataset", "create", "only-deletes", "--key=id", "--partitions=1");
+        cluster.tarn("push", "only-deletes", row(1, 1));
+        Path mixed = Files.writeString(dir.resolve("mixed.csv"), "id,gone\n1,true\n2,false\n");
+        assertThat(cluster.run("push", "only-deletes", mixed.toString(), "--patch", "--delete-if=gone")
+                        .stderr())
+                .contains("lacks");
+        Path deletes = Files.writeString(dir.resolve("deletes.csv"), "id,gone\n1,true\n");
+        cluster.tarn("push", "only-deletes", deletes.toString(), "--patch", "--delete-if=gone");
+        assertThat(read("only-deletes")).isEmpty();
+    }
+
+    @Test
     void aRepeatedRestoreOfDeletesCanBeRolledBack() throws IOException {
         cluster.tarn("dataset", "create", "twice-restored", "--key=id", "--partitions=1", "--order-by=n");
         cluster.tarn("push", "twice-restored", row(1, 1));

@@ -63,11 +63,16 @@ final class CanaryRules {
     /** The caller aborts its push. */
     static void reject(ClusterState.Builder state, Dataset.Builder dataset, long offset) {
         Version canary = dataset.getCanary();
+        long baseHeartbeats = Patches.baseHeartbeats(States.currentVersion(dataset));
         dataset.clearCanary();
         if (States.inFormat(state, 3)) {
             RollbackRules.renumber(dataset, offset, States.currentVersion(dataset), canary);
         } else {
             VersionRules.restore(dataset, offset, States.currentVersion(dataset), canary);
+        }
+        if (States.inFormat(state, 5)) {
+            // Or else each aborted canary would put the next checkpoint off.
+            dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).setBaseHeartbeats(baseHeartbeats);
         }
     }
 }

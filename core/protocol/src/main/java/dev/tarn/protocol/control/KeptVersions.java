@@ -37,6 +37,19 @@ public final class KeptVersions {
                 && current.getRollback();
     }
 
+    /** Whether the kept versions differ only in their patches. */
+    public static boolean haveOnePush(DatasetOrBuilder dataset) {
+        return dataset.getVersionsList().stream()
+                        .map(version -> List.of(
+                                place(dataset, version),
+                                States.pushBeneath(dataset, version.getPushId())
+                                        .map(Push::getId)
+                                        .orElse(0L)))
+                        .distinct()
+                        .count()
+                == 1;
+    }
+
     /** What a rollback knows the version by. */
     static long identity(Version version) {
         return version.getFirstNumber() != 0 ? -version.getFirstNumber() : version.getPushId();

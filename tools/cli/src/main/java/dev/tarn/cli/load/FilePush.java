@@ -183,7 +183,9 @@ public final class FilePush {
     private PushResult push(Input input, InputFiles files, Inheritance erasures, PushJob.Option... options)
             throws IOException {
         SchemaPlan schemas = new SchemaPlan(job.dataset(), withoutFlag(input, input.schemas()));
-        PushColumns columns = job.checkColumns(schemas, withoutFlag(input, input.declaredColumns()), options);
+        Map<Schema, String> declared = withoutFlag(input, input.declaredColumns());
+        // Rows that delete need no column, and only reading them tells whether there are others.
+        PushColumns columns = job.checkColumns(schemas, deleteIf == null ? declared : Map.of(), options);
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
         FilledColumns unserved = unservedIn(files, codec);
         Confirmed confirmed = PushJob.Option.of(options).confirmed();
@@ -218,12 +220,13 @@ public final class FilePush {
         if (flag != null && !confirmed.has(Check.DELETE_FLAG)) {
             flag.requireSeen();
         }
-        columns.checkJson(
-                input.notInJson(),
-                input.withinJsonNulls(),
-                flag != null && flag.sawOnlyDeletes()
-                        ? confirmed.and(Check.MISSING_COLUMN, Check.STREAMED_COLUMN)
-                        : confirmed);
+        Confirmed mayLack = flag != null && flag.sawOnlyDeletes()
+                ? confirmed.and(Check.MISSING_COLUMN, Check.STREAMED_COLUMN)
+                : confirmed;
+        if (flag != null) {
+            columns.check(declared, mayLack);
+        }
+        columns.checkJson(input.notInJson(), input.withinJsonNulls(), mayLack);
         job.checkKeyCount(results, options);
         checkHiddenWrites();
         schemas.register(admin, job);
@@ -360,7 +363,8 @@ public final class FilePush {
         };
         input.read(Collections.nCopies(threads, search), bytes -> {});
         String where = first.size() < 2 ? "" : " at " + first.getFirst() + " and at " + first.getLast();
-        String advice = codec.isBytes() ? "" : ". To keep the latest row of each key, add --latest-by COL";
+        String advice =
+                codec.isBytes() || deleteIf != null ? "" : ". To keep the latest row of each key, add --latest-by COL";
         return new TarnException(
                 ErrorCode.INVALID, "Duplicate key " + codec.keys().toJson(key) + where + advice, duplicate);
     }
