@@ -280,4 +280,6 @@ def test_a_group_changes_its_model_in_one_step(client: tarn.Client) -> None:
     left.write([tarn.Put(1, {"v": 2}, label="m1"), tarn.Put(1, {"v": 3}, label="m2")])
     batches = client.get_many([(left, [1], None), (right, [1], None)])
     assert [(batch.values, batch.label) for batch in batches] == [([{"v": 2}], "m1"), ([{"v": 1}], "m1")]
-    assert client.rollback_group("python-towers", if_version=first + 1) == first + 2
+    with pytest.raises(tarn.TarnError, match="no earlier push"):
+        client.rollback_group("python-towers", if_version=first + 1)
+    assert client.rollback_group("python-towers", if_version=first + 1, to=first) == first + 2

@@ -66,6 +66,8 @@ final class UserVersions {
     private boolean inDoubt;
     private SimBackup backup;
     private boolean repeats;
+    /** One restore has followed another. The user can't tell whether their backups had the same bytes, and so were repeats. */
+    private boolean restoredTwice;
 
     UserVersions(World world, DatasetSpec spec, Oracle oracle, Judge judge, UserWrites writes, Multiset<String> done) {
         this.world = world;
@@ -239,6 +241,8 @@ final class UserVersions {
                 : job.push.commit(List.of(job.written), PushJob.Option.CONFIRM);
         serve("activate", job, served.thenApply(PushResult::version)).ifPresent(number -> {
             Version next = versionOf(job);
+            restoredTwice |=
+                    job.data.restores() != null && current.pushes().getFirst().restores() != null;
             // A repeat's rollback goes back past the push that it repeats.
             while (!job.data.patch() && wayBack.lastEntry().getValue().hasFullPushOf(next)) {
                 wayBack.pollLastEntry();
@@ -293,6 +297,11 @@ final class UserVersions {
 
     private void rollBack() {
         var before = wayBack.lowerEntry(firstNumberOf(current));
+        if (before != null && restoredTwice) {
+            long number = Maps.filterValues(told, before.getValue()::equals).lastKey();
+            rollBack(client.admin().rollBack(RandomUser.DATASET, number), before.getValue(), false);
+            return;
+        }
         // With no earlier push, the manual lets the rollback of a repeat bring back the patches that it dropped.
         if (before != null && !(repeats && before.getKey() == 0)) {
             boolean valid =
