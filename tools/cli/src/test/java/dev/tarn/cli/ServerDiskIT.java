@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import dev.tarn.client.RawDataset;
@@ -471,8 +472,11 @@ class ServerDiskIT {
         return cluster.local().nodes(node -> node.role() == Role.SERVER);
     }
 
+    /** A node may rename a file after it is listed, and AssertJ wraps that exception. */
     private static ConditionFactory soon() {
-        return Awaitility.await().atMost(Duration.ofMinutes(2)).ignoreExceptionsInstanceOf(IOException.class);
+        return Awaitility.await()
+                .atMost(Duration.ofMinutes(2))
+                .ignoreExceptionsMatching(failure -> Throwables.getRootCause(failure) instanceof IOException);
     }
 
     private static byte[] key(int number) {
