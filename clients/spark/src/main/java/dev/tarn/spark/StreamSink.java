@@ -193,7 +193,15 @@ final class StreamSink implements Sink {
             }
             notes.requirePast(marks.highest());
         }
-        checked = isLost ? change(rows, name, FeedEpoch::nextEpoch) : feed;
+        checked = !isLost
+                ? feed
+                : change(rows, name, now -> {
+                    if (now.getEpoch() != feed.epoch() && now.getRestored()) {
+                        throw new TarnException(
+                                ErrorCode.CONFLICT, "The dataset was restored as the query began. Start it again");
+                    }
+                    FeedEpoch.nextEpoch(now);
+                });
         return checked;
     }
 

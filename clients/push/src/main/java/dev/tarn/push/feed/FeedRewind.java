@@ -114,7 +114,7 @@ public final class FeedRewind {
                     .setRounds(rounds)
                     .clearReplayFrom()
                     .addAllReplayFrom(replay)
-                    .setBackupEpoch(then.getEpoch())
+                    .setBackupEpoch(hadBegun(then) ? then.getEpoch() : 0)
                     .setBackupRounds(then.getRounds())
                     .clearEarlierReplays()
                     .addAllEarlierReplays(replays)
@@ -139,10 +139,30 @@ public final class FeedRewind {
     }
 
     /** A sender that names its source also marks where each partition begins, once it has run in the epoch. */
-    private boolean marksStarts(Feed feed) {
+    boolean marksStarts(Feed feed) {
         return feed.getUnclaimed()
-                ? feed.getBackupMarksStarts() || feed.getBackupEpoch() == 0
-                : !feed.getSource().isEmpty() && feed.getReplayFromCount() == 0 && !mayBePartial(feed);
+                ? feed.getBackupMarksStarts()
+                : !feed.getSource().isEmpty()
+                        && hasMarks(feed)
+                        && feed.getReplayFromCount() == 0
+                        && !mayBePartial(feed);
+    }
+
+    /** A command registers its feed before it may be refused, and a restore keeps the feeds that its backup lacks. */
+    boolean hadBegun(Feed feed) {
+        return hasMarks(feed)
+                || (feed.getUnclaimed()
+                        ? feed.getBackupEpoch() != 0
+                        : feed.getRounds() > 0 || feed.getReplayFromCount() > 0);
+    }
+
+    private boolean hasMarks(Feed feed) {
+        int index = feeds.indexOf(feed);
+        return marksByPartition.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(mark -> mark.getFeed() == index
+                        && mark.getEpoch() == feed.getEpoch()
+                        && mark.getSource() != MarkTable.NO_SOURCE);
     }
 
     private boolean mayBePartial(Feed feed) {

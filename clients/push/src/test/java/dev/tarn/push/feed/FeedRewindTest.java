@@ -13,6 +13,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FeedRewindTest {
     @ParameterizedTest
+    @CsvSource({"0, false, false", "1, true, false", "1, false, true"})
+    void aFeedWithoutMarksSaysNothingOfWhereItsTopicBegins(long rounds, boolean unclaimed, boolean hadBegun) {
+        Feed feed = Feed.newBuilder()
+                .setName("t@g")
+                .setSource("s")
+                .setEpoch(2)
+                .setRounds(rounds)
+                .setUnclaimed(unclaimed)
+                .build();
+        FeedRewind rewind = rewind(feed, Marks.newBuilder());
+
+        assertThat(rewind.marksStarts(feed)).isFalse();
+        assertThat(rewind.hadBegun(feed)).isEqualTo(hadBegun);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "WHOLE, false, false",
         "MAY_BE_PARTIAL, true, false",
@@ -24,14 +40,16 @@ class FeedRewindTest {
         Feed feed = Feed.newBuilder().setName("f").setEpoch(3).setTrust(trust).build();
         Marks.Builder marks = Marks.newBuilder().setPartial(true);
         marks.addMarksBuilder().setEpoch(hasMark ? 3 : 2).addPosition(7);
-        KeptMarks kept = KeptMarks.newBuilder().addFeeds(feed).setMarks(marks).build();
 
-        FeedRewind rewind = FeedRewind.of(
+        assertThat(rewind(feed, marks).lacksMarks(feed)).isEqualTo(lacksMarks);
+    }
+
+    private static FeedRewind rewind(Feed feed, Marks.Builder marks) {
+        KeptMarks kept = KeptMarks.newBuilder().addFeeds(feed).setMarks(marks).build();
+        return FeedRewind.of(
                         DatasetSpec.newBuilder().setPartitions(1).build(),
                         SavedWrites.getDefaultInstance(),
                         List.of(kept))
                 .orElseThrow();
-
-        assertThat(rewind.lacksMarks(feed)).isEqualTo(lacksMarks);
     }
 }

@@ -7,16 +7,19 @@ import com.google.common.collect.Lists;
 import dev.tarn.client.Admin;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.Replays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * choice. So a restored feed passes to the first group that reads the same topic by the same rules.
  *
  * @param source see {@link Feed#getSource}
- * @param defaultNames those that the topic's default groups give, by which a feed of release 0.4.0 is known
+ * @param defaultNames those that the topic's default groups give, by which a feed of release 0.4.0 is known. Its rules
+ *     are not, so it passes only from one dataset's default group to another's
  */
 record FeedIdentity(String topic, String name, String source, Supplier<List<String>> defaultNames) {
     private static final Pattern DEFAULT_GROUP = Pattern.compile("tarn-.+-[0-9a-f]{8,16}");
@@ -36,9 +40,11 @@ record FeedIdentity(String topic, String name, String source, Supplier<List<Stri
                 prefix + topic.feedName(),
                 topic.sourceName() + "/"
                         + Note.text(KeyHash.of(options.rules().text().getBytes(UTF_8))),
-                Suppliers.memoize(() -> topic.groups(DEFAULT_GROUP).stream()
-                        .map(group -> prefix + topic.feedName(group))
-                        .toList()));
+                options.consumer().containsKey(ConsumerConfig.GROUP_ID_CONFIG)
+                        ? List::of
+                        : Suppliers.memoize(() -> topic.groups(DEFAULT_GROUP).stream()
+                                .map(group -> prefix + topic.feedName(group))
+                                .toList()));
     }
 
     /**
@@ -74,8 +80,11 @@ record FeedIdentity(String topic, String name, String source, Supplier<List<Stri
 
     private void rename(Admin admin, Dataset dataset, Feed restored) {
         // This group's notes say nothing of the backup's rounds.
-        Feed.Builder renamed =
-                restored.toBuilder().setName(name).setSource(source).setBackupDataset(0);
+        Feed.Builder renamed = restored.toBuilder()
+                .setName(name)
+                .setSource(source)
+                .setBackupDataset(0)
+                .setFormerName(restored.getName());
         int index = FeedRules.indexOf(dataset, name);
         if (index >= 0) {
             Feed own = dataset.getFeeds(index);
@@ -99,6 +108,15 @@ record FeedIdentity(String topic, String name, String source, Supplier<List<Stri
                 .findAny()
                 .orElse(null);
         boolean replays = replayFrom != null && ofTopic.stream().noneMatch(feed -> Replays.hasBegun(feed, replayFrom));
+        if (own == null
+                && !replays
+                && ofTopic.stream().anyMatch(feed -> feed.getFormerName().equals(name))) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Another consumer group has gone on with this one's feed of " + topic + " since "
+                            + dataset.getSpec().getName()
+                            + " was restored, so this one's offsets no longer hold. Use that group. Or stop it, and give its offsets to --replay-from");
+        }
         if (own != null && !(isUnclaimed(own) && own.getBackupEpoch() == 0)) {
             return Optional.empty();
         }
@@ -108,14 +126,26 @@ record FeedIdentity(String topic, String name, String source, Supplier<List<Stri
             }
             throw FeedEpoch.waitsForRestore(dataset);
         }
+        // A backup also has the groups that ended long ago, and only a running one is known to be the last.
+        boolean isRunning = ofTopic.stream()
+                .anyMatch(feed -> !isUnclaimed(feed) && feed.getSource().equals(source));
+        if (isRunning && own == null) {
+            return Optional.empty();
+        }
         List<Feed> candidates = ofTopic.stream()
                 .filter(feed -> feed.getRestored() && feed.getBackupEpoch() != 0)
-                .filter(feed ->
-                        feed.getUnclaimed() || (own != null && feed.getSource().equals(source)))
+                .filter(feed -> feed.getUnclaimed() || feed.getSource().equals(source))
                 .toList();
-        List<Feed> same = candidates.stream().filter(this::hasSameSource).toList();
-        if (same.size() == 1 && isUnclaimed(same.getFirst())) {
-            return Optional.of(same.getFirst());
+        List<Feed> alike = candidates.stream()
+                .filter(feed -> feed.getSource().isEmpty() || feed.getSource().equals(source))
+                .toList();
+        // A later push may have the messages since the backup.
+        boolean isServed = States.pushBeneath(
+                        dataset, States.currentVersion(dataset).getPushId())
+                .filter(Push::getOfRestore)
+                .isPresent();
+        if (isServed && !isRunning && alike.size() == 1 && hasSameSource(alike.getFirst())) {
+            return Optional.of(alike.getFirst());
         }
         if (candidates.isEmpty() || replays) {
             return Optional.empty();

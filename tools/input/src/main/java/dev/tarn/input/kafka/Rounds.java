@@ -84,7 +84,7 @@ final class Rounds {
 
     /** Once a source has taken a round, the replay's offset could be below its marks. */
     private boolean beginsReplay() {
-        return replayAsked && epoch.feed().getRounds() == 0;
+        return replayAsked && !epoch.feed().getRestored() && epoch.feed().getRounds() == 0;
     }
 
     private boolean isUnclaimed() {
