@@ -11,6 +11,9 @@ The batch keeps its sequence numbers, so the log still saves at most one attempt
 leader's socket. So the leader's `WriteOrder` puts off an attempt if another writer's batch with one of its keys arrived after the stamp and was appended. The retry then goes through the check again.
 A write that is begun after the caller has gone arrives after the stamp, so it is either appended later, or has the older attempt put off.
 
+At first, newer batches always waited for one that was put off. The fault test `slow-region` then failed, since healthy regions waited for the slow one's writer. Now a Java client insists at its
+third attempt, and only a gateway's batch gets a turn, after it was overtaken three times. No rule can be exact, let a far writer through, and make nobody wait.
+
 | Option | Why not |
 |---|---|
 | Only stop the retries | It leaves the attempt under way, and does nothing for a killed or paused writer |
@@ -18,10 +21,11 @@ A write that is begun after the caller has gone arrives after the stamp, so it i
 | Refuse the batch for good | The batch holds other callers' writes, and the producer would go on with the next, out of order |
 
 **Cost.** A leader reads the key of each streamed write twice, and keeps 4 bytes for each write of the last 4 s. Writers that put, set or append to the same keys at the same time need two or three
-attempts for a save, and Kafka's producer logs a warning for each. With 12 callers at three gateways on one key, a `SET`'s median rose from 65 to 331 ms. On distinct keys it stayed at 65 ms.
+attempts for a save, and Kafka's producer logs a warning for each. With 12 callers at three gateways on one key, a `SET`'s median rose from 65 to 331 ms under the first rule. On distinct keys it stayed at 65 ms.
 In the same runs, one for each release on a crowded machine, callers that gave up within 30 ms undid 21 of 400 later writes before the fix, and none after it. A writer is also put off once by each log node to learn its time, and again when that figure has aged.
 If a writer dies after it was put off, batches with its keys wait 2 s. The stamp is in a field of the batch that every leader overwrites, so no stored format changes, and log nodes of 0.4.0 ignore it.
 
-**What remains.** Writers of 0.4.0 send no stamp. An existing Kafka has only the writer's half. A close that never reaches the gateway is S617.
+**What remains.** A Java client that is killed while it insists can land that attempt late. A slow region's gateway can still delay other regions' writes of the same keys, by one of its round trips in four.
+Writers of 0.4.0 send no stamp. An existing Kafka has only the writer's half. A close that never reaches the gateway is S617.
 
 **Tests.** `AbandonedWritesIT` and `WriteOrderTest`.

@@ -382,7 +382,9 @@ final class Appender implements AutoCloseable {
         void giveUp(Exception cause) {
             givenUp = true;
             // The producer's own timeout comes after the deadline of the batch's first record.
-            long leftMs = closed || !hasDeadline || cause instanceof TimeoutException
+            long leftMs = (closed && !attempts.hasInsistedSince(sentNanos))
+                            || !hasDeadline
+                            || cause instanceof TimeoutException
                     ? 0
                     : lane.deliveryTimeoutMs - sinceSentMs();
             Runnable fail = () -> completeExceptionally(unknown(cause));

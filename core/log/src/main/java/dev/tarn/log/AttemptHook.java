@@ -18,6 +18,7 @@ import org.apache.kafka.clients.producer.internals.Sender;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
@@ -84,11 +85,13 @@ final class AttemptHook extends AbstractInvocationHandler {
         int stamp = attempts.stamp(node);
         request.topicData()
                 .forEach(topic -> topic.partitionData().forEach(partition -> {
-                    MemoryRecords wanted = Attempts.stillWanted(
-                            (MemoryRecords) partition.records(),
-                            callers(new TopicPartition(topic.name(), partition.index())));
+                    List<Log.@Nullable Ends> callers = callers(new TopicPartition(topic.name(), partition.index()));
+                    MemoryRecords wanted = Attempts.stillWanted((MemoryRecords) partition.records(), callers);
                     if (stamps) {
-                        wanted.batches().forEach(batch -> batch.setPartitionLeaderEpoch(stamp));
+                        boolean insists = attempts.insists(node, topic.topicId(), partition.index(), callers);
+                        wanted.batches()
+                                .forEach(batch -> batch.setPartitionLeaderEpoch(
+                                        insists ? RecordBatch.NO_PARTITION_LEADER_EPOCH : stamp));
                     }
                     partition.setRecords(wanted);
                 }));

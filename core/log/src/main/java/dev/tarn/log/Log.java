@@ -41,6 +41,11 @@ public interface Log extends AutoCloseable {
             return Optional.empty();
         }
 
+        /** Whether {@link #standIn} can ever give one. */
+        default boolean mayBeGivenUp() {
+            return false;
+        }
+
         default void await(int index, CompletableFuture<Long> append) {
             append.whenComplete((offset, failure) -> ended(index, failure == null ? offset : -1, failure));
         }

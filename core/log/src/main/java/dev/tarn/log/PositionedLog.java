@@ -47,6 +47,11 @@ public final class PositionedLog implements Log {
             }
 
             @Override
+            public boolean mayBeGivenUp() {
+                return ends.mayBeGivenUp();
+            }
+
+            @Override
             public Optional<byte[]> standIn() {
                 return ends.standIn();
             }

@@ -57,6 +57,11 @@ class AbandonedWritesIT {
         }
 
         @Override
+        public boolean mayBeGivenUp() {
+            return true;
+        }
+
+        @Override
         public Optional<byte[]> standIn() {
             return gone ? Optional.of(HEARTBEAT) : Optional.empty();
         }

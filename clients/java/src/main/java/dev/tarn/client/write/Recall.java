@@ -28,6 +28,11 @@ final class Recall {
             }
 
             @Override
+            public boolean mayBeGivenUp() {
+                return true;
+            }
+
+            @Override
             public Optional<byte[]> standIn() {
                 if (!recalled && refusal.get().isEmpty()) {
                     return Optional.empty();

@@ -336,7 +336,11 @@ public final class Writer {
             }
         };
         if (refusal == null && request.way().order == null && via.order == null && !writes.hasWindows()) {
-            via.log.appendAll(topic, writes.partitions, writes::takeRecord, recall.around(ends));
+            via.log.appendAll(
+                    topic,
+                    writes.partitions,
+                    writes::takeRecord,
+                    request.lastRefusal().equals(NO_REFUSAL) ? ends : recall.around(ends));
         } else {
             for (int i = 0; i < writes.size(); i++) {
                 ends.await(

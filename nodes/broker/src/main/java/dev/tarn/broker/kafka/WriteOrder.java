@@ -20,14 +20,14 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
  *
  * <p>An attempt's {@linkplain AttemptStamps stamp} names a time at which its callers still waited, so whatever they write next
  * arrives after that time. If another writer's batch with one of the keys has arrived since then and was appended, the attempt
- * is put off. Its writer then sends again only what is still wanted. Meanwhile newer batches with those keys are put off too, or
- * a near writer could starve a far one. Thread-safe.
+ * is put off. Its writer then sends again only what is still wanted. Nobody waits for it, unless it has been overtaken more
+ * often than a writer that may insist ever is. It then gets a turn, in which newer batches with its keys are put off. Thread-safe.
  */
 final class WriteOrder {
     /** Outlasts an answer and the next attempt, each of which a writer gives 2 s. */
     static final long MEMORY_MS = 4_000;
 
-    /** How long others wait for a batch that was put off, whose writer may be dead. */
+    /** How long others wait for a batch that has its turn, whose writer may be dead. */
     static final long TURN_MS = 2_000;
 
     /** So that a stamp for an earlier run of this node is unlikely to look recent. */
@@ -42,8 +42,9 @@ final class WriteOrder {
     /**
      * @param arrivedMs of the batch's first attempt here
      * @param judgedMs when it was last put off, or was appended
+     * @param overtaken how often it was put off for that
      */
-    private record Batch(Id id, BatchKeys keys, long arrivedMs, long judgedMs) {}
+    private record Batch(Id id, BatchKeys keys, long arrivedMs, long judgedMs, int overtaken) {}
 
     private final LongSupplier clockMs;
     private final Deque<Batch> appended = new ArrayDeque<>(0);
@@ -104,13 +105,15 @@ final class WriteOrder {
         forgetOld(nowMs);
         Id id = new Id(attempt.producerId(), attempt.producerEpoch(), attempt.baseSequence(), attempt.baseTimestamp());
         Batch before = putOff.get(id.writer);
-        Batch batch = new Batch(id, keys, before != null && before.id.equals(id) ? before.arrivedMs : nowMs, nowMs);
+        Batch batch = before != null && before.id.equals(id)
+                ? new Batch(id, keys, before.arrivedMs, nowMs, before.overtaken)
+                : new Batch(id, keys, nowMs, nowMs, 0);
         int stamp = attempt.partitionLeaderEpoch();
-        if (!keys.isEmpty()
-                && (wouldOvertake(batch)
-                        || (AttemptStamps.isStamp(stamp)
-                                && mayBeOvertaken(batch, AttemptStamps.sentMs(stamp, nowMs))))) {
-            putOff.put(id.writer, batch);
+        boolean overtaken = !keys.isEmpty()
+                && AttemptStamps.isStamp(stamp)
+                && mayBeOvertaken(batch, AttemptStamps.sentMs(stamp, nowMs));
+        if (overtaken || wouldOvertake(batch)) {
+            putOff.put(id.writer, new Batch(id, keys, batch.arrivedMs, nowMs, batch.overtaken + (overtaken ? 1 : 0)));
             return false;
         }
         if (appends) {
@@ -132,7 +135,10 @@ final class WriteOrder {
     }
 
     private boolean wouldOvertake(Batch batch) {
-        return putOff.values().stream().anyMatch(other -> batch.arrivedMs >= other.judgedMs && meet(batch, other));
+        return putOff.values().stream()
+                .anyMatch(other -> other.overtaken > AttemptStamps.INSISTS_AFTER
+                        && batch.arrivedMs >= other.judgedMs
+                        && meet(batch, other));
     }
 
     /** One writer's batches keep their order by their sequence numbers. */

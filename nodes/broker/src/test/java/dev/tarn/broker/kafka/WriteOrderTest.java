@@ -48,10 +48,12 @@ class WriteOrderTest {
     }
 
     @Test
-    void aNearWriterWaitsForOneThatWasPutOffButNotForEver() {
-        int before = stamp();
-        assertThat(appends(attempt(NEAR, before, put("key")))).isTrue();
-        assertThat(appends(attempt(FAR, before, put("key")))).isFalse();
+    void aNearWriterWaitsOnlyForOneThatKeepsBeingOvertakenAndNotForEver() {
+        for (int round = 0; round <= AttemptStamps.INSISTS_AFTER; round++) {
+            int before = stamp();
+            assertThat(appends(attempt(NEAR, before, put("key")))).isTrue();
+            assertThat(appends(attempt(FAR, before, put("key")))).isFalse();
+        }
         assertThat(appends(attempt(NEAR, stamp(), put("key")))).isFalse();
         nowMs += WriteOrder.TURN_MS;
         assertThat(appends(attempt(NEAR, stamp(), put("key")))).isTrue();
