@@ -7,12 +7,11 @@
 **Cause.** The gateway asked its kernel whether the caller had closed. But the close waited in the caller's kernel, behind the rest of the pipeline.
 
 **Fix.** `HiddenClose` notes when a connection may have such a backlog, and when its caller was last known to be there. If that was over 300 ms ago, the gateway reads on, and begins no
-change until the input has run dry. It also reads on while a write waits for the log, so that it sees a close then. If it can't read for a second, the caller counts as gone until a reply has drawn no reset.
+change until the input has run dry. It also reads on while a write waits for the log, so that it sees a close then. If it stands still for a second, the caller counts as gone until a reply has drawn no reset.
 Pipelined HTTP takes the same path.
 
-**Cost.** A Redis pipeline of over 16 KiB on a connection that was idle waits about 10 ms and four round trips. A pipeline that is larger than one request may be gets errors for the writes
-under way if the log stalls for a second, where it used to wait. So does any large pipeline if the gateway itself stands still that long.
+**Cost.** A Redis pipeline of over 16 KiB on a connection that was idle waits about 10 ms and four round trips. The writes under way in a large pipeline get errors if the gateway stands still for a second.
 
-**What remains.** A close behind a backlog can stay hidden for up to a second, so a pipeline's timeout should be no shorter.
+**What remains.** A close behind a backlog can stay hidden for up to a second, so a pipeline's timeout should be no shorter. It stays hidden for longer if the gateway has [no room to read on](H905-pipelines-fail-without-a-fault.md).
 
 **Test.** `LateChangesTest.nothingIsChangedForACallerWhoseCloseWaitsBehindItsPipeline`.

@@ -10,6 +10,6 @@
 
 **Cost.** Up to four more reads, and only where two commands would count the same key.
 
-**What remains.** Commands at two gateways can still both count one change, and a count can miss a `SET` or an HTTP write that comes in between. An exact count would have to come from the replica that applies the write.
+**What remains.** Commands at two gateways, or in [many overlapping pipelines](W903-one-gateway-counts-twice.md), can still both count one change, and a count can miss a `SET` or an HTTP write that comes in between. An exact count would have to come from the replica that applies the write.
 
 **Test.** `RedisCountsTest`, whose `soItIsAtTwoGateways` is an expected failure.

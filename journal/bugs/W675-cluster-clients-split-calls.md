@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**What remains.** With plain keys the client still splits the call. The gateway gets separate commands that are the same as a pipeline's, so it can't tell.
+**What remains.** With plain keys the client still splits the call. The gateway gets separate commands that are the same as a pipeline's, so it can't tell. Not tried: naming a port of its own to cluster clients, which refuses plain keys.
 
 **Test.** `RedisTest.aDatasetsNameMayBeAHashTag`.

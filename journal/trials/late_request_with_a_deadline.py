@@ -4,7 +4,7 @@ one, and the PUT makes a deleted dataset again (promises 166 and 191).
 This copy differs from the original only in that the write sends its timeout as a deadline.
 CONTROL=1 has the proxy drop a request whose caller has left."""
 import pathlib, sys
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent / "bugs" / "lib"))
+sys.path.insert(0, "../shared/bugs/lib")
 from plain import *
 import http.client, socket, urllib.parse
 

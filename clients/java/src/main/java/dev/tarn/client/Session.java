@@ -8,6 +8,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.HorizonRules;
 import dev.tarn.protocol.control.Partitions;
+import dev.tarn.protocol.control.States;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ public sealed class Session permits TentativeSession {
     /** The session has seen writes that it no longer names, all below the {@link Horizon} with this offset. Or 0. */
     private final long horizonFloor;
 
+    private final long tokensVersion;
     private final boolean awaitsHandover;
     private long datasetId;
     private long versionFloor;
@@ -36,6 +38,7 @@ public sealed class Session permits TentativeSession {
         this.awaitsHandover = awaitsHandover;
         datasetId = token.datasetId();
         versionFloor = token.versionFloor();
+        tokensVersion = versionFloor;
         positions = token.positions();
         horizonFloor = token.horizonFloor();
     }
@@ -183,7 +186,10 @@ public sealed class Session permits TentativeSession {
         }
         Session common = sharedFor(datasetId);
         if (common != null) {
-            common.observe(dataset, version, partitions, seenPositions);
+            // A token may lead to a canary, which the others must not be led to.
+            boolean byToken = version <= tokensVersion
+                    && version > States.currentVersion(dataset).getNumber();
+            common.observe(dataset, byToken ? 0 : version, partitions, seenPositions);
         }
     }
 

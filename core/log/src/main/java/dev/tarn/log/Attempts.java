@@ -102,7 +102,12 @@ final class Attempts {
     }
 
     private synchronized void heard(String node, long nodeMs) {
-        clocks.put(node, new Reading(nodeMs, System.nanoTime()));
+        // An answer waits for all its partitions, so an earlier reading may be the better one.
+        Reading known = clocks.get(node);
+        long aheadMs = known == null ? -1 : known.earliestNowMs() - nodeMs;
+        if (aheadMs < 0 || aheadMs > TrafficClass.LIVE.requestTimeoutMs) {
+            clocks.put(node, new Reading(nodeMs, System.nanoTime()));
+        }
     }
 
     /**

@@ -48,7 +48,11 @@ final class BufferBudget {
     private long waitersSoFar;
 
     BufferBudget(GatewayLimits limits) {
-        limitBytes = limits.bufferBytes();
+        this(limits, limits.bufferBytes());
+    }
+
+    BufferBudget(GatewayLimits limits, long limitBytes) {
+        this.limitBytes = limitBytes;
         graceNanos = limits.graceWhenFull().toNanos();
         patienceNanos = limits.waitForRoom().toNanos();
     }

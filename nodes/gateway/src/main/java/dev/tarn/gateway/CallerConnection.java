@@ -58,6 +58,7 @@ abstract class CallerConnection<R> {
     final CallerSocket peer;
     final GatewayResources resources;
     final ReplyRoom room;
+    final ReplyRoom writeRoom;
 
     private final BufferBudget.Account requestMemory;
     private final BufferBudget.Account replyMemory;
@@ -91,6 +92,8 @@ abstract class CallerConnection<R> {
                 this::awaitingClientNanos, () -> channel.eventLoop().execute(this::giveUpInput));
         replyMemory = resources.replies.open(this::awaitingClientNanos, channel::close);
         room = new ReplyRoom(replyMemory, channel.eventLoop(), resources.largeReplies);
+        writeRoom = new ReplyRoom(
+                resources.rows.open(() -> 0, channel::close), channel.eventLoop(), resources.largeReplies);
     }
 
     /** Takes one or more requests from the queue, and answers them. A bad request gets an answer too. */
@@ -191,9 +194,13 @@ abstract class CallerConnection<R> {
         if (turn != Turn.READING) {
             setReading((hasRoom && (waiting.isEmpty() || mayReadAhead() || discards))
                     || (discards && partialBytes < OWN_BYTES));
-        } else if (!waiting.isEmpty() && awaitsRest(hasRoom) && mayChange(waiting.getFirst())) {
+        } else if (!waiting.isEmpty()
+                && hasRoom
+                && looksForClose()
+                && mayReadAhead()
+                && mayChange(waiting.getFirst())) {
             waitingSinceNanos = System.nanoTime();
-            setReading(hasRoom && mayReadAhead());
+            setReading(true);
         } else if (!waiting.isEmpty()) {
             turn = Turn.ANSWERING;
             answer(waiting).whenCompleteAsync(this::send, channel.eventLoop());
@@ -243,16 +250,13 @@ abstract class CallerConnection<R> {
     }
 
     private boolean mayReadAhead() {
-        return (readsAhead || looksForClose()) && inputBytes() < resources.limits.requestBytes();
+        // Looking for a close must not take the room that others need.
+        boolean looks = looksForClose() && resources.requests.heldBytes() < resources.limits.bufferBytes() / 2;
+        return (readsAhead || looks) && inputBytes() < resources.limits.requestBytes();
     }
 
     private boolean looksForClose() {
         return peer.hiddenClose.isPossible() && !inputEnded;
-    }
-
-    /** If the rest can't be read, the change goes on once it is sure to be refused. That reply then tests the caller. */
-    private boolean awaitsRest(boolean hasRoom) {
-        return looksForClose() && ((hasRoom && mayReadAhead()) || !peer.hiddenClose.isAssumed());
     }
 
     private void noteRead(long bytes) {
@@ -298,6 +302,7 @@ abstract class CallerConnection<R> {
     }
 
     private void send(ByteBuf reply, @Nullable Throwable failure) {
+        writeRoom.release();
         if (failure != null) {
             fail(failure);
             return;

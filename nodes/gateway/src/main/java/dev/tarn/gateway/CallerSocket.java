@@ -56,7 +56,7 @@ class CallerSocket {
             return Optional.of(
                     TarnException.remote(
                             ErrorCode.OVERLOADED,
-                            "Nothing was changed: the gateway has been unable to read the rest of the pipeline, so it can't tell whether the caller still waits"));
+                            "Nothing was changed: the gateway stood still during the pipeline, and can't yet tell whether the caller still waits"));
         }
         EpollTcpInfo info = info();
         return (info == null || info.state() == TCP_ESTABLISHED) && channel.isActive() && !channel.isInputShutdown()

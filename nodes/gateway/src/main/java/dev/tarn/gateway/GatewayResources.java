@@ -35,6 +35,10 @@ final class GatewayResources implements AutoCloseable {
     final BufferBudget trees;
 
     final BufferBudget replies;
+    /** Writes have their own, since they hold them for as long as the log stalls. */
+    final BufferBudget writeTrees;
+
+    final BufferBudget rows;
     final CountClaims countClaims = new CountClaims();
     /** By user. */
     final Map<String, SessionTable> redisSessions = new ConcurrentHashMap<>();
@@ -55,13 +59,19 @@ final class GatewayResources implements AutoCloseable {
         this.keyring = keyring;
         connections = new ConnectionLimit(limits.connections(), limits.idleWhenFull());
         requests = new BufferBudget(limits);
-        trees = new BufferBudget(limits);
+        trees = new BufferBudget(limits, limits.bufferBytes() / 2);
+        writeTrees = new BufferBudget(limits);
+        rows = new BufferBudget(limits, limits.bufferBytes() / 2);
         replies = new BufferBudget(limits);
         metrics.gauge("tarn.gateway.connections", connections, ConnectionLimit::count);
         metrics.gauge(
                 "tarn.gateway.buffered.bytes",
                 this,
-                all -> all.requests.heldBytes() + all.trees.heldBytes() + all.replies.heldBytes());
+                all -> all.requests.heldBytes()
+                        + all.trees.heldBytes()
+                        + all.writeTrees.heldBytes()
+                        + all.rows.heldBytes()
+                        + all.replies.heldBytes());
     }
 
     /** A large request is parsed off the event loop, which other connections share. */
@@ -72,6 +82,8 @@ final class GatewayResources implements AutoCloseable {
     void sweep() {
         requests.sweep();
         trees.sweep();
+        writeTrees.sweep();
+        rows.sweep();
         replies.sweep();
     }
 

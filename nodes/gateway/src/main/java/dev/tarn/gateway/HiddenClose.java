@@ -39,7 +39,7 @@ final class HiddenClose {
         return backlog && System.nanoTime() - seenNanos >= POSSIBLE_NANOS;
     }
 
-    /** Whether that has failed for so long that the caller counts as gone. */
+    /** Whether the gateway has stood still for so long that the caller counts as gone, until it is seen again. */
     boolean isAssumed() {
         return backlog && System.nanoTime() - assumedFromNanos >= 0;
     }
@@ -83,6 +83,9 @@ final class HiddenClose {
 
     /** Returns whether there may still be a backlog. */
     boolean check(boolean reading) {
+        if (!isAssumed()) {
+            assumedFromNanos = System.nanoTime() + ASSUMED_NANOS + slackNanos;
+        }
         // One quiet check is not enough, since the gateway may have stood still since the last.
         quietChecks = stoppedReading || bytes >= BACKLOG_BYTES ? 0 : quietChecks + 1;
         if (!stoppedReading && ++drainedChecks == DRAIN_CHECKS) {
@@ -105,7 +108,10 @@ final class HiddenClose {
     private void seen(long nanos) {
         if (nanos - seenNanos > 0) {
             seenNanos = nanos;
-            assumedFromNanos = nanos + ASSUMED_NANOS + slackNanos;
+            long fromNanos = nanos + ASSUMED_NANOS + slackNanos;
+            if (fromNanos - assumedFromNanos > 0) {
+                assumedFromNanos = fromNanos;
+            }
         }
     }
 }

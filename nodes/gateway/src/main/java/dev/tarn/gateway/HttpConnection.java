@@ -50,7 +50,7 @@ final class HttpConnection extends CallerConnection<HttpConnection.Request> {
             Management catalog,
             BrowserGuard guard) {
         super(channel, peer, resources);
-        router = new HttpRouter(channel, peer, resources, room, datasets, catalog, guard);
+        router = new HttpRouter(channel, peer, resources, room, writeRoom, datasets, catalog, guard);
     }
 
     void start() {

@@ -53,7 +53,9 @@ final class HttpRouter {
     private final CallerSocket peer;
     private final GatewayResources resources;
     private final ReplyRoom room;
-    private final BufferBudget.Account tree;
+    private final ReplyRoom writeRoom;
+    private final BufferBudget.Account readTree;
+    private final BufferBudget.Account writeTree;
     private final Datasets datasets;
     private final Management catalog;
     private final BrowserGuard guard;
@@ -64,6 +66,7 @@ final class HttpRouter {
             CallerSocket peer,
             GatewayResources resources,
             ReplyRoom room,
+            ReplyRoom writeRoom,
             Datasets datasets,
             Management catalog,
             BrowserGuard guard) {
@@ -72,8 +75,10 @@ final class HttpRouter {
         this.peer = peer;
         this.resources = resources;
         this.room = room;
-        // It never waits for the client, so it is never ended as slow.
-        tree = resources.trees.open(() -> 0, channel::close);
+        this.writeRoom = writeRoom;
+        // They never wait for the client, so they are never ended as slow.
+        writeTree = resources.writeTrees.open(() -> 0, channel::close);
+        readTree = resources.trees.open(() -> 0, channel::close);
         this.datasets = room.metered(datasets);
         this.guard = guard;
     }
@@ -154,6 +159,7 @@ final class HttpRouter {
             return completedFuture(HttpReply.wrongMethod("POST"));
         }
         Executor parser = resources.parserFor(body.length);
+        BufferBudget.Account tree = CHANGE_NOTHING.contains(call) ? readTree : writeTree;
         long treeBytes = treeBytes(body);
         CompletableFuture<Void> held = tree.tryHold(treeBytes)
                 ? completedFuture(null)
@@ -207,7 +213,7 @@ final class HttpRouter {
             case "describe" -> changes.describe(dataset);
             case "define" -> change(changes.define(dataset, body));
             case "delete" -> change(changes.delete(dataset, body));
-            default -> change(calls.write(dataset, body, peer, room, parser));
+            default -> change(calls.write(dataset, body, peer, writeRoom, parser));
         };
     }
 

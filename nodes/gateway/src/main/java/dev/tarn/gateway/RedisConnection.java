@@ -69,6 +69,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
                 permitted,
                 sessions,
                 new RedisRows.Source(permitted, room.metered(datasets), sessions, room, channel.eventLoop()),
+                writeRoom,
                 resources.countClaims);
     }
 

@@ -27,7 +27,12 @@ import java.util.function.Supplier;
 
 /** Carries out the writes of one Redis connection, in its sessions. */
 record RedisWrites(
-        CallerSocket peer, Datasets datasets, RedisSessions sessions, RedisRows.Source rows, CountClaims claims) {
+        CallerSocket peer,
+        Datasets datasets,
+        RedisSessions sessions,
+        RedisRows.Source rows,
+        ReplyRoom room,
+        CountClaims claims) {
     /** After so many reads a command takes its count as it is, so that a busy key starves nobody. */
     private static final int MOST_READS = 5;
 
@@ -70,8 +75,8 @@ record RedisWrites(
     private CompletableFuture<List<Object>> countAndSend(List<Object> parsed, Executor parser, int reads) {
         long claimBefore = claims.latest();
         return readCounted(parsed)
-                .thenCompose(before -> rows.room()
-                        .run(0, () -> CompletableFuture.supplyAsync(() -> encode(parsed), parser))
+                .whenComplete((_, _) -> rows.room().release())
+                .thenCompose(before -> room.run(0, () -> CompletableFuture.supplyAsync(() -> encode(parsed), parser))
                         .exceptionally(noRoom -> Collections.nCopies(parsed.size(), TarnException.from(noRoom)))
                         .thenComposeAsync(
                                 encoded -> claiming(
@@ -109,7 +114,7 @@ record RedisWrites(
     }
 
     private List<Object> encode(List<Object> parsed) {
-        WriteEncodings encodings = new WriteEncodings(rows.room());
+        WriteEncodings encodings = new WriteEncodings(room);
         return parsed.stream()
                 .map(one -> one instanceof Change change
                         ? new Encoded(change, encodings.prepare(datasets.known(change.dataset()), change.writes()))

@@ -55,6 +55,10 @@ final class ReplyRoom {
                 eventLoop);
     }
 
+    void release() {
+        account.hold(0);
+    }
+
     /** Counts what is read through these against the budget. */
     Datasets metered(Datasets datasets) {
         return new MeteredDatasets(datasets, this::addFetched);

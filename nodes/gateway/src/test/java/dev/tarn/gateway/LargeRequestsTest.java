@@ -201,6 +201,10 @@ class LargeRequestsTest {
             }
             Thread.sleep(1_000);
             assertThat(gateway.datasets.writeSessions.size()).isLessThanOrEqualTo(2 * batchesEach);
+            String keys = String.join(",", Collections.nCopies(9000, "'1'"));
+            assertThat(gateway.http(TestGateway.post("members/get", "{'keys':[" + keys + "]}")))
+                    .startsWith("HTTP/1.1 200");
+            assertThat(gateway.redis("MGET" + " d:1".repeat(60) + "\n")).startsWith("*60");
 
             gateway.datasets.saving.complete(null);
             for (Socket caller : callers) {

@@ -8,14 +8,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,11 +148,15 @@ class LateChangesTest {
     /** A proxy that holds a request back sends it later on a connection of its own, which it keeps open. */
     @KnownBug(value = "S617", failsWith = "the newer value")
     void aWriteWithoutADeadlineThatAProxyHeldUndoesNothing() throws IOException {
-        String held = "SET blobs:k old\nQUIT\n";
-        for (String delivered : List.of("SET blobs:k new\nQUIT\n", held)) {
-            try (Socket proxy = TestGateway.send(gateway.redisPort, delivered)) {
-                answer(proxy);
+        try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket onward = TestGateway.send(gateway.redisPort, "")) {
+            TestGateway.send(proxy.getLocalPort(), "SET blobs:k old\nQUIT\n").close();
+            try (Socket newer = TestGateway.send(gateway.redisPort, "SET blobs:k new\nQUIT\n");
+                    Socket held = proxy.accept()) {
+                assertThat(answer(newer)).startsWith("+OK");
+                held.getInputStream().transferTo(onward.getOutputStream());
             }
+            answer(onward);
         }
         assertThat(gateway.redis("GET blobs:k\n")).as("the newer value").isEqualTo("$3 new");
     }
@@ -206,6 +214,19 @@ class LateChangesTest {
                 assertThat(answer(waits).lines()).hasSize(5001).containsOnly("+OK");
             }
         }
+    }
+
+    @Test
+    void aCallerWhosePipelineFindsNoRoomDoesNotCountAsGone() throws Exception {
+        int commands = 8000;
+        byte[] pipeline = (command("SET", "blobs:k", "o".repeat(200)).repeat(commands) + "QUIT\n").getBytes(ISO_8859_1);
+        gateway.datasets.saving = new CompletableFuture<Void>().completeOnTimeout(null, 2, TimeUnit.SECONDS);
+        try (Socket caller = TestGateway.send(gateway.redisPort, "");
+                ExecutorService sender = Executors.newSingleThreadExecutor()) {
+            var _ = sender.submit(() -> new ByteArrayInputStream(pipeline).transferTo(caller.getOutputStream()));
+            assertThat(answer(caller).lines().distinct()).containsExactly("+OK");
+        }
+        assertThat(gateway.datasets.writeSessions.size()).isEqualTo(commands);
     }
 
     private void comeAndGo(String name) {

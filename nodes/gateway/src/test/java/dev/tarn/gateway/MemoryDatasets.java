@@ -155,7 +155,11 @@ final class MemoryDatasets implements Datasets, Management {
                 default -> null;
             });
         }
-        return saving.thenRunAsync(() -> {}, soon());
+        return saving.thenRunAsync(
+                () -> peer.refusalIfGone().ifPresent(gone -> {
+                    throw gone;
+                }),
+                soon());
     }
 
     @Override

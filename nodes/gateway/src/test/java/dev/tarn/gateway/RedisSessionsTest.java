@@ -6,6 +6,7 @@ import dev.tarn.client.Session;
 import dev.tarn.client.session.SessionToken;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Version;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class RedisSessionsTest {
     private static final Dataset BLOBS = Dataset.newBuilder()
             .setId(2)
+            .addVersions(Version.getDefaultInstance())
             .setSpec(DatasetSpec.newBuilder().setPartitions(2))
             .build();
 
@@ -40,6 +42,7 @@ class RedisSessionsTest {
     void aTokenBindsOnlyItsConnectionWhichGoesOnSharing() throws IOException {
         Session given = connect("TARN.SESSION blobs " + new SessionToken(2, 9, new long[] {100}).encode() + "\n");
         given.observe(0, 0, 5);
+        given.observe(BLOBS, 9, new int[] {0}, new long[] {5});
         connect("").observe(0, 1, 7);
 
         assertThat(floors(given)).containsExactly(100, 7, 9);

@@ -244,7 +244,10 @@ final class GuardedPartition extends Partition implements NoteWaiter {
         });
         Function<MemoryRecords, LogAppendInfo> append = batch -> {
             order.ifPresent(writes -> writes.willAppend(batch));
-            return super.appendRecordsToLeader(batch, origin, acks, local, verification, transactionVersion);
+            LogAppendInfo result =
+                    super.appendRecordsToLeader(batch, origin, acks, local, verification, transactionVersion);
+            order.ifPresent(writes -> writes.didAppend(batch));
+            return result;
         };
         Option<UnifiedLog> log = leaderLogIfLocal();
         if (log.isEmpty()) {

@@ -21,14 +21,17 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
  * <p>An attempt's {@linkplain AttemptStamps stamp} names a time at which its callers still waited, so whatever they write next
  * arrives after that time. If another writer's batch with one of the keys has arrived since then and was appended, the attempt
  * is put off. Its writer then sends again only what is still wanted. Nobody waits for it, unless it has been overtaken more
- * often than a writer that may insist ever is. It then gets a turn, in which newer batches with its keys are put off. Thread-safe.
+ * often than a writer that may insist ever is, or for long. It then gets a turn, in which newer batches with its keys are put off. Thread-safe.
  */
 final class WriteOrder {
     /** Outlasts an answer and the next attempt, each of which a writer gives 2 s. */
-    static final long MEMORY_MS = 4_000;
+    static final long MEMORY_MS = 6_000;
 
     /** How long others wait for a batch that has its turn, whose writer may be dead. */
-    static final long TURN_MS = 2_000;
+    static final long TURN_MS = 3_000;
+
+    /** A batch that is still overtaken after this long has no time for several more attempts. */
+    static final long PATIENCE_MS = 2_000;
 
     /** So that a stamp for an earlier run of this node is unlikely to look recent. */
     private static final long CLOCK_BASE_MS = new SecureRandom().nextInt(AttemptStamps.PERIOD_MS);
@@ -37,19 +40,31 @@ final class WriteOrder {
     private static final long NO_WRITER = Long.MIN_VALUE;
 
     /** The same for all attempts of a batch. */
-    private record Id(long writer, short epoch, int sequence, long deadline) {}
+    private record Id(long writer, short epoch, int sequence, long deadline) {
+        static Id of(DefaultRecordBatch batch) {
+            return new Id(batch.producerId(), batch.producerEpoch(), batch.baseSequence(), batch.baseTimestamp());
+        }
+    }
 
     /**
      * @param arrivedMs of the batch's first attempt here
      * @param judgedMs when it was last put off, or was appended
      * @param overtaken how often it was put off for that
      */
-    private record Batch(Id id, BatchKeys keys, long arrivedMs, long judgedMs, int overtaken) {}
+    private record Batch(Id id, BatchKeys keys, long arrivedMs, long judgedMs, int overtaken) {
+        boolean hasTurn(long nowMs) {
+            return nowMs - judgedMs <= TURN_MS
+                    && (overtaken > AttemptStamps.INSISTS_AFTER
+                            || (overtaken > 0 && judgedMs - arrivedMs >= PATIENCE_MS));
+        }
+    }
 
     private final LongSupplier clockMs;
     private final Deque<Batch> appended = new ArrayDeque<>(0);
     /** By writer, as each has one batch under way. */
     private final Map<Long, Batch> putOff = new HashMap<>();
+
+    private final Map<Long, Id> lastAppended = new HashMap<>();
 
     /** Up to when batches may have been appended that are not remembered, whose the last was, and the same for all others. */
     private long forgottenMs = NEVER;
@@ -71,6 +86,7 @@ final class WriteOrder {
         forgottenWriter = NO_WRITER;
         appended.clear();
         putOff.clear();
+        lastAppended.clear();
     }
 
     /** Why the attempt must be made again, if it must. The error is one that producers retry without asking who leads. */
@@ -85,6 +101,16 @@ final class WriteOrder {
         if (!admits(records, true)) {
             // Kafka would log any other error that a producer retries.
             throw new NotLeaderOrFollowerException("Another writer's batch has just overtaken this one");
+        }
+    }
+
+    /** Call it if that append has succeeded. */
+    synchronized void didAppend(MemoryRecords records) {
+        if (!appended.isEmpty()
+                && records.firstBatch() instanceof DefaultRecordBatch batch
+                && batch.hasProducerId()
+                && appended.getLast().id.equals(Id.of(batch))) {
+            lastAppended.put(batch.producerId(), Id.of(batch));
         }
     }
 
@@ -103,7 +129,11 @@ final class WriteOrder {
     private synchronized boolean admits(DefaultRecordBatch attempt, BatchKeys keys, boolean appends) {
         long nowMs = clockMs.getAsLong();
         forgetOld(nowMs);
-        Id id = new Id(attempt.producerId(), attempt.producerEpoch(), attempt.baseSequence(), attempt.baseTimestamp());
+        Id id = Id.of(attempt);
+        if (isRepeat(id)) {
+            // Kafka appends nothing, and only answers again.
+            return true;
+        }
         Batch before = putOff.get(id.writer);
         Batch batch = before != null && before.id.equals(id)
                 ? new Batch(id, keys, before.arrivedMs, nowMs, before.overtaken)
@@ -125,6 +155,10 @@ final class WriteOrder {
         return true;
     }
 
+    private boolean isRepeat(Id id) {
+        return id.equals(lastAppended.get(id.writer));
+    }
+
     private boolean mayBeOvertaken(Batch batch, long sentMs) {
         if (sentMs <= (batch.id.writer == forgottenWriter ? othersForgottenMs : forgottenMs)) {
             return true;
@@ -136,9 +170,8 @@ final class WriteOrder {
 
     private boolean wouldOvertake(Batch batch) {
         return putOff.values().stream()
-                .anyMatch(other -> other.overtaken > AttemptStamps.INSISTS_AFTER
-                        && batch.arrivedMs >= other.judgedMs
-                        && meet(batch, other));
+                .anyMatch(other ->
+                        other.hasTurn(batch.judgedMs) && batch.arrivedMs >= other.judgedMs && meet(batch, other));
     }
 
     /** One writer's batches keep their order by their sequence numbers. */
@@ -147,9 +180,10 @@ final class WriteOrder {
     }
 
     private void forgetOld(long nowMs) {
-        putOff.values().removeIf(batch -> nowMs - batch.judgedMs > TURN_MS);
+        putOff.values().removeIf(batch -> nowMs - batch.judgedMs > MEMORY_MS);
         while (!appended.isEmpty() && nowMs - appended.getFirst().judgedMs > MEMORY_MS) {
             Batch old = appended.removeFirst();
+            lastAppended.remove(old.id.writer, old.id);
             if (old.id.writer != forgottenWriter) {
                 othersForgottenMs = forgottenMs;
                 forgottenWriter = old.id.writer;

@@ -81,6 +81,21 @@ class WriteOrderTest {
         assertThatThrownBy(() -> order.willAppend(slow)).isInstanceOf(RetriableException.class);
     }
 
+    @Test
+    void onASlowLogARepeatPassesAndAnOldBatchGetsItsTurnAtOnce() {
+        MemoryRecords unanswered = attempt(3, stamp(), put("key"));
+        assertThat(appends(unanswered)).isTrue();
+        order.didAppend(unanswered);
+        MemoryRecords far = attempt(FAR, stamp(), put("key"));
+        assertThat(appends(attempt(NEAR, stamp(), put("key")))).isTrue();
+        assertThat(appends(unanswered)).isTrue();
+
+        assertThat(appends(far)).isFalse();
+        nowMs += WriteOrder.PATIENCE_MS;
+        assertThat(appends(far)).isFalse();
+        assertThat(appends(attempt(NEAR, stamp(), put("key")))).isFalse();
+    }
+
     private int stamp() {
         return AttemptStamps.of(nowMs);
     }
