@@ -10,6 +10,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.ReleaseGroup;
+import dev.tarn.proto.SealPush;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,21 @@ class RightsTest {
         send.run();
         abort.addMembers("ads");
         assertThatThrownBy(send::run).hasMessageContaining("ads");
+    }
+
+    @Test
+    void inheritingErasuresNeedsTheAdminRightAndTheReadRightOnTheirSource() {
+        CallRules rules = new CallRules(id -> id == 1 ? "ads" : "secret");
+        Command.Builder seal = Command.newBuilder()
+                .setDataset("own")
+                .setSealPush(SealPush.newBuilder().addInherits(1));
+        Runnable send =
+                () -> rules.check(ALICE, Call.newBuilder().setCommand(seal).build());
+        send.run();
+        seal.setDataset("logs.a");
+        assertThatThrownBy(send::run).hasMessageContaining("admin");
+        seal.setDataset("own").getSealPushBuilder().addInherits(2);
+        assertThatThrownBy(send::run).hasMessageContaining("secret");
     }
 
     @Test

@@ -135,6 +135,17 @@ class ErasuresTest {
     }
 
     @Test
+    void aLedgerThatIsLostDoesNotCountAsEmpty() {
+        Quiet.play(quiet -> {
+            long ledger = eraseAndRemake(quiet);
+            quiet.await(quiet.world.log.memory().delete(Topic.ledger(ledger)));
+            assertThat(quiet.tryPut(1, 10, null).failure()).hasMessageContaining("has lost ledger");
+            quiet.await(quiet.admin().erasures(Rows.DATASET).leave(ledger));
+            quiet.put(1, 10);
+        });
+    }
+
+    @Test
     void aPushThatHasBegunToEraseCannotBeAborted() {
         Quiet.play(quiet -> {
             long ledger = eraseAndRemake(quiet);

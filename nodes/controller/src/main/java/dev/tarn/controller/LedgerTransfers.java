@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.log.StreamMarks;
+import dev.tarn.log.Topic;
 import dev.tarn.proto.CarriedErasures;
 import dev.tarn.proto.CheckLedgers;
 import dev.tarn.proto.ClusterState;
@@ -53,10 +54,33 @@ record LedgerTransfers(Erasures erasures) {
         open.removeIf(id -> !all.containsKey(id)
                 || certain.contains(id)
                 || dataset.getSettledLedgersList().contains(id));
-        if (open.isEmpty()) {
-            return completedFuture(null);
-        }
-        return StreamMarks.all(all.keySet().stream()
+        List<CompletableFuture<Void>> intact = Sets.union(open, Set.copyOf(inherits)).stream()
+                .filter(id -> id != dataset.getId()
+                        && all.containsKey(id)
+                        && !dataset.getSettledLedgersList().contains(id))
+                .map(id -> requireIntact(dataset, id))
+                .toList();
+        return CompletableFuture.allOf(intact.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(
+                        _ -> open.isEmpty() ? completedFuture(null) : requireNoNewKeys(state, dataset, certain, open));
+    }
+
+    private CompletableFuture<Void> requireIntact(Dataset dataset, long ledger) {
+        return erasures.world().admin().describe(Topic.ledger(ledger)).thenAccept(found -> {
+            if (found.isEmpty()) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "The log has lost ledger %s, whose erasures may apply to %s. Repeat them or apply a saved ledger, and then run `tarn erase %2$s --leave %1$s`"
+                                .formatted(
+                                        OtherLedgers.spell(ledger),
+                                        dataset.getSpec().getName()));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> requireNoNewKeys(
+            ClusterState state, Dataset dataset, Set<Long> certain, Set<Long> open) {
+        return StreamMarks.all(OtherLedgers.all(state).keySet().stream()
                         .filter(certain::contains)
                         .map(erasures::keys)
                         .toList())

@@ -108,6 +108,19 @@ class InheritedErasuresIT {
     }
 
     @Test
+    void aGroupIsServedOnceEachMemberHasItsErasures() throws IOException {
+        String[] restore = {"restore", "towers", export(load("left"), "backup"), export(load("right"), "backup")};
+        cluster.tarn("erase", "left", "a");
+        remake("left");
+        remake("right");
+        cluster.tarn("group", "create", "towers", "left", "right");
+        cluster.tarn(restore);
+        cluster.tarn("write", "left", rows(KEYS));
+        assertThat(served("left")).isEqualTo("bcd");
+        assertThat(served("right")).isEqualTo("abcd");
+    }
+
+    @Test
     void aWriteBringsThemToo() throws IOException {
         String avro = export(load("written"), "avro");
         cluster.tarn("erase", "written", "a");
@@ -135,7 +148,9 @@ class InheritedErasuresIT {
         String before = export(load("lines"), "jsonl");
         cluster.tarn("erase", "lines", "a");
         cluster.tarn("push", create("lines-copy"), export("lines", "jsonl"));
-        assertThat(cluster.run("write", "lines-copy", before).stderr()).contains("--take-over");
+        assertThat(cluster.runWithInput(Files.readString(Path.of(before)), "write", create("lines-piped"), "-")
+                        .stderr())
+                .contains("--take-over");
         cluster.tarn(
                 "erase",
                 "lines-copy",

@@ -1,0 +1,35 @@
+package dev.tarn.protocol.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.PushFailure;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+
+class AbortReasonsTest {
+    @Test
+    void theUpgradeDropsReasonsThatMayQuoteRows() {
+        PushFailure.Builder failure =
+                PushFailure.newBuilder().setMessage("Elm Street").setDuplicateKey(ByteString.copyFromUtf8("member-7"));
+        ClusterState before = ControlFold.EMPTY.toBuilder()
+                .setLogId(1)
+                .setRaisedFormat(4)
+                .setNextOffset(90)
+                .putDatasets(
+                        "d",
+                        Dataset.newBuilder()
+                                .addPushes(Push.newBuilder().setFailure(failure))
+                                .build())
+                .build();
+
+        ClusterState after =
+                ControlFold.apply(before, 90, ControlFold.RAISE_FORMAT).state();
+
+        assertThat(after.toByteString().toString(StandardCharsets.ISO_8859_1)).doesNotContain("Elm", "member-7");
+        assertThat(after.getDatasetsOrThrow("d").getQuotedBelow()).isEqualTo(91);
+    }
+}
