@@ -50,6 +50,7 @@ public final class Inheritance {
     private final Set<Long> doubted = new TreeSet<>();
     private ErasedKeys keys = ErasedKeys.NONE;
     private SuspectKeys suspects;
+    private boolean waived;
 
     private Inheritance(TarnClient client, Dataset dataset) {
         this.client = client;
@@ -99,6 +100,7 @@ public final class Inheritance {
         Optional<DatasetSpec> live = States.dataset(state, source).map(Dataset::getSpec);
         DatasetSpec from = live.orElse(ledgers.get(source));
         List<Long> settled = dataset.getSettledLedgersList();
+        waived |= mayLack || settled.contains(source);
         if (from != null && OtherLedgers.fit(from, dataset.getSpec())) {
             sources.add(source);
         } else if (!mayLack && !settled.contains(source)) {
@@ -186,6 +188,11 @@ public final class Inheritance {
     /** What those have erased so far. */
     ErasedKeys keys() {
         return keys;
+    }
+
+    /** Whether an operator has chosen to go on without the erasures that a backup of such a dataset lists, since they don't fit. */
+    public boolean goesWithout(DatasetSpec backedUp) {
+        return waived && !OtherLedgers.fit(backedUp, dataset.getSpec());
     }
 
     public SuspectKeys suspects() {

@@ -27,7 +27,11 @@ public final class ErasedWrites {
         this.chunk = chunk;
     }
 
-    public void erase(KeyPrint print, long offset) {
+    /** A replica that began at a trim first meets an erasure in a later copy, and can't tell whether the key was written before that. */
+    public void erase(KeyPrint print, long offset, boolean mayFollowWrites) {
+        if (mayFollowWrites && !knows(print.getScreen(), print.getDigest())) {
+            note(print.getScreen(), print.getDigest(), offset);
+        }
         StreamErasures.add(chunk, print, offset);
         added.put(print.getScreen(), print.getDigest());
     }
@@ -42,6 +46,18 @@ public final class ErasedWrites {
         return ErasedKeys.find(index, stored.placement(), bytes, 0, bytes.length, KeyHash.of(bytes)) >= 0;
     }
 
+    private boolean knows(long screen, long digest) {
+        return added.containsEntry(screen, digest) || stored.find(screen, digest) >= 0;
+    }
+
+    private void note(long screen, long digest, long offset) {
+        chunk.add(
+                ByteString.copyFrom(Longs.toByteArray(screen)),
+                offset,
+                StreamEntry.Kind.ERASURE,
+                StoredWrites.numbered(~digest, NOTE));
+    }
+
     private final class Noting implements ErasedKeys.Index {
         long offset;
 
@@ -52,14 +68,10 @@ public final class ErasedWrites {
 
         @Override
         public long find(long screen, long digest) {
-            if (!added.containsEntry(screen, digest) && stored.find(screen, digest) < 0) {
+            if (!knows(screen, digest)) {
                 return -1;
             }
-            chunk.add(
-                    ByteString.copyFrom(Longs.toByteArray(screen)),
-                    offset,
-                    StreamEntry.Kind.ERASURE,
-                    StoredWrites.numbered(~digest, NOTE));
+            note(screen, digest, offset);
             return offset;
         }
     }

@@ -3,6 +3,7 @@ package dev.tarn.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.log.Topic;
@@ -85,6 +86,45 @@ class ErasuresTest {
     }
 
     @Test
+    void aGrowthDoesNotHideALaterWrite() {
+        Quiet.play(DatasetSpec.newBuilder().setRetireMs(1_000), quiet -> {
+            quiet.put(2, 20);
+            long number = erase(quiet, 1);
+            quiet.runFor(12_000);
+            Cut cut = quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET));
+            quiet.put(1, 11);
+            quiet.push(AsOf.cut(cut), 1_000);
+            quiet.runFor(30_000);
+            quiet.await(quiet.admin().grow(Rows.DATASET, 16, Duration.ofMinutes(1)));
+            quiet.runFor(30_000);
+            assertThat(waitingFor(quiet, number)).contains("after the erasure");
+        });
+    }
+
+    @Test
+    void aPatchOmitsAPurgedKeyAfterTheFirstStreamedWrite() {
+        Quiet.play(DatasetSpec.newBuilder().setPurgeMs(WITHIN_MS), quiet -> {
+            quiet.push(AsOf.NOW, 1_000);
+            long number = erase(quiet, 1);
+            quiet.runFor(WITHIN_MS);
+            assertThat(waitingFor(quiet, number)).isEmpty();
+            quiet.put(2, 20);
+            assertThat(patchedKeys(quiet)).isEqualTo(Rows.KEYS - 1);
+        });
+    }
+
+    @Test
+    void eachDoubtfulLedgerGetsItsOwnCommand() {
+        Quiet.play(quiet -> {
+            List<Long> ledgers = List.of(eraseAndRemake(quiet), eraseAndRemake(quiet));
+            assertThat(quiet.tryPut(1, 10, null).failure().getMessage())
+                    .contains(ledgers.stream()
+                            .map(id -> "--take-over %016x`".formatted(id))
+                            .toList());
+        });
+    }
+
+    @Test
     void manyKeptPushesDontHoldTheStreamPastAPurge() {
         Quiet.play(DatasetSpec.newBuilder().setPurgeMs(WITHIN_MS).setKeep(32), quiet -> {
             quiet.push(AsOf.NOW, 1_000);
@@ -150,18 +190,8 @@ class ErasuresTest {
         Quiet.play(quiet -> {
             long ledger = eraseAndRemake(quiet);
             Quiet.Written push = quiet.write(AsOf.NOW, 1_000);
-            PushTarget target = push.job().target();
-            quiet.await(quiet.admin()
-                    .sealPush(
-                            Rows.DATASET,
-                            SealPush.newBuilder()
-                                    .setPushId(target.pushId())
-                                    .setManifest(
-                                            Manifest.newBuilder().addPartitions(PartitionManifest.getDefaultInstance()))
-                                    .setConfirmed(true)
-                                    .setHold(true)
-                                    .addInherits(ledger)
-                                    .build()));
+            PushTarget target = holdInheriting(quiet, push, ledger);
+
             quiet.world.log.stall(Topic.ledger(ledger));
             quiet.await(quiet.admin().releasePush(Rows.DATASET, target.pushId()));
             quiet.runFor(5_000);
@@ -191,12 +221,41 @@ class ErasuresTest {
         });
     }
 
+    @Test
+    void aCanaryOfARemadeDatasetWaitsForTheDecision() {
+        Quiet.play(quiet -> {
+            long ledger = eraseAndRemake(quiet);
+            PushTarget target = holdInheriting(quiet, quiet.write(AsOf.NOW, 1_000), ledger);
+            assertThatThrownBy(() -> quiet.await(
+                            quiet.admin().tryPush(Rows.DATASET, target.pushId(), "east", Duration.ofMinutes(1))))
+                    .hasStackTraceContaining("--take-over");
+        });
+    }
+
+    private static PushTarget holdInheriting(Quiet quiet, Quiet.Written push, long ledger) {
+        PushTarget target = push.job().target();
+        quiet.await(quiet.admin()
+                .sealPush(
+                        Rows.DATASET,
+                        SealPush.newBuilder()
+                                .setPushId(target.pushId())
+                                .setManifest(
+                                        Manifest.newBuilder().addPartitions(PartitionManifest.getDefaultInstance()))
+                                .setConfirmed(true)
+                                .setHold(true)
+                                .addInherits(ledger)
+                                .build()));
+        return target;
+    }
+
     private static long erase(Quiet quiet, long key) {
         return quiet.await(quiet.admin().erasures(Rows.DATASET).erase(List.of(key), new Session()));
     }
 
     private static long eraseAndRemake(Quiet quiet) {
         erase(quiet, 1);
+        // The simulated log expects no append while its dataset is gone.
+        quiet.runFor(12_000);
         Dataset first = quiet.dataset();
         quiet.await(quiet.admin().deleteDataset(Rows.DATASET));
         quiet.await(quiet.admin().createDataset(first.getSpec(), Rows.schema(0)));

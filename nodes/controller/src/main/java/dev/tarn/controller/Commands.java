@@ -105,8 +105,16 @@ final class Commands {
 
     /** No rows get into a dataset while another's erasures may apply to them. */
     private CompletableFuture<Long> startOnceDecided(Command command) {
+        if (!command.getReleaseGroup().getCanaryRegion().isEmpty() && States.inFormat(log.state(), 5)) {
+            // A canary takes nothing over, and yet may open the stream for good.
+            return CompletableFuture.allOf(command.getMembersList().stream()
+                            .flatMap(member -> States.dataset(log.state(), member).stream())
+                            .map(member -> new LedgerTransfers(erasures).requireDecided(member, List.of(), List.of()))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .thenComposeAsync(_ -> start(command), loop);
+        }
         boolean loads = switch (command.getActionCase()) {
-            case SEAL_PUSH, OPEN_STREAM, TAKE_IDS, TAKE_EVENT_TIMES -> States.inFormat(log.state(), 5);
+            case SEAL_PUSH, TRY_PUSH, OPEN_STREAM, TAKE_IDS, TAKE_EVENT_TIMES -> States.inFormat(log.state(), 5);
             default -> false;
         };
         List<Long> inherits = command.getSealPush().getInheritsList();

@@ -105,13 +105,13 @@ final class ErasureWitnesses {
                         .map(server -> ask(server, question))
                         .toList())
                 .thenCompose(answers -> {
-                    if (answers.stream().anyMatch(answer -> answer.getPosition() >= streamEnd)) {
-                        return completedFuture(answers.stream()
-                                .mapToLong(ReplicaErasures::getWrittenEnd)
-                                .max());
-                    }
-                    if (tries == 1) {
-                        return completedFuture(OptionalLong.empty());
+                    // Each answer is an upper bound, and that of a rebuilt replica may be too high.
+                    OptionalLong end = answers.stream()
+                            .filter(answer -> answer.getPosition() >= Math.max(1, streamEnd))
+                            .mapToLong(ReplicaErasures::getWrittenEnd)
+                            .min();
+                    if (end.isPresent() || tries == 1) {
+                        return completedFuture(end);
                     }
                     CompletableFuture<Boolean> rested = new CompletableFuture<>();
                     world.loop().schedule(CATCH_UP_MS, () -> rested.complete(true));

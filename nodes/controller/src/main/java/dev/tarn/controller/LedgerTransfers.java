@@ -96,27 +96,30 @@ record LedgerTransfers(Erasures erasures) {
         if (keysByLedger.isEmpty()) {
             return;
         }
-        String name = dataset.getSpec().getName();
-        StringBuilder text =
-                new StringBuilder("Tarn can't tell whether another dataset's erasures apply to " + name + ". ");
-        Maps.filterKeys(OtherLedgers.all(state), keysByLedger::containsKey)
-                .forEach(
-                        (id, from) -> text.append(
-                                "Ledger %s, of the %sdataset %s, has %,d erased keys or prefixes that would be served here%s. "
-                                        .formatted(
-                                                OtherLedgers.spell(id),
-                                                state.containsLeftLedgers(id) ? "deleted " : "",
-                                                from.getName(),
-                                                keysByLedger.get(id),
-                                                OtherLedgers.fit(from, dataset.getSpec())
-                                                        ? ""
-                                                        : ", and must be erased anew, since it has another --key or --place-by")));
-        String ids = keysByLedger.keySet().stream().map(OtherLedgers::spell).collect(Collectors.joining(","));
+        String choices = Maps.filterKeys(OtherLedgers.all(state), keysByLedger::containsKey).entrySet().stream()
+                .map(ledger -> choice(
+                        state,
+                        dataset.getSpec(),
+                        ledger.getKey(),
+                        ledger.getValue(),
+                        keysByLedger.getOrDefault(ledger.getKey(), 0L)))
+                .collect(Collectors.joining(". "));
         throw new TarnException(
                 ErrorCode.CONFLICT,
-                text
-                        + "To erase them here for good, run `tarn erase %s --take-over %s`. To go on without them, run `tarn erase %1$s --leave %2$s`"
-                                .formatted(name, ids));
+                "Tarn can't tell whether another dataset's erasures apply to "
+                        + dataset.getSpec().getName() + ". "
+                        + (keysByLedger.size() > 1 ? "Decide about each of these ledgers by itself. " : "") + choices);
+    }
+
+    private static String choice(ClusterState state, DatasetSpec to, long id, DatasetSpec from, long keys) {
+        String ledger = OtherLedgers.spell(id);
+        return "Ledger %s, of the %sdataset %s, has %,d erased keys or prefixes that would be served here. "
+                        .formatted(ledger, state.containsLeftLedgers(id) ? "deleted " : "", from.getName(), keys)
+                + (OtherLedgers.fit(from, to)
+                        ? "If they are the same members, erase them here for good with `tarn erase %s --take-over %s`. "
+                                .formatted(to.getName(), ledger)
+                        : "It has another --key or --place-by, so erase any that apply anew. ")
+                + "To go on without that ledger, run `tarn erase %s --leave %s`".formatted(to.getName(), ledger);
     }
 
     /** For an operator. */

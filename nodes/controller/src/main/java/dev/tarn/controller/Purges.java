@@ -142,7 +142,7 @@ final class Purges {
         return erasures.control()
                 .append(ControlFold.record(
                         Pushes.about(dataset).setReopenPurge(found).build()))
-                .thenApply(_ -> List.of("a trim of the writes that were sent for its keys after the erasure"));
+                .thenApply(_ -> List.of("a trim of any writes that were sent for its keys after the erasure"));
     }
 
     private static List<String> neededHolders(Dataset dataset, long number) {

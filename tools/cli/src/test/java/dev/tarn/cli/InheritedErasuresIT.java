@@ -61,7 +61,7 @@ class InheritedErasuresIT {
         cluster.tarn("push", "live", backup, "--canary=east");
         assertThat(served("live")).isEqualTo("bcd");
         cluster.tarn("abort", "live");
-        cluster.tarn("push", "live", rows(KEYS));
+        cluster.tarn("push", "live", rows(List.of("a", "b", "c", "d", "e")));
         assertThat(served("live")).isEqualTo("abcd");
 
         cluster.tarn("push", "live", backup, "--hold");
@@ -118,6 +118,23 @@ class InheritedErasuresIT {
         cluster.tarn("write", "left", rows(KEYS));
         assertThat(served("left")).isEqualTo("bcd");
         assertThat(served("right")).isEqualTo("abcd");
+    }
+
+    @Test
+    void erasuresThatDoNotFitCanBeLeft() throws IOException {
+        String key = "--key=" + keyColumn + ",n";
+        cluster.tarn("dataset", "create", "placed", key, "--place-by", keyColumn, "--partitions=1");
+        cluster.tarn("dataset", "create", "spread", key, "--partitions=1");
+        cluster.tarn("push", "placed", rows(KEYS));
+        cluster.tarn("push", "spread", rows(KEYS));
+        cluster.tarn("erase", "placed", "a,1");
+        String backup = export("placed", "backup");
+        cluster.tarn(
+                "erase",
+                "spread",
+                "--leave",
+                ledgerIn(cluster.run("push", "spread", backup).stderr()));
+        assertThat(cluster.tarn("push", "spread", backup).get("keys").asInt()).isEqualTo(3);
     }
 
     @Test

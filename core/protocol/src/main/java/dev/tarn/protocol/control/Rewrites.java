@@ -50,10 +50,11 @@ public final class Rewrites {
                 .flatMap(patches -> patches.stream().limit(Math.max(0, patches.indexOf(patchId))))
                 .collect(Collectors.toSet());
         boolean isNew = States.push(dataset, patchId).isEmpty();
-        return layers(dataset).stream()
+        long omitted = layers(dataset).stream()
                 .filter(push -> isNew || !push.getPatch() || beneath.contains(push.getId()))
                 .mapToLong(push -> storage(dataset, push).getOmitsThrough())
                 .reduce(dataset.getStreamed() ? dataset.getLedger().getTrimmedThrough() : Long.MAX_VALUE, Math::min);
+        return Math.max(omitted, dataset.getLedger().getPurgedThrough());
     }
 
     /** The last erasure that a rewrite of the push may leave out. */

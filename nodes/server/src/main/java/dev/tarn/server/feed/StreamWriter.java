@@ -332,7 +332,10 @@ public final class StreamWriter {
                 run = new Run(schemaId, logged.offset());
             }
             if (record.hasErased()) {
-                record.getErased().getPrintsList().forEach(print -> erased.erase(print, logged.offset()));
+                record.getErased()
+                        .getPrintsList()
+                        .forEach(print -> erased.erase(
+                                print, logged.offset(), dataset.get().getStreamed()));
             } else if (isWrite
                     && (kept.isAll() || kept.has(record.getKey().toByteArray()))
                     && !isErased

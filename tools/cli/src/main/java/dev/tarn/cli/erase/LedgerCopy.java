@@ -21,6 +21,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.protocol.control.States;
+import dev.tarn.push.Inheritance;
 import dev.tarn.push.PushJob;
 import java.io.BufferedOutputStream;
 import java.io.EOFException;
@@ -116,7 +117,10 @@ public record LedgerCopy(SavedLedger saved) {
     }
 
     /** Has the same happen if the push comes to be served. */
-    public void proposeTo(TarnClient client, PushJob job) {
+    public void proposeTo(TarnClient client, PushJob job, Inheritance choices) {
+        if (choices.goesWithout(saved.getSpec())) {
+            return;
+        }
         job.propose(Sets.filter(
                 missingIn(client, job.dataset()),
                 print -> !job.target().erased().contains(print)));

@@ -148,7 +148,7 @@ public final class FilePush {
             erasures.notice().ifPresent(notes);
             job.inherit(erasures);
             if (backup.isPresent()) {
-                return restore(new BackupRows(backup.get(), job), files, options);
+                return restore(new BackupRows(backup.get(), job), files, erasures, options);
             }
             Input input = new Input(files, job.dataset());
             try {
@@ -244,7 +244,7 @@ public final class FilePush {
                 : new DeleteFlag(job.dataset(), deleteIf, input.declaredColumns()).hideIn(inputs);
     }
 
-    private PushResult restore(BackupRows rows, InputFiles files, PushJob.Option... options) {
+    private PushResult restore(BackupRows rows, InputFiles files, Inheritance erasures, PushJob.Option... options) {
         PushColumns columns = job.checkColumns(new SchemaPlan(job.dataset(), Map.of()), Map.of(), options);
         columns.noteInput(InputEnds.served(job.dataset(), false));
         FilledColumns unserved = unservedIn(files, DatasetCodec.of(job.dataset()));
@@ -261,7 +261,7 @@ public final class FilePush {
                 : options;
         job.checkKeyCount(results, sealWith);
         checkHiddenWrites();
-        rows.erasures().proposeTo(client, job);
+        rows.erasures().proposeTo(client, job, erasures);
         if (files.exported()
                 .filter(export ->
                         export.getWrites().getDatasetId() != job.dataset().getId())
