@@ -8,4 +8,4 @@
 
 **Kept as a cost.** Each CSV file is byte for byte a joined or shifted one too. To show that no key of a grown topic repeats, the feed would have to hold all its keys. Wrong rows are worse than a refusal that names its confirmation.
 
-**Test.** `AwkwardTextTest` and `TopicFeedTest` cover the refusals and the confirmations.
+**Test.** `AwkwardTextTest` and `TopicFeedTest` cover the refusals and the confirmations. `aRowWhoseKeyIsItsColumnsNameNeedsNoConfirmation` is expected to fail.

@@ -14,7 +14,8 @@
 | Read the row first | It needs the read right, and races with the other writer |
 | Spare other writers' rows in the fold | That loses the deletes that really came after them |
 
-**What has no fix.** A push brings a row with the time T, and a tombstone is sent after T. If its delete came before T the row must stay, and otherwise it must go. The push and the topic are the same in both cases, so only `--delete-if` can tell. If the topic also gets the new row, that put heals it.
+**Still open.** A push brings a row with the time T, and a tombstone is sent after T. If its delete came before T the row must stay, and otherwise it must go. The push and the topic are the same in both cases, so only `--delete-if` can tell. If the topic also gets the new row, that put heals it.
+The feed could stop there too, by counting a push as another writer. That was declined, since every ordered dataset with pushes and tombstones would need the confirmation. `MisreadMessagesTest.theSameHoldsOverAPush` is expected to fail.
 
 **Limits.** Writes from before format 5, and those of clients of 0.4.0, are noticed only if the dataset had no feed then, since such clients ask the controllers only to open the stream. A forgotten feed no longer counts as a writer.
 

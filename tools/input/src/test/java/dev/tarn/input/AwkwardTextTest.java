@@ -4,9 +4,11 @@ import static dev.tarn.input.Loaded.keyedBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.input.InputOptions.Quotes;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Limits;
@@ -91,6 +93,12 @@ class AwkwardTextTest {
         assertThat(Loaded.confirming(Check.SPARE_CELLS, Files.writeString(dir.resolve("spare.csv"), text))
                         .rows())
                 .isEqualTo(load(text.replace(",\n", "\n")).rows());
+    }
+
+    @Test
+    @KnownBug(value = "H887", failsWith = "second header")
+    void aRowWhoseKeyIsItsColumnsNameNeedsNoConfirmation() {
+        assertThatCode(() -> load("id,name\nde,Germany\nid,Indonesia\n")).doesNotThrowAnyException();
     }
 
     @Test
