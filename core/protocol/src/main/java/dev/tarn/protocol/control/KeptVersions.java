@@ -6,6 +6,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -130,15 +131,19 @@ public final class KeptVersions {
                 .forEach(Version.Builder::clearFormer);
         Set<Long> places = new HashSet<>();
         int patchVersions = 0;
-        for (int index = dataset.getVersionsCount() - 1; index >= 0; index--) {
-            Version version = dataset.getVersions(index);
+        // After a rollback, the patches of the rejected push are newer than those that can still be undone.
+        long servedPlace = place(dataset, States.currentVersion(dataset));
+        List<Version> byWorth = Lists.reverse(dataset.getVersionsList()).stream()
+                .sorted(Comparator.comparing(version -> place(dataset, version) != servedPlace))
+                .toList();
+        for (Version version : byWorth) {
             long place = place(dataset, version);
             boolean kept = version.getNumber() == swappedOut
                     || (places.contains(place)
                             ? ++patchVersions <= PATCH_VERSIONS_KEPT
                             : places.size() < most(dataset) && places.add(place));
             if (!kept) {
-                remove(dataset, index);
+                remove(dataset, indexOf(dataset, version.getNumber()));
             }
         }
     }

@@ -56,7 +56,7 @@ public final class VersionRules {
             throw Rejections.conflict("The push is not ready to be activated");
         }
         Map<String, Push> pushes = Groups.together(state, named, asked);
-        if (!Groups.haveOneLabel(state, named.getGroup(), pushes)) {
+        if (PushKind.of(asked).makesVersion() && !Groups.haveOneLabel(state, named.getGroup(), pushes)) {
             Groups.holdReleased(state, offset, named.getGroup());
             return;
         }

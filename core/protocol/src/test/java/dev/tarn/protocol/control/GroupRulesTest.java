@@ -3,6 +3,8 @@ package dev.tarn.protocol.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.proto.BeginRewrite;
+import dev.tarn.proto.Command;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +57,27 @@ class GroupRulesTest {
         tarn.inGroup(Operator.abort(ids.get(0)));
         assertThat(tarn.stateOf("b", ids.get(1))).isEqualTo(PushState.ABORTED);
         assertThat(List.of(tarn.version("a"), tarn.version("b"))).containsOnly(4L);
+    }
+
+    @Test
+    void theServersOwnPushesNeedNotHaveTheServedLabel() {
+        tarn.rollOut("m2", 200);
+        long checkpoint = tarn.begin("a", 150, begin -> begin.setCheckpointOf(2));
+        tarn.seal(
+                "a", checkpoint, "checkpoint", seal -> seal.addMinPosition(150).setHold(false));
+        tarn.load("a", List.of(checkpoint));
+        long rewrite = 1_000;
+        long served = States.currentVersion(tarn.dataset("a")).getPushId();
+        tarn.run(
+                "a",
+                Command.newBuilder()
+                        .setBeginRewrite(
+                                BeginRewrite.newBuilder().setPushId(rewrite).setRewrites(served)));
+        tarn.seal("a", rewrite, "rewrite", seal -> seal.setHold(false).setConfirmed(true));
+        tarn.load("a", List.of(rewrite));
+
+        assertThat(List.of(tarn.stateOf("a", checkpoint), tarn.stateOf("a", rewrite)))
+                .containsOnly(PushState.ACTIVATED);
     }
 
     @Test

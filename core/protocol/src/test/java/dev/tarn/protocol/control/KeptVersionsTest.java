@@ -151,6 +151,14 @@ class KeptVersionsTest {
     }
 
     @Test
+    void theGoodVersionStaysKeptBeneathThePatchesThatItTookOver() {
+        pushGoodAndBad();
+        patch(2);
+        tarn.rollBack("a", command -> command.setKeepsPatches(true));
+        assertThat(tarn.rollBack("a")).isEqualTo("good");
+    }
+
+    @Test
     void aRollbackThatCannotKeepAPatchSaysHowToGoOn() {
         pushGoodAndBad();
         patch(1);
