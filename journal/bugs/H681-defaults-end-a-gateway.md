@@ -8,6 +8,6 @@
 
 **Fix.** `WriteEncodings` reserves the rows as they are encoded, for HTTP and Redis, and holds that until they are saved. A turn that finds no room has sent nothing, so it waits and begins again.
 
-**Cost.** Large writes share their room with large answers. A Redis pipeline sends at most 4 MiB of commands in one turn.
+**Cost.** Large writes wait for each other. A Redis pipeline sends at most 4 MiB of commands in one turn.
 
 **Test.** `LargeRequestsTest.writesThatGrowWaitForRoomAndAreThenSaved`.

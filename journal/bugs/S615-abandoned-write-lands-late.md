@@ -21,11 +21,12 @@ third attempt, and only a gateway's batch gets a turn, after it was overtaken th
 | Refuse the batch for good | The batch holds other callers' writes, and the producer would go on with the next, out of order |
 
 **Cost.** A leader reads the key of each streamed write twice, and keeps 4 bytes for each write of the last 6 s. Writers that put, set or append to the same keys at the same time need two or three
-attempts for a save, and Kafka's producer logs a warning for each. With 12 callers at three gateways on one key, a `SET`'s median rose from 65 to 331 ms under the first rule. On distinct keys it stayed at 65 ms.
+attempts for a save, and Kafka's producer logs a warning for each. With 12 callers at three gateways on one key, a `SET`'s median rose from 65 to 331 ms under the first rule. Under the present one it is 67 ms, but p99 is 674 ms in place of 132, and half as many are saved each second. On distinct keys it stayed at 65 ms.
 In the same runs, one for each release on a crowded machine, callers that gave up within 30 ms undid 21 of 400 later writes before the fix, and none after it. A writer is also put off once by each log node to learn its time, and again when that figure has aged.
 If a writer dies in its turn, batches with its keys wait 3 s. The stamp is in a field of the batch that every leader overwrites, so no stored format changes, and log nodes of 0.4.0 ignore it.
 
-**What remains.** A Java client that is killed while it insists can land that attempt late. A slow region's gateway can still delay other regions' writes of the same keys, by one of its round trips in four.
+**What remains.** In two runs of `slow-region`, 43 and 55 of about 2,600 writes were not confirmed, against none on 0.4.0. The cause wasn't established.
+A Java client that is killed while it insists can land that attempt late. A slow region's gateway can still delay other regions' writes of the same keys, by one of its round trips in four.
 Writers of 0.4.0 send no stamp. An existing Kafka has only the writer's half. A close that never reaches the gateway is S617.
 
 **Tests.** `AbandonedWritesIT` and `WriteOrderTest`.
