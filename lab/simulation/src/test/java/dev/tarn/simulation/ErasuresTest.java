@@ -116,7 +116,11 @@ class ErasuresTest {
     @Test
     void eachDoubtfulLedgerGetsItsOwnCommand() {
         Quiet.play(quiet -> {
-            List<Long> ledgers = List.of(eraseAndRemake(quiet), eraseAndRemake(quiet));
+            long first = eraseAndRemake(quiet);
+            erase(quiet, 1);
+            // The simulated log expects no append while its dataset is gone.
+            quiet.runFor(12_000);
+            List<Long> ledgers = List.of(first, remake(quiet));
             assertThat(quiet.tryPut(1, 10, null).failure().getMessage())
                     .contains(ledgers.stream()
                             .map(id -> "--take-over %016x`".formatted(id))
@@ -254,8 +258,10 @@ class ErasuresTest {
 
     private static long eraseAndRemake(Quiet quiet) {
         erase(quiet, 1);
-        // The simulated log expects no append while its dataset is gone.
-        quiet.runFor(12_000);
+        return remake(quiet);
+    }
+
+    private static long remake(Quiet quiet) {
         Dataset first = quiet.dataset();
         quiet.await(quiet.admin().deleteDataset(Rows.DATASET));
         quiet.await(quiet.admin().createDataset(first.getSpec(), Rows.schema(0)));

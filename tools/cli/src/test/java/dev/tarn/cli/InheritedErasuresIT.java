@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Exported;
 import dev.tarn.push.ExportMark;
 import dev.tarn.testing.TestCluster;
@@ -138,6 +139,15 @@ class InheritedErasuresIT {
     }
 
     @Test
+    @KnownBug(value = "S830", failsWith = "a key that its source erased")
+    void aCanaryLacksAKeyThatWasErasedWhileItWasHeld() throws IOException {
+        cluster.tarn("push", load("tried"), export(load("origin"), "backup"), "--hold");
+        cluster.tarn("erase", "origin", "a");
+        cluster.tarn("activate", "tried", "--canary=east");
+        assertThat(served("tried")).as("a key that its source erased").isEqualTo("bcd");
+    }
+
+    @Test
     void aWriteBringsThemToo() throws IOException {
         String avro = export(load("written"), "avro");
         cluster.tarn("erase", "written", "a");
@@ -165,6 +175,7 @@ class InheritedErasuresIT {
         String before = export(load("lines"), "jsonl");
         cluster.tarn("erase", "lines", "a");
         cluster.tarn("push", create("lines-copy"), export("lines", "jsonl"));
+        assertThat(cluster.run("write", "lines-copy", before).stderr()).contains("--take-over");
         assertThat(cluster.runWithInput(Files.readString(Path.of(before)), "write", create("lines-piped"), "-")
                         .stderr())
                 .contains("--take-over");
