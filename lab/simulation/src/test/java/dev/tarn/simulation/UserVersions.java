@@ -15,9 +15,11 @@ import dev.tarn.simulation.Oracle.Version;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -66,8 +68,8 @@ final class UserVersions {
     private boolean inDoubt;
     private SimBackup backup;
     private boolean repeats;
-    /** One restore has followed another. The user can't tell whether their backups had the same bytes, and so were repeats. */
-    private boolean restoredTwice;
+    /** Those that another restore has replaced. If the two had the same bytes, a plain rollback passes over the first. */
+    private final Set<Oracle.Push> replacedRestores = new HashSet<>();
 
     UserVersions(World world, DatasetSpec spec, Oracle oracle, Judge judge, UserWrites writes, Multiset<String> done) {
         this.world = world;
@@ -241,8 +243,9 @@ final class UserVersions {
                 : job.push.commit(List.of(job.written), PushJob.Option.CONFIRM);
         serve("activate", job, served.thenApply(PushResult::version)).ifPresent(number -> {
             Version next = versionOf(job);
-            restoredTwice |=
-                    job.data.restores() != null && current.pushes().getFirst().restores() != null;
+            if (job.data.restores() != null && current.pushes().getFirst().restores() != null) {
+                replacedRestores.add(current.pushes().getFirst());
+            }
             // A repeat's rollback goes back past the push that it repeats.
             while (!job.data.patch() && wayBack.lastEntry().getValue().hasFullPushOf(next)) {
                 wayBack.pollLastEntry();
@@ -297,7 +300,8 @@ final class UserVersions {
 
     private void rollBack() {
         var before = wayBack.lowerEntry(firstNumberOf(current));
-        if (before != null && restoredTwice) {
+        if (before != null
+                && replacedRestores.contains(before.getValue().pushes().getFirst())) {
             long number = Maps.filterValues(told, before.getValue()::equals).lastKey();
             rollBack(client.admin().rollBack(RandomUser.DATASET, number), before.getValue(), false);
             return;
