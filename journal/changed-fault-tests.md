@@ -218,16 +218,20 @@ Each change was read by a model that didn't make it.
 
 ## From bfc01bdc on
 
-A model that made none of the changes read them, up to commit `e4aa10bd`. It ran nothing. No fault test had a limit, a timing or a seed eased.
+A model that made none of the changes read them, up to commit `aca88081`. It ran nothing. No limit or seed was changed.
 
 | Tests | Verdict | Why |
 |---|---|---|
-| `AcceptedLossTest`, the expected failure of W551 | **Narrower** | Its successor in `MarksTest` drops a repeat by the mark's generation. Spark and `write --feed` of 0.4.0 send none, and are refused only when they next change their feed |
+| `UserVersions`, once one restore has followed another | **Weaker, after a failure** | It had wrongly expected a rollback to reach the first of two equal restores. For the rest of such a schedule it now rolls back by number, and accepts a refusal. Answers are judged as before |
+| `AcceptedLossTest`, the expected failure of W551 | As strict again | It was replaced by a test that left out Spark and `write --feed` of 0.4.0, and is now back |
+| `ErasuresTest`, which is new | One case waits after a failure | `eachDoubtfulLedgerGetsItsOwnCommand` waits 12 s before a deletion, since the simulated log threw at an append without a dataset. That append was not identified |
+| `WriteOrderTest`, which is new | It follows the manual | A far writer gets its turn only after it was overtaken three times |
+| `ServerDiskIT` | As strict | It also looks again after a wrapped `IOException`, and its assertions must still pass in the same time |
 | `LastReleasesStateTest`, `OldReadersTest` and one case of `SharedPollTest`, all deleted | They follow the manual | They covered programs of 0.3.0, which are now refused at their hello. `TransportTest` shows that |
 | `RollingUpgradeIT`, `.ci/run`, `OldProgramsTest`, `IdentityTest`, `StateFeedTest`, `FeedTest` | As strict | They start from 0.4.0. The old client must now read a group, where it had to be refused |
 | The oracle | It follows the manual | A pushed backup takes over ordered deletes, like any push. A restore still doesn't |
-| `GroupUser`, `RandomUser`, `UserVersions`, `Pusher`, `GrowthTest` | As strict | The old schedules draw as before, and only a new one has repeats. A group's canary now names its pushes |
-| `ScreenTest`, `RegistryTest`, `TextInputTest`, `AwkwardTextTest`, `SparkStreamIT`, `BackupIT`, `PushAndWriteIT`, `LateChangesTest` | They follow the manual | What was skipped or accepted is now refused, or needs a named confirmation or a revision |
+| `GroupUser`, `RandomUser`, the rest of `UserVersions`, `Pusher`, `GrowthTest` | As strict | The old schedules draw as before, and only a new one has repeats. A group's canary now names its pushes |
+| `ScreenTest`, `RegistryTest`, `TextInputTest`, `AwkwardTextTest`, `SparkStreamIT`, `BackupIT`, `PushAndWriteIT`, `LateChangesTest`, `test_cluster.py` | They follow the manual | What was skipped or accepted is now refused, or needs a named confirmation, a revision or a version's number |
 | `ErasureIT` | It follows the manual | It names the version behind a repeat, and takes over a namesake's ledger. It expects the same rows, and searches the same files |
 | `CredentialsIT` | It follows the manual | A failed push's cell is now hidden from the status for everyone |
 | `ArchitectureTest` | As strict | Its exception for real clocks and threads moved from one class to another |
@@ -239,8 +243,10 @@ A model that made none of the changes read them, up to commit `e4aa10bd`. It ran
 | Script for | Verdict | Why |
 |---|---|---|
 | S609 | **Weaker** | It has the same verdict, but takes the advised name. The original's bare `--confirm` is not refused, and still counts an input twice. No expected failure shows that |
-| S617 | As strict, but **only for callers that send a deadline** | The original's write still lands late, so the bug stays open. The copy looks for its library in a folder that doesn't exist |
+| S617 | As strict, but **only for callers that send a deadline** | The original's write still lands late, so the bug stays open |
 | W666 | As strict, for the reader's folder | It also demands an answer and an unlabelled write. The other half, a running reader of 0.3.0, rests on `TransportTest` |
+| S894 | As strict | It reads the erased key after the refused canary, and again after the advised command and a second canary |
+| S895 | As strict | It runs the command that is printed for the exported dataset, and also demands that the rows were loaded |
 
 The other two new scripts, of `ingest`'s refusals and of feeds through restores, replace none.
 
@@ -248,14 +254,14 @@ The other two new scripts, of `ingest`'s refusals and of feeds through restores,
 
 | Bug | Does it hold? | What is left to try |
 |---|---|---|
-| S617 | For Redis | HTTP could refuse a change without a deadline, which would break today's plain callers. The expected failure has no proxy and no caller that gives up, so any correct store would fail it |
-| S612 | Only in that Tarn can't decide | It could stop, as it does for other writers, by counting a push or a patch as one. Ordinary use would then need a confirmation. Writers of 0.4.0 and forgotten feeds also go unnoticed. No expected failure shows these |
+| S617 | For Redis | HTTP could refuse a change without a deadline, which would break today's plain callers |
+| S612 | Only in that Tarn can't decide | It could stop, as it does for other writers, by counting a push or a patch as one. That was declined, since ordinary use would need a confirmation, and the case has an expected failure. Writers of 0.4.0 and forgotten feeds also go unnoticed, and have none |
 | W662 | For the bytes of one file | A dataset could demand `--expect-rows`, as the entry says |
 | W675 | For the commands on one port | `CLUSTER` could name a port of its own, on which keys without a hash tag are refused |
 | S610 | For a file that is written after its data was read | A pipe or a Spark job could stop if it hides any write. A patch from Spark and `PushJob` could at least look. No expected failure shows these |
 
 ### What the promises gained
 
-- The lines on a late request, Redis counts and a producer's own partitioner describe S617, W657 and W647. Each has an expected failure, but the known issues don't list them yet.
+- The lines on a late request, a killed Java client and a producer's own partitioner describe S617, S615 and W647. Each has an expected failure, but the known issues don't list them yet.
 - The line on plain Avro that exactly fits another schema is a new exception, with no id or test. Such a message has the same bytes as a sound one, so no check can find it.
-- "Not on top of a later one" promises more than S615's entry, which excepts an existing Kafka and writers of 0.4.0.
+- "Not on top of a later one" promises more than S615's entry, which excepts an existing Kafka and writers of 0.4.0. Neither case has a test.
