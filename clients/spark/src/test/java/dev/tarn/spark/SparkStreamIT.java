@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import dev.tarn.client.Cut;
+import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
@@ -206,13 +207,7 @@ class SparkStreamIT {
         run(adding(events()));
         arrive(20);
         dieBeforeSaved(1);
-        // A backup vouches only for what is older than its replicas' lag.
-        Instant sent = Instant.now();
-        await().atMost(Duration.ofMinutes(1)).until(() -> {
-            Files.deleteIfExists(Path.of(backup));
-            long ageMs = Duration.between(sent, Instant.now()).toMillis();
-            return cluster.tarn("export", name, backup).get("lag_ms").asLong() < ageMs;
-        });
+        backUp(backup);
 
         cluster.tarn("restore", name, backup, "--confirm");
         run(adding(events()));
@@ -296,6 +291,33 @@ class SparkStreamIT {
                 .filteredOn(row -> row.contains("\"views\":1,"))
                 .size()
                 .isEqualTo(400);
+    }
+
+    @Test
+    @KnownBug(value = "H914", failsWith = "may lack batches before 1")
+    void aQueryGoesOnFromABackupOfARestoreThatHadItsBatches() throws Exception {
+        create("stream-restored-twice");
+        String backup = dir.resolve("all.backup").toString();
+        arrive(2);
+        run(adding(events()));
+        for (int restores = 0; restores < 2; restores++) {
+            backUp(backup);
+            cluster.tarn("restore", name, backup, "--confirm");
+        }
+
+        arrive(2);
+        run(adding(events()));
+        assertViews(2, 2);
+    }
+
+    /** A backup vouches only for what is older than its replicas' lag. */
+    private void backUp(String backup) {
+        Instant sent = Instant.now();
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            Files.deleteIfExists(Path.of(backup));
+            long ageMs = Duration.between(sent, Instant.now()).toMillis();
+            return cluster.tarn("export", name, backup).get("lag_ms").asLong() < ageMs;
+        });
     }
 
     /** The driver fails as it marks the batch saved, when all of its rows have been sent. */
