@@ -1,5 +1,5 @@
 """A push of exported JSON Lines is refused with one --take-over command for all ledgers that have a key of the file. Run as printed, it erases an unrelated dataset's keys.
-This copy runs the first command that follows the exported dataset's name.
+This copy runs the first command that follows the exported dataset's name, and leaves any other ledger.
 
 CONTROL=1 has the unrelated dataset erase nothing."""
 import re, sys
@@ -19,7 +19,8 @@ with Plain(servers=1) as c:
     if not CONTROL:
         c.run("erase", items, a, b)
     for _ in range(3):
-        advice = re.search(rf"of the dataset {NAME},.*?`tarn (erase \S+ --take-over \S+)`", show(c, "push", copy, file).stderr)
+        refusal = show(c, "push", copy, file).stderr
+        advice = re.search(rf"dataset {NAME},.*?`tarn (erase \S+ --take-over \S+)`", refusal) or re.search(r"`tarn (erase \S+ --leave \S+)`", refusal)
         if not advice:
             break
         show(c, *advice[1].split())
