@@ -225,6 +225,7 @@ class ReleasesTest {
         create(DatasetSpec.newBuilder());
         push(101);
         long since = Patches.baseHeartbeats(current());
+        cluster.loop.runFor(5_000);
         canary(102, "east");
         run(command().setAbortPush(AbortPush.newBuilder().setPushId(102)));
         assertThat(Patches.baseHeartbeats(current())).isEqualTo(since);
