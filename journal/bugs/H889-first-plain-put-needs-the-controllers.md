@@ -8,4 +8,4 @@
 
 **Kept as a cost.** A write that went ahead unrecorded could be deleted by a late tombstone. The first write with an id or an event time waits in the same way, and the manual names all three.
 
-**Test.** None.
+**Test.** `OutagesIT.anOrderedDatasetsFirstPlainPutNeedsNoController`, which is expected to fail.

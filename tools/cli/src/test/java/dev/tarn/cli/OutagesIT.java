@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Requests that fail or wait, though the cluster could answer them. */
+/** What goes wrong in three regions, mostly while some nodes are frozen. */
 @Tag("long")
 class OutagesIT {
     private static final String SCHEMA = """
@@ -136,6 +137,53 @@ class OutagesIT {
                 }
             });
         }
+    }
+
+    @Test
+    @KnownBug(value = "H889", failsWith = "the first plain put")
+    void anOrderedDatasetsFirstPlainPutNeedsNoController(@TempDir Path dir) throws IOException {
+        cluster.tarn("dataset", "create", "ordered", "--key=id", "--partitions=1", "--order-by=at");
+        cluster.tarn(
+                "write",
+                "ordered",
+                Files.writeString(dir.resolve("fed.jsonl"), "{\"id\": 1, \"at\": 1}")
+                        .toString(),
+                "--feed=hours");
+        await(client.admin().describe("ordered"));
+        whilePaused(
+                node -> node.role() == Role.CONTROLLER,
+                () -> assertThat(client.records("ordered")
+                                .writeAsync(List.of(RecordWrite.put(2, Map.of("at", 2))))
+                                .thenAccept(result -> result.requireSaved()))
+                        .as("the first plain put")
+                        .succeedsWithin(Duration.ofSeconds(5)));
+    }
+
+    @Test
+    @KnownBug(value = "W664", failsWith = "the pushed row", racy = true)
+    void aCutByTimeIsNoEarlierForAFrozenLogNode(@TempDir Path dir) throws IOException {
+        RecordDataset rows = create("early-cut", 1);
+        Path pushed = Files.writeString(dir.resolve("pushed.jsonl"), "{\"id\": 1, \"text\": \"pushed\"}");
+        rows.write(List.of(RecordWrite.put(1, ROW)));
+        whilePaused(node -> node.role() == Role.LOG && node.region().equals("west"), () -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(15));
+            Awaitility.await()
+                    .atMost(Duration.ofMinutes(2))
+                    .until(() -> await(rows.writeAsync(List.of(RecordWrite.put(1, ROW))))
+                            .saved());
+            Instant asOf = Instant.now().plusMillis(300);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+            // A refusal would be right too.
+            if (cluster.run("push", "early-cut", pushed.toString(), "--as-of=" + asOf)
+                            .exitCode()
+                    == 0) {
+                assertThat(cluster.tarn("get", "early-cut", "1")
+                                .at("/values/0/text")
+                                .asText())
+                        .as("the pushed row")
+                        .isEqualTo("pushed");
+            }
+        });
     }
 
     private RecordDataset create(String name, int partitions) {

@@ -3,6 +3,7 @@ package dev.tarn.cli.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.Limits;
 import dev.tarn.push.write.Change;
 import java.util.ArrayList;
@@ -29,6 +30,15 @@ class RerunTest implements Rerun.Stream {
         run(70, 6_000, 1_000);
         run(100, 20_000, 1_000);
         assertThat(counted).isEqualTo(IntStream.range(0, 100).boxed().toList());
+    }
+
+    @Test
+    @KnownBug(value = "W665", failsWith = "the rows that counted")
+    void eachRowCountsOnceThoughTheRerunIsLate() {
+        run(3, 1_000, 1_000);
+        nowMs += 11 * MINUTE;
+        run(3, 1_000, 1_000);
+        assertThat(counted).as("the rows that counted").containsExactly(0, 1, 2);
     }
 
     @Test
