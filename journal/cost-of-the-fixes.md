@@ -7,3 +7,18 @@ The clients' CPU rose. The likeliest cause is the entry that each key in flight 
 ([H60](bugs/H60-sequence-starves-other-writes.md), [H71](bugs/H71-one-shared-key-starves-the-dataset.md)). That is a guess: no profile was taken.
 
 A first try used `tarn bench merges --seconds 4`. Each run took over the 210 s that it was given, and gave no figure.
+
+## From 0.4.0 to 0.5.0
+
+Release 0.4.0 and a build with the last change to the order of writes (f847bcbd) ran in turn on a machine of 32 cores that ran nothing else. Each run had `tarn bench gateway --seconds 1` on 8 cores, beside
+`stream.toml` on 24, with 200,000 keys, 50,000 writes a second, and two windows of 10 s. Of three pairs of runs, the first timed out for both builds while the host was short of CPU. These are the other two.
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| The stream's save p99, by window, in ms | 26, 25; 53, 37 | 29, 29; 41, 32 |
+| Its reads' p99, in ms | 3.9, 3.5; 5.9, 4.2 | 3.5, 3.8; 4.0, 3.6 |
+| A lone Java `set`, p50 in ms | 5.3; 5.8 | 7.5; 7.7 |
+| A get of 100 records of 1 KB over HTTP, p50 in microseconds | 548; 569 | 628; 597 |
+| The same over Redis | 545; 754 | 647; 654 |
+
+No request of the stream failed. The lone `set` took about 2 ms more in both pairs, and the cause was not looked for. Writers that share keys pay more; see [S615](bugs/S615-abandoned-write-lands-late.md). Pushes, `ingest` and Spark were not timed.
