@@ -218,11 +218,11 @@ Each change was read by a model that didn't make it.
 
 ## From bfc01bdc on
 
-A model that made none of the changes read them, up to commit `aca88081`. It ran nothing. No limit or seed was changed.
+A model that made none of the changes read them, up to commit `6f6493d2`. It ran nothing. No limit or seed was changed.
 
 | Tests | Verdict | Why |
 |---|---|---|
-| `UserVersions`, once one restore has followed another | **Weaker, after a failure** | It had wrongly expected a rollback to reach the first of two equal restores. For the rest of such a schedule it now rolls back by number, and accepts a refusal. Answers are judged as before |
+| `UserVersions`, once one restore has followed another | **Slightly weaker, after a failure** | It had wrongly expected a rollback to reach the first of two equal restores. It now goes back to a restore that another replaced by its number, and accepts a refusal there. Answers are judged as before |
 | `AcceptedLossTest`, the expected failure of W551 | As strict again | It was replaced by a test that left out Spark and `write --feed` of 0.4.0, and is now back |
 | `ErasuresTest`, which is new | One case waits after a failure | `eachDoubtfulLedgerGetsItsOwnCommand` waits 12 s before a deletion, since the simulated log threw at an append without a dataset. That append was not identified |
 | `WriteOrderTest`, which is new | It follows the manual | A far writer gets its turn only after it was overtaken three times |
@@ -246,9 +246,9 @@ A model that made none of the changes read them, up to commit `aca88081`. It ran
 | S617 | As strict, but **only for callers that send a deadline** | The original's write still lands late, so the bug stays open |
 | W666 | As strict, for the reader's folder | It also demands an answer and an unlabelled write. The other half, a running reader of 0.3.0, rests on `TransportTest` |
 | S894 | As strict | It reads the erased key after the refused canary, and again after the advised command and a second canary |
-| S895 | As strict | It runs the command that is printed for the exported dataset, and also demands that the rows were loaded |
+| S895 | As strict | It runs the command that is printed for the exported dataset, leaves the other ledger, and also demands that the rows were loaded |
 
-The other two new scripts, of `ingest`'s refusals and of feeds through restores, replace none.
+The other new scripts replace none. Those of the testers' finds are unchanged copies.
 
 ### Arguments that no fix is possible
 
@@ -262,6 +262,8 @@ The other two new scripts, of `ingest`'s refusals and of feeds through restores,
 
 ### What the promises gained
 
-- The lines on a late request, a killed Java client and a producer's own partitioner describe S617, S615 and W647. Each has an expected failure, but the known issues don't list them yet.
+- The lines on a late request, the Java client's last attempt and a producer's own partitioner describe S617, S615 and W647. The README lists each as open, and each has an expected failure.
 - The line on plain Avro that exactly fits another schema is a new exception, with no id or test. Such a message has the same bytes as a sound one, so no check can find it.
-- "Not on top of a later one" promises more than S615's entry, which excepts an existing Kafka and writers of 0.4.0. Neither case has a test.
+- "Not on top of a later one" excepts an existing Kafka and writers of 0.4.0. The known issues list both, but neither has a test.
+
+What remains of S609 and S610 is not among the known issues.
