@@ -1,6 +1,6 @@
 """Spark's query is stopped. The dataset is restored from a backup that has all its batches, backed up, and restored from that.
 The query refuses to go on. CONTROL=1 restores the first backup twice."""
-from b4_kit import *
+from restores_kit import *
 sys.path.insert(0, "../shared/bugs/spark")
 from sparkjob import Processes, run_spark
 

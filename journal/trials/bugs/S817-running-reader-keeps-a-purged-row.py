@@ -1,6 +1,6 @@
 """An erasure is reported as purged while a running embedded reader, which reports no trouble, keeps the row in its files (promises 119 and 94).
 The reader may use 1.5 times the dataset's size. CONTROL=1 allows it 4 times."""
-from t2_kit import check
+from readers_kit import check
 
 check(r'''
 static List<Path> filesWith(Path folder, String wanted) throws IOException {

@@ -2,7 +2,7 @@
 and takes the first group's feed. Both then miss messages, and exit with 0.
 
 OLD_TARN is the `tarn` of release 0.4.0. CONTROL=1 starts the first group first."""
-from b4_kit import *
+from restores_kit import *
 
 with Plain(servers=1) as c, Source() as kafka:
     t, old = Case(c, kafka), os.environ["OLD_TARN"]

@@ -3,7 +3,7 @@
 Only that client's link to the log is slow, and it stalls for 2.5 s with the third attempt in it. The batch also holds a key that another client keeps writing.
 CONTROL=1 stalls the second attempt instead, which has a stamp."""
 import asyncio, collections, re, subprocess, threading, time
-from b6_kit import *
+from writers_kit import *
 from program import command
 
 DELAY_MS = int(os.environ.get("DELAY_MS", 200))

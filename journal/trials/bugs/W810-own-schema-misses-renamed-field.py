@@ -1,6 +1,6 @@
 """`as(schema)` gives defaults for the rows from before a rename, if the caller's schema has the field's present name and no alias (promises 2 and 60).
 CONTROL=1 leaves the rename out: the field has its present name from the start."""
-from t2_kit import check
+from readers_kit import check
 
 check(r'''
 static String fields(String name, String alias) { return "{'name':'" + name + "'," + alias + "'type':'long','default':0},{'name':'n','type':'long','default':0}"; }

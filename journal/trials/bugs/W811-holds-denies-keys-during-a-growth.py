@@ -1,5 +1,5 @@
 """While a dataset grows, `EmbeddedReader.holds` is false for keys that the reader holds and serves (promise 144). CONTROL=1 leaves the growth out."""
-from t2_kit import check
+from readers_kit import check
 
 check(r'''
 void run() throws Exception {

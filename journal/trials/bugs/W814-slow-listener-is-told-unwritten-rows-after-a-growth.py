@@ -1,5 +1,5 @@
 """A listener that blocks while a growth ends is then told rows that no write made (promises 2 and 41). CONTROL=1 blocks as long, without a growth."""
-from t2_kit import check
+from readers_kit import check
 
 check(r'''
 void run() throws Exception {

@@ -1,6 +1,6 @@
 """A busy embedded reader's get gives an older value than its scan has just given to a listener in `onSwap` (promise 41, and clients/embedded.md).
 CONTROL=1 compares the get with the rows of `onChanges` instead."""
-from t2_kit import check
+from readers_kit import check
 
 check(r'''
 void run() throws Exception {

@@ -1,6 +1,6 @@
 """Once updates have grown a row past 16 MiB, a projection or score of a field that was renamed and then removed finds it empty (promises 45, 74 and 2).
 CONTROL=1 keeps the row at 12 MiB."""
-from t2_kit import check
+from readers_kit import check
 
 check(r'''
 static final String LOG = "{'name':'log','type':{'type':'array','items':'bytes'},'default':[]}", VECTOR = ",'type':{'type':'array','items':'float'},'default':[]}";

@@ -1,6 +1,6 @@
 """A feed changes its consumer group from a to b, and is restored. b goes on exactly. At any later time a new group without offsets
 takes over a's stale feed, and counts everything since a stopped again. CONTROL=1 leaves out the restore: the new group is refused."""
-from b4_kit import *
+from restores_kit import *
 
 with Plain(servers=1) as c, Source() as kafka:
     t = Case(c, kafka)

@@ -4,7 +4,7 @@ MODE=again (the default): W640's steps, with a backup right after the restore, w
 MODE=refused: the rows were pushed, and an `ingest` was rightly refused before the backup. After the restore it is not.
 MODE=idle: the rows were pushed, the group was set to their end, and `ingest` found nothing new. Another push came before the backup.
 CONTROL=1 leaves out the early `ingest`."""
-from b4_kit import *
+from restores_kit import *
 
 with Plain(servers=1) as c, Source() as kafka:
     t = Case(c, kafka)
