@@ -1,0 +1,9 @@
+# H931: a sequence that is closed while it insists makes its client refuse those keys
+
+**Found by** a tester, a model, who tried to break the fix of [S615](S615-abandoned-write-lands-late.md). It showed in 3 of 3 rounds.
+
+**Cause,** by reading. The outcome of an attempt without a stamp is held for 15 s, and so are its keys. A write that waits for them gives up after 10 s. The sequence could keep its producer open until the answer comes.
+
+**Open.** That fix is kept, since the lost writes were worse. No cure has been tried.
+
+**Test.** None yet. The script is in `trials/bugs/`.
