@@ -1,4 +1,4 @@
-# H931: a sequence that is closed while it insists makes its client refuse those keys
+# H931: a sequence that is closed with unanswered writes makes its client refuse those keys
 
 **Found by** a tester, a model, who tried to break the fix of [S615](S615-abandoned-write-lands-late.md). It showed in 3 of 3 rounds.
 

@@ -6,9 +6,8 @@
 
 **Cause.** A closed connection reports its writes at once, without waiting for their deadline. The write still lay in the leader's socket, and raced with the newer one.
 
-**Fix.** That of [S615](S615-abandoned-write-lands-late.md). The leader puts off the older attempt if the newer write was first, and a closed connection makes no other.
-Waiting for the deadline would have cured this case alone, and not a closed or killed client.
+**Fix.** A closed sequence reports an unanswered write only once its deadline has passed, and the client holds its keys until then. Stamping the sequence's attempts, as in [S615](S615-abandoned-write-lands-late.md), slowed all writers of busy keys.
 
-**Cost.** None beyond that of S615. It needs log nodes of 0.5.0.
+**Cost.** Those keys are blocked for up to 15 s ([H931](H931-closed-sequence-blocks-its-keys.md)).
 
-**Test.** `AbandonedWritesIT.whatAClosedWriterLeftWithAPausedLeaderUndoesNothing`.
+**Test.** `AbandonedWritesIT.aClosedSequenceReportsItsWriteOnlyOnceThatCantLand`.

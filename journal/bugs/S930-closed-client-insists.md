@@ -2,8 +2,8 @@
 
 **Found by** a tester, a model.
 
-**Cause,** by reading. A Java client's third attempt has no stamp ([S615](S615-abandoned-write-lands-late.md)), and `close` returns after 1 s without waiting for that attempt's deadline. One busy key exposes its whole batch. It showed in 5 of 6 rounds.
+**Cause,** by reading. A Java client's attempts have no stamp ([S615](S615-abandoned-write-lands-late.md)), and `close` returns after 1 s without waiting for that attempt's deadline.  Release 0.4.0 has it too.
 
-**Open.** No fix has been tried.
+**Open.** Stamping every attempt cured it, but failed two fault tests. Having `close` wait out the deadline was not tried.
 
-**Test.** `AttemptsTest.everyAttemptOnABusyKeyCanBeStopped`, which is expected to fail.
+**Test.** `AbandonedWritesIT.whatAClosedWriterLeftWithAPausedLeaderUndoesNothing`, which is expected to fail.

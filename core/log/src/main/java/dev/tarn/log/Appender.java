@@ -381,10 +381,9 @@ final class Appender implements AutoCloseable {
         /** A copy may still be on its way, so the caller hears of it only once the log would refuse that. */
         void giveUp(Exception cause) {
             givenUp = true;
+            // A sequence's client outlives it, and may write the keys again.
             // The producer's own timeout comes after the deadline of the batch's first record.
-            long leftMs = (closed && !attempts.hasInsistedSince(sentNanos))
-                            || !hasDeadline
-                            || cause instanceof TimeoutException
+            long leftMs = (closed && !halts) || !hasDeadline || cause instanceof TimeoutException
                     ? 0
                     : lane.deliveryTimeoutMs - sinceSentMs();
             Runnable fail = () -> completeExceptionally(unknown(cause));

@@ -88,10 +88,8 @@ final class AttemptHook extends AbstractInvocationHandler {
                     List<Log.@Nullable Ends> callers = callers(new TopicPartition(topic.name(), partition.index()));
                     MemoryRecords wanted = Attempts.stillWanted((MemoryRecords) partition.records(), callers);
                     if (stamps) {
-                        boolean insists = attempts.insists(node, topic.topicId(), partition.index(), callers);
-                        wanted.batches()
-                                .forEach(batch -> batch.setPartitionLeaderEpoch(
-                                        insists ? RecordBatch.NO_PARTITION_LEADER_EPOCH : stamp));
+                        int own = Attempts.needsStamp(callers) ? stamp : RecordBatch.NO_PARTITION_LEADER_EPOCH;
+                        wanted.batches().forEach(batch -> batch.setPartitionLeaderEpoch(own));
                     }
                     partition.setRecords(wanted);
                 }));

@@ -16,9 +16,6 @@ public final class AttemptStamps {
     /** Stamps repeat after about 12 days. */
     public static final int PERIOD_MS = 1 << 30;
 
-    /** A writer whose callers can't give up leaves the stamp off once a batch has been put off so often in a row. */
-    public static final int INSISTS_AFTER = 2;
-
     /** No attempt that is older meets its {@linkplain AppendDeadlines deadline}. */
     private static final long OLDEST_MS = Log.STREAM_PATIENCE_MS + 1_000;
 

@@ -1,7 +1,5 @@
 package dev.tarn.log;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +7,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -38,10 +35,6 @@ final class Attempts {
         }
     }
 
-    private record Place(String node, Uuid topic, int partition) {}
-
-    private final Multiset<Place> putOffInARow = HashMultiset.create();
-    private final AtomicLong insistedNanos = new AtomicLong(System.nanoTime());
     private final Map<String, Reading> clocks = new HashMap<>();
     private final AtomicLong inDoubt = new AtomicLong();
 
@@ -55,36 +48,19 @@ final class Attempts {
         return clock == null ? AttemptStamps.UNTIMED : AttemptStamps.of(clock.earliestNowMs());
     }
 
-    /** Whether this attempt goes without its stamp, so that it gets past busy keys though nobody waits for it. */
-    synchronized boolean insists(String node, Uuid topic, int partition, List<Log.@Nullable Ends> callers) {
-        boolean insists = putOffInARow.count(new Place(node, topic, partition)) >= AttemptStamps.INSISTS_AFTER
-                && callers.stream().noneMatch(caller -> caller != null && caller.mayBeGivenUp());
-        if (insists) {
-            insistedNanos.set(System.nanoTime());
-        }
-        return insists;
-    }
-
-    /** If so, only its deadline stops a record that the producer has had since that {@link System#nanoTime}. */
-    boolean hasInsistedSince(long nanos) {
-        return insistedNanos.get() - nanos >= 0;
+    /** A stamp costs further attempts on busy keys, so only a batch whose callers may give up gets one. */
+    static boolean needsStamp(List<Log.@Nullable Ends> callers) {
+        return callers.stream().anyMatch(caller -> caller != null && caller.mayBeGivenUp());
     }
 
     /** @param answer null if none came */
     synchronized void ended(String node, @Nullable ProduceResponse answer) {
         if (answer == null) {
             inDoubt.incrementAndGet();
-            putOffInARow.elementSet().removeIf(place -> place.node.equals(node));
+
             return;
         }
-        answer.data()
-                .responses()
-                .forEach(topic -> topic.partitionResponses().forEach(partition -> {
-                    Place place = new Place(node, topic.topicId(), partition.index());
-                    boolean putOff = partition.errorCode() != Errors.NONE.code()
-                            && AttemptStamps.timeIn(partition.errorMessage()).isPresent();
-                    putOffInARow.setCount(place, putOff ? putOffInARow.count(place) + 1 : 0);
-                }));
+
         answer.data().responses().stream()
                 .flatMap(topic -> topic.partitionResponses().stream())
                 .filter(partition -> partition.errorCode() != Errors.NONE.code())

@@ -2,7 +2,6 @@ package dev.tarn.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -28,31 +27,17 @@ class AttemptsTest {
     private final Attempts attempts = new Attempts();
 
     @Test
-    void onlyABatchThatNobodyCanGiveUpInsistsAndOnlyAfterItWasPutOffTwiceInARow() {
+    void onlyABatchThatSomebodyMayGiveUpIsStamped() {
+        assertThat(Attempts.needsStamp(List.of(OWN))).isFalse();
+        assertThat(Attempts.needsStamp(List.of(OWN, REMOTE))).isTrue();
+    }
+
+    @Test
+    void anAttemptThatIsPutOffIsNotInDoubt() {
         putOff();
-        long sentNanos = System.nanoTime();
-        assertThat(insists(OWN)).isFalse();
-        putOff();
-        assertThat(insists(OWN, REMOTE)).isFalse();
-        assertThat(attempts.hasInsistedSince(sentNanos)).isFalse();
-        assertThat(insists(OWN)).isTrue();
-        assertThat(attempts.hasInsistedSince(sentNanos)).isTrue();
         assertThat(attempts.inDoubt()).isZero();
-
         attempts.ended("1", null);
-        assertThat(insists(OWN)).isFalse();
-    }
-
-    /** A leader takes an attempt without a stamp even after a newer write, and its writer may have been killed by then. */
-    @KnownBug(value = "S615", failsWith = "goes without a stamp")
-    void everyAttemptOnABusyKeyCanBeStopped() {
-        putOff();
-        putOff();
-        assertThat(insists(OWN)).as("the attempt goes without a stamp").isFalse();
-    }
-
-    private boolean insists(Log.Ends... callers) {
-        return attempts.insists("1", TOPIC, 0, List.of(callers));
+        assertThat(attempts.inDoubt()).isOne();
     }
 
     private void putOff() {

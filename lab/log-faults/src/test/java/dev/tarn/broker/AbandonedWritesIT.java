@@ -3,6 +3,7 @@ package dev.tarn.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
@@ -124,6 +125,7 @@ class AbandonedWritesIT {
 
     /** The leader takes longer to read the large write, so the small one is usually first. */
     @Test
+    @KnownBug(value = "S930", failsWith = "the key's values", racy = true)
     void whatAClosedWriterLeftWithAPausedLeaderUndoesNothing() throws Exception {
         for (int round = 0; round < 4; round++) {
             String key = "key" + round;
@@ -143,16 +145,38 @@ class AbandonedWritesIT {
             }
             newer.get();
             Thread.sleep(1_000);
-            assertThat(values(key)).endsWith("new");
+            assertThat(values(key)).as("the key's values").endsWith("new");
         }
+    }
+
+    /** S616. */
+    @Test
+    void aClosedSequenceReportsItsWriteOnlyOnceThatCantLand() throws Exception {
+        Log sequence = first.haltingOnFailure();
+        sequence.append(topic, 0, HEARTBEAT).get();
+        int leader = leader();
+        CompletableFuture<Long> older;
+        cluster.signal("STOP", leader);
+        try {
+            older = sequence.append(topic, 0, put("key", "old"));
+            Thread.sleep(500);
+            sequence.close();
+            // Unless another leader has saved it by now.
+            assertThat(older).isNotCompletedExceptionally();
+        } finally {
+            cluster.signal("CONT", leader);
+        }
+        older.exceptionally(_ -> -1L).get();
+        second.append(topic, 0, put("key", "new")).get();
+        assertThat(values("key")).endsWith("new");
     }
 
     @Test
     void writersThatKeepMeetingAtAKeySaveAllOnceAndInOrder() throws Exception {
-        List<CompletableFuture<Long>> saves = new ArrayList<>();
+        List<CompletableFuture<Void>> saves = new ArrayList<>();
         for (int i = 0; i < 500; i++) {
-            saves.add(first.append(topic, 0, put("hot", "a" + i)));
-            saves.add(second.append(topic, 0, put("hot", "b" + i)));
+            saves.add(asAGateway(first, put("hot", "a" + i)));
+            saves.add(asAGateway(second, put("hot", "b" + i)));
             Thread.sleep(2);
         }
         saves.forEach(CompletableFuture::join);
@@ -161,6 +185,12 @@ class AbandonedWritesIT {
             assertThat(values.stream().filter(value -> value.startsWith(writer)))
                     .isEqualTo(IntStream.range(0, 500).mapToObj(i -> writer + i).toList());
         }
+    }
+
+    private CompletableFuture<Void> asAGateway(Log log, byte[] write) {
+        Caller caller = new Caller();
+        log.appendAll(topic, new int[] {0}, _ -> write, caller);
+        return caller.ended;
     }
 
     private int leader() throws Exception {

@@ -20,8 +20,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
  *
  * <p>An attempt's {@linkplain AttemptStamps stamp} names a time at which its callers still waited, so whatever they write next
  * arrives after that time. If another writer's batch with one of the keys has arrived since then and was appended, the attempt
- * is put off. Its writer then sends again only what is still wanted. Nobody waits for it, unless it has been overtaken more
- * often than a writer that may insist ever is, or for long. It then gets a turn, in which newer batches with its keys are put off. Thread-safe.
+ * is put off. Its writer then sends again only what is still wanted. Nobody waits for it, unless it has been overtaken
+ * often, or for long. It then gets a turn, in which newer batches with its keys are put off. Thread-safe.
  */
 final class WriteOrder {
     /** Outlasts an answer and the next attempt, each of which a writer gives 2 s. */
@@ -29,6 +29,8 @@ final class WriteOrder {
 
     /** How long others wait for a batch that has its turn, whose writer may be dead. */
     static final long TURN_MS = 3_000;
+
+    static final int OVERTAKEN_FOR_A_TURN = 3;
 
     /** A batch that is still overtaken after this long has no time for several more attempts. */
     static final long PATIENCE_MS = 2_000;
@@ -54,8 +56,7 @@ final class WriteOrder {
     private record Batch(Id id, BatchKeys keys, long arrivedMs, long judgedMs, int overtaken) {
         boolean hasTurn(long nowMs) {
             return nowMs - judgedMs <= TURN_MS
-                    && (overtaken > AttemptStamps.INSISTS_AFTER
-                            || (overtaken > 0 && judgedMs - arrivedMs >= PATIENCE_MS));
+                    && (overtaken >= OVERTAKEN_FOR_A_TURN || (overtaken > 0 && judgedMs - arrivedMs >= PATIENCE_MS));
         }
     }
 

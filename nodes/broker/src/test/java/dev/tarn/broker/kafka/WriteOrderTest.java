@@ -49,7 +49,7 @@ class WriteOrderTest {
 
     @Test
     void aNearWriterWaitsOnlyForOneThatKeepsBeingOvertakenAndNotForEver() {
-        for (int round = 0; round <= AttemptStamps.INSISTS_AFTER; round++) {
+        for (int round = 0; round < WriteOrder.OVERTAKEN_FOR_A_TURN; round++) {
             int before = stamp();
             assertThat(appends(attempt(NEAR, before, put("key")))).isTrue();
             assertThat(appends(attempt(FAR, before, put("key")))).isFalse();
