@@ -152,6 +152,7 @@ class AbandonedWritesIT {
     /** S616. */
     @Test
     void aClosedSequenceReportsItsWriteOnlyOnceThatCantLand() throws Exception {
+        first.tellTime(System.currentTimeMillis(), 0);
         Log sequence = first.haltingOnFailure();
         sequence.append(topic, 0, HEARTBEAT).get();
         int leader = leader();
