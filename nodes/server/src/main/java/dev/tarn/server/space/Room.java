@@ -124,7 +124,7 @@ public final class Room {
             int factor = outgrown.containsKey(dataset) ? RECOVERED_FACTOR : OUTGROWN_FACTOR;
             if ((use.diskBytes() - use.surplusBytes()) / factor > spareDisk) {
                 verdicts.put(dataset, "disk");
-            } else if (use.memoryBytes() / factor > spareMemory) {
+            } else if (use.memoryBytes() / factor > spareMemory && !isBystander(use, spareMemory)) {
                 verdicts.put(dataset, "memory");
             } else if (own.outrunsCompaction(clockMs.getAsLong())) {
                 verdicts.put(dataset, WriteRefusals.COMPACTION);
@@ -134,6 +134,11 @@ public final class Room {
         outgrown = verdicts;
         // An index grows by doubling, so the budget may be passed by writes that were saved before any was refused.
         memoryExhausted = spareMemory < -memoryBytes / 2;
+    }
+
+    /** Another's index can double past the budget, which a dataset that uses next to none of it shouldn't pay for. */
+    private boolean isBystander(Use use, long spareMemory) {
+        return use.memoryBytes() < memoryBytes / 50 && spareMemory >= -memoryBytes / 4;
     }
 
     /** "disk", "memory", "compaction" or nothing. */
