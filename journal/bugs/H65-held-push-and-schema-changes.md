@@ -22,3 +22,15 @@ test that expected the abort.
 
 **Since 0.4.0.** Writers of 0.2.0 are [refused](../old-programs.md), but the rename still is too. Values that they saved earlier may have both fields.
 And embedded readers of 0.3.0 trace a field's first name through unshown schemas, so they would lose the renamed field's updates.
+
+## The fix
+
+A schema that a push brings in format 5 can have no values, since old writers are refused and the log refuses such writes. If the push has failed, and a new schema fits only without it,
+the controller **drops** it: it keeps its id, but its text becomes one that doesn't parse. Every release passes over such a schema, so embedded readers of 0.4.0 trace the renamed field rightly too.
+A backup from before the drop still fits. This also lets a failed push's column come back with another type.
+
+Dropping it at the abort lost, since reads of an aborted canary are still under way then, and a retry could no longer take the same id.
+
+**Tests.** `PushSchemasTest.aFieldCanTakeTheNameOfAFailedPushsColumn` and `aFailedPushsColumnCanComeBackWithAnotherType`, which both failed before.
+
+**Cost.** Two fields. A pusher learns only after reading its rows that a running push has the same column with another type. The columns of pushes that failed before format 5 stay reserved.

@@ -13,8 +13,17 @@ schema.
 
 **Options.** Forgetting the schema would give its id to another, and a client with an old state would misread values.
 
-**What remains.** A dataset that is streamed to shows its first schema at once, as a writer of an earlier release may be using it.
-
 **Test.** `PushSchemasTest.aFirstPushThatFailsLeavesNoColumnAndBindsNoLaterSchema`, which failed before.
 
 **Rerun.** Its script no longer shows it, in one run without its variants.
+
+## Streamed datasets and canaries
+
+Until 0.5.0, a streamed dataset showed its first schema at once, for the sake of writers of 0.2.0. Those are refused now, so only control logs from before format 4 still fold that way.
+A canary must still show a first schema, since that decides how keys are spelled. Its abort now hides the schema again, unless a write, an erasure or another push may have used it.
+The log refuses a write under a hidden schema, and no longer excepts the restores of 0.3.0.
+
+**Tests.** `PushSchemasTest.aFirstPushThatFailsLeavesNoColumnInAStreamedDatasetEither`, `openingTheStreamShowsNoFailedPushsSchema` and
+`CanaryColumnsTest.aFirstSchemaGoesWithItsCanaryUnlessOthersMayHaveUsedIt`, which all failed before.
+
+**Cost.** None.

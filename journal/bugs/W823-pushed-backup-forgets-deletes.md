@@ -11,3 +11,11 @@ A tester, which was a model, found it on release 0.4.0.
 **Test.** `PatchDeletesTest.aPushedBackupWithASecondLayerRemembersIt`. The simulation's oracle had shared the mistake, and now follows the manual.
 
 **Cost.** None.
+
+## A key that both have as a delete
+
+The backup's delete lay in its second layer, and hid the later one that the push carried. `RowReader` now gives the higher order of the two, to folds, checkpoints, backups and the next push alike.
+
+**Test.** `PatchDeletesTest.soDoesOneThatHasAnEarlierDeleteOfTheKey`, which failed before. `aRestoreGoesBackToItsOwnDelete` is its control.
+
+**Cost.** One more lookup for such a key. An embedded reader of 0.4.0 folds by itself, and still goes by the backup's order.

@@ -1,6 +1,7 @@
 package dev.tarn.push;
 
 import dev.tarn.client.TarnClient;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.Push;
@@ -46,11 +47,13 @@ final class OrderedDeletes {
 
     /** @param dataset as it was when the push began. The servers add the deletes of a version that has come since */
     static CompletableFuture<SealPush> addTo(SealPush seal, TarnClient client, Dataset dataset) {
+        ClusterState state = client.admin().state();
         if (!DeleteRules.mayRememberDeletes(dataset)
-                || States.push(dataset, seal.getPushId())
-                        .filter(Push::getOfRestore)
+                || States.dataset(state, dataset.getId())
+                        .flatMap(now -> States.push(now, seal.getPushId()))
+                        .filter(DeleteRules::isRestore)
                         .isPresent()
-                || !States.inFormat(client.admin().state(), 3)) {
+                || !States.inFormat(state, 3)) {
             return CompletableFuture.completedFuture(seal);
         }
         OrderedDeletes deletes = new OrderedDeletes(

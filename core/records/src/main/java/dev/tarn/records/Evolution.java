@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 
 /** Checks and derives a dataset's next schema. {@link Schemas} says what each method promises. */
@@ -24,6 +25,10 @@ final class Evolution {
     }
 
     void checkNext(String text) {
+        check(text, schemas.parsableIds());
+    }
+
+    private void check(String text, IntStream earlierIds) {
         schemas.refuseBytes();
         SchemaRules.checkRoom(texts, text);
         Schema next = Schemas.parse(text);
@@ -38,7 +43,7 @@ final class Evolution {
             return;
         }
         JoinedFields joined = new JoinedFields();
-        schemas.parsableIds().forEach(id -> {
+        earlierIds.forEach(id -> {
             checkAgainst(id, value, later -> SchemaRules.checkEvolution(schemas.value(id), id, later));
             checkAgainst(
                     id,
@@ -95,7 +100,8 @@ final class Evolution {
             Conversion.checkFields(input, next, schemas.keyColumns());
         }
         String text = asNewest(next.toString());
-        checkNext(text);
+        // Only a controller can tell which of the other schemas may be dropped.
+        check(text, schemas.usableIds());
         return text;
     }
 

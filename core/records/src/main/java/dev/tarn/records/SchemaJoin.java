@@ -24,6 +24,7 @@ public final class SchemaJoin {
             input = withoutRemoved(input, schemas.row(id), schemas.newestRow());
         }
         String text = schemas.evolve(input);
+        schemas.checkNext(text);
         Schema row = Schemas.parse(text);
         Schema value = schemas.withoutKey(row);
         for (int id : pushed) {

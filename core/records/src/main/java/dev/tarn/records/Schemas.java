@@ -318,6 +318,13 @@ public final class Schemas {
         return id < firstAliasedId.get() ? name : firstNames.get(id).computeIfAbsent(name, unused -> trace(id, field));
     }
 
+    /** Whether each field has the first name that it has in a longer history of the same dataset. */
+    public boolean filesUpdatesAs(Schemas longer) {
+        return parsableIds()
+                .allMatch(id -> value(id).getFields().stream()
+                        .allMatch(field -> firstName(id, field.name()).equals(longer.firstName(id, field.name()))));
+    }
+
     private String trace(int id, Schema.Field from) {
         Schema record = value(id);
         Schema.Field field = from;

@@ -2,21 +2,28 @@ package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Delta;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.KeptKey;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushOptions;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.server.delta.RestoredKeys;
 import dev.tarn.verify.history.Keys;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A patch's ordered delete outlasts full pushes, though nothing has been streamed yet. */
 class PatchDeletesTest {
@@ -74,6 +81,27 @@ class PatchDeletesTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneThatHasAnEarlierDeleteOfTheKey(boolean pushedOver) {
+        assertOlderPutReads(Quiet.ABSENT, quiet -> {
+            delete(quiet, beginPatch(quiet));
+            pushBackupWithDelete(quiet, AsOf.DEFAULT, OLDER - 1);
+            if (pushedOver) {
+                pushAnotherKey(quiet, quiet.begin(AsOf.NOW));
+            }
+        });
+    }
+
+    @Test
+    void aRestoreGoesBackToItsOwnDelete() {
+        assertOlderPutReads(OLDER, quiet -> {
+            delete(quiet, beginPatch(quiet));
+            pushBackupWithDelete(
+                    quiet, AsOf.restoring(Exported.newBuilder().setAsOfMs(0).build()), OLDER - 1);
+        });
+    }
+
     private static void assertOlderPutReads(long expected, Consumer<Quiet> steps) {
         Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
             quiet.push(AsOf.DEFAULT, 1);
@@ -104,5 +132,22 @@ class PatchDeletesTest {
 
     private static void activate(Quiet quiet) {
         quiet.await(quiet.admin().versions(Rows.DATASET, Duration.ofMinutes(1)).activate(null, null, null));
+    }
+
+    private static void pushBackupWithDelete(Quiet quiet, AsOf asOf, long order) {
+        PushJob backup = quiet.begin(asOf);
+        PushJob layer = quiet.await(backup.beginDeltas());
+        TaskWriter task = layer.newTask(1 << 20);
+        RestoredKeys deltas = new RestoredKeys(
+                layer.dataset(),
+                States.push(layer.dataset(), layer.target().pushId()).orElseThrow(),
+                task::putStored);
+        deltas.add(KeptKey.newBuilder()
+                .setKey(ByteString.copyFrom(Keys.bytes(KEY)))
+                .setDelta(Delta.newBuilder().setHidesBase(true).setOrder(order).setDeletedOrder(order))
+                .build());
+        deltas.finish();
+        quiet.await(layer.seal(List.of(quiet.await(task.finish())), PushJob.Option.CONFIRM));
+        pushAnotherKey(quiet, backup);
     }
 }

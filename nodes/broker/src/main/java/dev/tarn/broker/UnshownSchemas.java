@@ -14,8 +14,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 
 /**
- * The schemas of a dataset's pushes that have not got through. Only a writer from before release 0.3.0 uses one, and its row
- * would show a column that the dataset lacks. Nothing else in its batches gives such a writer away.
+ * The schemas of a dataset's pushes that have not got through. No write may be saved under one, since it may be
+ * dropped. A writer tries that if it hasn't heard that the canary with the dataset's first schema was aborted.
  */
 record UnshownSchemas(Set<Long> fingerprints) {
     static UnshownSchemas of(Dataset dataset) {
@@ -27,9 +27,7 @@ record UnshownSchemas(Set<Long> fingerprints) {
     /** The producer tries again, as a writer may hear a moment before this node that a schema is shown. */
     Optional<ApiException> objection(MemoryRecords records) {
         return !fingerprints.isEmpty() && LostOffsets.any(records, this::isUsedBy)
-                ? Optional.of(
-                        new NotEnoughReplicasException(
-                                "The write has columns of a push that isn't served. Upgrade a writer from before release 0.3.0"))
+                ? Optional.of(new NotEnoughReplicasException("The write has columns of a push that isn't served"))
                 : Optional.empty();
     }
 
@@ -37,8 +35,7 @@ record UnshownSchemas(Set<Long> fingerprints) {
         try {
             StreamRecord write =
                     record.hasValue() ? StreamRecord.parseFrom(record.value()) : StreamRecord.getDefaultInstance();
-            // A restore uses the schemas that its own push brings.
-            return !write.hasRestored() && fingerprints.contains(write.getSchemaFingerprint());
+            return fingerprints.contains(write.getSchemaFingerprint());
         } catch (InvalidProtocolBufferException skippedByReplicas) {
             return false;
         }

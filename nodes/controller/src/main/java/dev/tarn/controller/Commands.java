@@ -15,6 +15,7 @@ import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.PartitionCount;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.AbandonedSchemas;
 import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.OldPrograms;
@@ -25,6 +26,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.OrderColumn;
+import dev.tarn.records.Schemas;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -285,6 +287,7 @@ final class Commands {
         Command command = asked.toBuilder()
                 .setDatasetId(dataset.getId())
                 .setSchemasChecked(dataset.getSchemasCount())
+                .clearDropsSchemas()
                 .build();
         rehearse(command);
         if (asked.hasRestoredAsShown()) {
@@ -300,24 +303,41 @@ final class Commands {
         }
         requireUnderstood(command.getAddSchema());
         return checkNext(dataset, command.getAddSchema())
-                .thenApply(_ -> command)
+                .thenApply(inTheWay ->
+                        command.toBuilder().addAllDropsSchemas(inTheWay).build())
                 .exceptionallyCompose(refused -> log.catchUp().thenCompose(_ -> {
                     Dataset now = dataset(asked);
-                    boolean wasBehind =
-                            now.getId() != dataset.getId() || now.getSchemasCount() != dataset.getSchemasCount();
+                    boolean wasBehind = now.getId() != dataset.getId()
+                            || now.getSchemasCount() != dataset.getSchemasCount()
+                            || !AbandonedSchemas.of(now).equals(AbandonedSchemas.of(dataset));
                     return wasBehind ? checkSchema(asked) : CompletableFuture.failedFuture(refused);
                 }));
     }
 
     /** Against a long history it takes seconds, in which the loop would send no heartbeat. */
-    private CompletableFuture<Void> checkNext(Dataset dataset, String schema) {
+    private CompletableFuture<List<Integer>> checkNext(Dataset dataset, String schema) {
         if (checking >= CHECKS_AT_ONCE) {
             throw new TarnException(ErrorCode.OVERLOADED, "This controller is busy with other schemas");
         }
         checking++;
-        return CompletableFuture.runAsync(
-                        () -> DatasetCodec.of(dataset).schemas().checkNext(schema), schemaChecks)
+        return CompletableFuture.supplyAsync(() -> schemasInTheWay(dataset, schema), schemaChecks)
                 .whenCompleteAsync((_, _) -> checking--, loop);
+    }
+
+    /** Those of failed pushes, if the new one fits only without them. Throws if it doesn't fit even so. */
+    private static List<Integer> schemasInTheWay(Dataset dataset, String schema) {
+        Schemas all = DatasetCodec.of(dataset).schemas();
+        try {
+            all.checkNext(schema);
+            return List.of();
+        } catch (TarnException misfit) {
+            Schemas rest = DatasetCodec.of(AbandonedSchemas.without(dataset)).schemas();
+            if (AbandonedSchemas.of(dataset).isEmpty() || !rest.filesUpdatesAs(all)) {
+                throw misfit;
+            }
+            rest.checkNext(schema);
+            return AbandonedSchemas.of(dataset);
+        }
     }
 
     private CompletableFuture<Command> beginPush(Command asked) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
@@ -13,10 +12,12 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Definition;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
+import dev.tarn.protocol.control.AbandonedSchemas;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.PushSchemas;
@@ -258,7 +259,6 @@ class PushSchemasTest {
 
     @Test
     @Tag(NO_SCHEMA)
-    @KnownBug(value = "W54", failsWith = "the schema that reads show")
     void aFirstPushThatFailsLeavesNoColumnInAStreamedDatasetEither() {
         cluster.run(command().setOpenStream(Nothing.getDefaultInstance()));
         cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(1).setNow(Nothing.getDefaultInstance())));
@@ -268,7 +268,6 @@ class PushSchemasTest {
     }
 
     @Test
-    @KnownBug(value = "H65", failsWith = "the rename")
     void aFieldCanTakeTheNameOfAFailedPushsColumn() {
         begin(1, "m");
         cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(1)));
@@ -277,6 +276,41 @@ class PushSchemasTest {
         assertThatCode(() -> cluster.run(command().setAddSchema(renamed.toString())))
                 .as("the rename")
                 .doesNotThrowAnyException();
+        assertThat(DatasetCodec.of(cluster.dataset()).updates().column(3, "m"))
+                .as("the name under which its updates are filed")
+                .isEqualTo("n");
+    }
+
+    @Test
+    void aFailedPushsColumnCanComeBackWithAnotherType() {
+        Schema text = SchemaBuilder.record("Row")
+                .fields()
+                .requiredLong("id")
+                .optionalString("m")
+                .endRecord();
+        begin(1, "m");
+        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(2)));
+        Runnable retype =
+                () -> cluster.run(command().setAddSchema(schemas().evolve(text)).setSchemaOfPush(2));
+        assertThatThrownBy(retype::run).as("while that push runs").hasMessageContaining("'m'");
+        Definition saved = States.definition(cluster.dataset());
+
+        cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(1)));
+        retype.run();
+        load(2, false);
+        assertThat(schemas().fieldType("m")).contains(text.getField("m").schema());
+        assertThat(AbandonedSchemas.continues(cluster.dataset().getSchemasList(), saved.getSchemasList()))
+                .as("whether an earlier backup still fits")
+                .isTrue();
+    }
+
+    @Test
+    @Tag(NO_SCHEMA)
+    void openingTheStreamShowsNoFailedPushsSchema() {
+        begin(1, "junk");
+        cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(1)));
+        cluster.run(command().setOpenStream(Nothing.getDefaultInstance()));
+        assertThat(schemas().currentId()).isZero();
     }
 
     @Test

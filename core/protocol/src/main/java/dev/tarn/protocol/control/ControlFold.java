@@ -199,21 +199,21 @@ public final class ControlFold {
         switch (command.getActionCase()) {
             case ADD_SCHEMA -> {
                 if (States.inFormat(state, 3)) {
-                    PushSchemas.add(dataset, command);
+                    PushSchemas.add(state, dataset, command);
                 } else {
                     DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
                 }
             }
             case RENEW_REVISION -> Revisions.renew(state, dataset);
-            case OPEN_STREAM -> PushSchemas.openStream(FeedRules.notePlainRows(state, dataset, command));
+            case OPEN_STREAM -> PushSchemas.openStream(state, FeedRules.notePlainRows(state, dataset, command));
             case TAKE_IDS -> {
                 States.requireUpgraded(state, "A write with an id");
                 PushSchemas.openStream(
-                        FeedRules.notePlainRows(state, dataset, command).setTakesIds(true));
+                        state, FeedRules.notePlainRows(state, dataset, command).setTakesIds(true));
             }
             case TAKE_EVENT_TIMES -> {
                 States.requireFormat(state, 4, "Recording that a dataset takes event times");
-                PushSchemas.openStream(dataset.setTakesEventTimes(true));
+                PushSchemas.openStream(state, dataset.setTakesEventTimes(true));
             }
             case PUT_FEED -> FeedRules.put(state, dataset, command);
             case NOTE_MARKS -> FeedRules.note(dataset, command.getNoteMarks());
@@ -236,7 +236,10 @@ public final class ControlFold {
             case LOSS_MARKED -> Generations.begin(state, dataset, command);
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
             case SET_SETTINGS -> DatasetSettings.set(state, dataset, command.getSetSettings());
-            case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
+            case BEGIN_PUSH -> {
+                Groups.checkBeginByMember(state, dataset, command);
+                PushRules.begin(state, dataset, offset, command.getBeginPush());
+            }
             case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());
             case SEAL_PUSH -> {
                 OldPushes.adoptUnshown(dataset, command);

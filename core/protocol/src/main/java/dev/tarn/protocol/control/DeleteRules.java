@@ -50,7 +50,7 @@ public final class DeleteRules {
         }
         for (Push push : List.copyOf(dataset.getPushesList())) {
             if (States.running(push)
-                    && takesOverDeletes(state, push)
+                    && takesOverDeletes(push)
                     && (mayRememberDeletes(dataset) || carriesDeletes(push))) {
                 Push.Builder stale = push.toBuilder().setStaleDeletes(true);
                 if (!knowsItsRows(push)) {
@@ -73,7 +73,7 @@ public final class DeleteRules {
             }
             push.setRows(seal.getRows());
         }
-        if (!takesOverDeletes(state, push)) {
+        if (!takesOverDeletes(push)) {
             return push.clearStaleDeletes();
         }
         if (seal.hasDeletesOf()) {
@@ -115,9 +115,12 @@ public final class DeleteRules {
         return push.getManifest().getPartitionsList().stream().anyMatch(partition -> partition.getDeletes() > 0);
     }
 
-    /** A restore has only the deletes of its backup. Before format 5 it is known only by its second layer. */
-    private static boolean takesOverDeletes(ClusterState.Builder state, PushOrBuilder push) {
-        return PushKind.of(push) == PushKind.FULL
-                && !(States.inFormat(state, 5) ? push.getOfRestore() : push.getRestored());
+    /** A restore has only the deletes of its backup. One that began before format 5 is known only by its second layer. */
+    public static boolean isRestore(PushOrBuilder push) {
+        return push.hasOfRestore() ? push.getOfRestore() : push.getRestored();
+    }
+
+    private static boolean takesOverDeletes(PushOrBuilder push) {
+        return PushKind.of(push) == PushKind.FULL && !isRestore(push);
     }
 }

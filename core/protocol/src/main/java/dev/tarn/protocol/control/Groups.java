@@ -2,6 +2,7 @@ package dev.tarn.protocol.control;
 
 import com.google.common.collect.Maps;
 import dev.tarn.proto.AbortPush;
+import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Command;
@@ -69,7 +70,7 @@ public final class Groups {
                     requireSettled(member);
                     VersionRules.change(state, offset, name(member), dataset -> leave(state, dataset, offset));
                 });
-            case RELEASE_GROUP -> release(state, offset, members, command.getReleaseGroup());
+            case RELEASE_GROUP -> release(state, offset, members, command);
             case ROLL_BACK_FROM -> rollBack(state, offset, members, command);
             case ABORT_PUSH -> abort(state, offset, members, command.getAbortPush());
             default -> throw Rejections.invalid("A group takes no " + command.getActionCase());
@@ -120,7 +121,7 @@ public final class Groups {
         PushFailure reason =
                 PushFailure.newBuilder().setMessage("Its group was deleted").build();
         for (Push push : List.copyOf(dataset.getPushesList())) {
-            if (push.getOfRestore() && States.running(push)) {
+            if (mayBeOfRestore(push) && States.running(push)) {
                 PushRules.abort(state, dataset, offset, push.getId(), reason);
             }
         }
@@ -178,11 +179,29 @@ public final class Groups {
         return Set.copyOf(labels(members(state, group), pushes).values()).size() == 1;
     }
 
+    /** Before format 5, a restore's push looked like that of any backup. */
+    private static boolean mayBeOfRestore(Push push) {
+        return DeleteRules.isRestore(push) || (!push.hasOfRestore() && push.hasRestoredWrites());
+    }
+
+    /** Release 0.4.0 doesn't mark a restore's pushes. They are those of an export that name no time. */
+    static void checkBeginByMember(ClusterStateOrBuilder state, DatasetOrBuilder dataset, Command command) {
+        BeginPush begin = command.getBeginPush();
+        if (States.inFormat(state, 5)
+                && !dataset.getGroup().isEmpty()
+                && begin.getExported().hasWrites()
+                && !begin.hasTimeMs()) {
+            OldPrograms.refuseLastRelease(
+                    command, "restore a group, or push an export to a member without a time or a cut");
+        }
+    }
+
     private static void requireWholeRestore(List<Dataset> members, Map<String, Push> pushes) {
-        Set<String> restored = Maps.filterValues(pushes, Push::getOfRestore).keySet();
+        Set<String> restored = Maps.filterValues(pushes, Groups::mayBeOfRestore).keySet();
         if (!restored.isEmpty() && restored.size() < members.size()) {
-            throw Rejections.conflict("The held pushes of " + restored
-                    + " belong to an unfinished restore. Run that again, or discard them with `tarn abort`");
+            throw Rejections.conflict(
+                    "The held pushes of " + restored
+                            + " belong to an unfinished restore, or are backups from before the upgrade. Run the restore again, or discard them with `tarn abort`");
         }
     }
 
@@ -193,7 +212,8 @@ public final class Groups {
         }
     }
 
-    private static void release(ClusterState.Builder state, long offset, List<Dataset> members, ReleaseGroup release) {
+    private static void release(ClusterState.Builder state, long offset, List<Dataset> members, Command command) {
+        ReleaseGroup release = command.getReleaseGroup();
         List<Long> ids = release.getPushIdsList();
         Map<String, Push> pushes = find(members, ids);
         if (ids.isEmpty() || pushes.size() != ids.size()) {
@@ -214,6 +234,9 @@ public final class Groups {
         }
         requireOneLabel(labels(members, pushes));
         requireWholeRestore(members, pushes);
+        if (pushes.values().stream().anyMatch(Push::getOfRestore)) {
+            OldPrograms.refuseLastRelease(command, "activate a group that holds the pushes of an unfinished restore");
+        }
         pushes.forEach((name, push) -> VersionRules.change(state, offset, name, dataset -> {
             if (!PushKind.of(push).makesVersion()) {
                 throw Rejections.invalid("Only a user's push can be released");

@@ -360,6 +360,7 @@ final class PushRules {
         }
         if (CanaryRules.onTrial(dataset, pushId)) {
             CanaryRules.reject(state, dataset, offset);
+            PushSchemas.endTrial(state, dataset, push);
         }
         if (States.running(push)) {
             markAborted(dataset, push, failure);

@@ -1,5 +1,6 @@
 package dev.tarn.protocol.control;
 
+import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
@@ -46,7 +47,7 @@ public final class PushSchemas {
         return shown.build();
     }
 
-    static void add(Dataset.Builder dataset, Command command) {
+    static void add(ClusterStateOrBuilder state, Dataset.Builder dataset, Command command) {
         if (command.hasRestoredAsShown()) {
             restore(dataset, command);
             return;
@@ -60,7 +61,10 @@ public final class PushSchemas {
         if (id <= before && !unshown) {
             return;
         }
-        if (command.getSchemaOfPush() == 0 || (shown == 0 && dataset.getStreamed())) {
+        if (id > before) {
+            AbandonedSchemas.drop(dataset, command.getDropsSchemasList());
+        }
+        if (command.getSchemaOfPush() == 0 || (dataset.getStreamed() && showsFirstAtOnce(state, shown))) {
             if (over != shown) {
                 throw changedMeanwhile();
             }
@@ -76,6 +80,7 @@ public final class PushSchemas {
         }
         if (!unshown) {
             dataset.addUnshownSchemas(id);
+            AbandonedSchemas.noteUnwritten(state, dataset, id);
         }
         PushRules.replace(dataset, push.toBuilder().addSchemas(id).setSchemasOver(over));
     }
@@ -98,9 +103,25 @@ public final class PushSchemas {
         return Rejections.conflict("The dataset got another schema while the rows were read; try again");
     }
 
-    /** A writer of an earlier release may use a schema that isn't shown, and later ones must then fit it. */
-    static void openStream(Dataset.Builder dataset) {
-        if (newestShown(dataset) == 0) {
+    /** A control log from before format 4 holds commands, which must fold as they did then. */
+    private static boolean showsFirstAtOnce(ClusterStateOrBuilder state, int shown) {
+        return shown == 0 && !States.inFormat(state, 4);
+    }
+
+    /** A canary shows a dataset's first schema everywhere. It takes that back unless something else may have been stored under it. */
+    static void endTrial(ClusterStateOrBuilder state, Dataset.Builder dataset, Push canary) {
+        if (States.inFormat(state, 5)
+                && canary.getSchemasOver() == 0
+                && canary.getSchemasList().contains(newestShown(dataset))
+                && !dataset.getStreamed()
+                && !dataset.hasLedger()
+                && States.neededPushes(dataset).stream().allMatch(push -> push.getId() == canary.getId())) {
+            dataset.addAllUnshownSchemas(canary.getSchemasList());
+        }
+    }
+
+    static void openStream(ClusterStateOrBuilder state, Dataset.Builder dataset) {
+        if (showsFirstAtOnce(state, newestShown(dataset))) {
             show(dataset, List.of(dataset.getSchemasCount()));
         }
         dataset.setStreamed(true);

@@ -36,6 +36,27 @@ class CanaryColumnsTest {
         assertThat(List.of(shownIn("east"), shownIn("west"))).containsOnly(activated ? 2 : 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"nobody", "a writer", "another push"})
+    void aFirstSchemaGoesWithItsCanaryUnlessOthersMayHaveUsedIt(String user) {
+        long id = tarn.begin("a", 200, begin -> {});
+        tarn.run("a", Command.newBuilder().setAddSchema("stray").setSchemaOfPush(id));
+        tarn.seal("a", id, "stray", seal -> {});
+        tarn.run(
+                "a",
+                Command.newBuilder()
+                        .setTryPush(TryPush.newBuilder().setPushId(id).setRegion("east")));
+        tarn.load("a", List.of(id));
+        if (user.equals("a writer")) {
+            tarn.run("a", Command.newBuilder().setOpenStream(Operator.NOTHING));
+        } else if (user.equals("another push")) {
+            tarn.begin("a", 300, begin -> {});
+        }
+
+        tarn.run("a", Operator.abort(id));
+        assertThat(List.of(shownIn("east"), shownIn("west"))).containsOnly(user.equals("nobody") ? 0 : 1);
+    }
+
     private int shownIn(String region) {
         return PushSchemas.newestShown(States.asServedIn(tarn.dataset("a"), region));
     }

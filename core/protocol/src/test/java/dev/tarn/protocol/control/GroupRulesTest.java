@@ -3,8 +3,12 @@ package dev.tarn.protocol.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.BeginRewrite;
 import dev.tarn.proto.Command;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.LogPosition;
+import dev.tarn.proto.ReleaseGroup;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,5 +93,45 @@ class GroupRulesTest {
         assertThatThrownBy(() -> tarn.release(List.of(backup), "east")).hasMessageContaining("unfinished restore");
         tarn.deleteGroup();
         assertThat(tarn.stateOf("a", backup)).isEqualTo(PushState.ABORTED);
+    }
+
+    @Test
+    void aProgramOfTheLastReleaseNeitherBeginsNorServesARestore() {
+        LogPosition old = LogPosition.newBuilder().setKnownFormat(4).build();
+        BeginPush.Builder begin =
+                BeginPush.newBuilder().setPushId(1_000).setResolvedAsOfMs(200).addCut(200);
+        begin.getExportedBuilder().getWritesBuilder().setDatasetId(1);
+        Runnable push = () -> tarn.run("a", Command.newBuilder().setSeen(old).setBeginPush(begin));
+        assertThatThrownBy(push::run).hasMessageContaining("release 0.4.0 can no longer restore a group");
+        begin.setNow(Operator.NOTHING);
+        assertThatThrownBy(push::run).hasMessageContaining("release 0.4.0 can no longer restore a group");
+        begin.setTimeMs(200);
+        push.run();
+
+        List<Long> restore = Operator.MEMBERS.stream()
+                .map(name ->
+                        tarn.hold(name, "backup", 300, own -> own.setLabel("m1").setOfRestore(true)))
+                .toList();
+        ReleaseGroup release = ReleaseGroup.newBuilder().addAllPushIds(restore).build();
+        assertThatThrownBy(() -> tarn.inGroup(Command.newBuilder().setSeen(old).setReleaseGroup(release)))
+                .hasMessageContaining("release 0.4.0");
+    }
+
+    @Test
+    void noRolloutServesWhatARestoreLeftBeforeTheUpgrade() {
+        Operator old = new Operator(4, DatasetSpec.newBuilder().addKeyColumns("id"));
+        old.createGroup();
+        long left = old.holdBackup("a", "backup", "deltas", 100);
+        long fresh = old.hold("b", "fresh", 200, begin -> {});
+        old.upgradeTo(5);
+
+        assertThatThrownBy(() -> old.release(List.of(left, fresh), "")).hasMessageContaining("unfinished restore");
+        old.run("a", Operator.abort(left));
+        long pushed = old.begin("a", 300, begin -> {});
+        old.seal("a", old.begin("a", 300, begin -> begin.setDeltasOf(pushed)), "deltas", seal -> {});
+        old.seal("a", pushed, "pushed backup", seal -> {});
+        old.release(List.of(pushed, fresh), "");
+        old.load("b", List.of(fresh, pushed));
+        assertThat(List.of(old.served("a"), old.served("b"))).containsExactly("pushed backup", "fresh");
     }
 }

@@ -58,6 +58,13 @@ final class Operator {
                         .setCreateDataset(CreateDataset.newBuilder().setSpec(spec.setPartitions(1)))));
     }
 
+    void upgradeTo(int format) {
+        fold(ControlRecord.newBuilder()
+                .setFormat(format)
+                .setRaiseFormat(NOTHING)
+                .build());
+    }
+
     /** The served full push and its patches, such as "monday+fix". */
     String served(String name) {
         return rows(name, States.currentVersion(dataset(name)));

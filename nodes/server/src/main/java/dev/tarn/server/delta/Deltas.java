@@ -46,7 +46,7 @@ final class Deltas {
                                 .equals(OptionalLong.of(delta.getOrder())));
     }
 
-    private static boolean isOrderedDelete(Delta delta) {
+    static boolean isOrderedDelete(Delta delta) {
         return delta.hasOrder() && delta.getHidesBase() && !delta.hasRow() && delta.getChangesCount() == 0;
     }
 

@@ -55,7 +55,7 @@ public final class KeyOrigins {
         }
         StreamEntry checkpointed = below.findOrCarried(key);
         if (checkpointed != null) {
-            Delta.Builder delta = below.delta(checkpointed).toBuilder().clearChanges();
+            Delta.Builder delta = reader.delta(checkpointed).toBuilder().clearChanges();
             origin.setCheckpointed(
                     delta.hasRow() ? delta.setRow(StoredWrites.inline(below.load(key, delta.getRow()))) : delta);
         }

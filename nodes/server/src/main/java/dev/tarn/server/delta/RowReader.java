@@ -200,10 +200,12 @@ public final class RowReader {
             byte[] stored = stored(layers, key);
             return stored != null && isDelete(layers, stored) ? CarriedDeletes.entry(stored) : null;
         }
-        if (entry != null || layers.beneath().deletesFrom() < 0) {
-            return entry;
-        }
-        byte[] carried = inBase(CarriedDeletes.keyFor(layers.beneath().pushId(), key));
+        return entry != null ? entry : carried(key);
+    }
+
+    private @Nullable StreamEntry carried(byte[] key) {
+        Layers.Beneath push = owner(key).beneath();
+        byte[] carried = push.deletesFrom() < 0 ? null : inBase(CarriedDeletes.keyFor(push.pushId(), key));
         return carried == null || inBase(key) != null ? null : CarriedDeletes.entry(carried);
     }
 
@@ -218,7 +220,22 @@ public final class RowReader {
                             .map(piece -> loadFromCheckpoint(entry.key(), piece))
                             .toList()));
         }
-        return entry.offset() < 0 ? Deltas.completed(delta) : delta;
+        return entry.offset() < 0 ? Deltas.completed(withLaterDelete(entry.key(), delta)) : delta;
+    }
+
+    /**
+     * A pushed backup may have a delete of a key whose later delete it also carries. Only a backup's deltas end below the cut, and a
+     * checkpoint's have been through here already.
+     */
+    private Delta withLaterDelete(byte[] key, Delta delta) {
+        StreamEntry carried =
+                Deltas.isOrderedDelete(delta) && delta.getOffset() < owner(key).cut() ? carried(key) : null;
+        return carried == null
+                ? delta
+                : delta.toBuilder()
+                        .setOrder(Math.max(
+                                delta.getOrder(), StoredWrites.delta(carried).getOrder()))
+                        .build();
     }
 
     /** Of a put in a checkpoint, which is coded as the base is. */

@@ -20,6 +20,7 @@ import dev.tarn.proto.Definitions;
 import dev.tarn.proto.GroupDefinition;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.AbandonedSchemas;
 import dev.tarn.protocol.control.Groups;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
@@ -164,12 +165,16 @@ abstract class DefinitionsCommand extends AdminCommand {
             }
             requireSameSettings(found.getQuota(), saved.getQuota());
             // A saved schema that it lacks would become the newest, and hide the columns of its own.
-            if (!saved.getSchemasList().containsAll(found.getSchemasList())
-                    && !found.getSchemasList().containsAll(saved.getSchemasList())) {
+            if (!hasAll(saved.getSchemasList(), found.getSchemasList())
+                    && !hasAll(found.getSchemasList(), saved.getSchemasList())) {
                 throw new TarnException(
                         ErrorCode.CONFLICT,
                         "A dataset of that name exists with other schemas. To replace it, delete it first");
             }
+        }
+
+        private static boolean hasAll(List<String> schemas, List<String> others) {
+            return schemas.containsAll(others) || AbandonedSchemas.continues(schemas, others);
         }
 
         private static void requireSameSettings(Message found, Message saved) {

@@ -16,6 +16,7 @@ import dev.tarn.proto.SavedLedger;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.AbandonedSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.push.FilledColumns;
@@ -78,7 +79,7 @@ final class BackupRows {
         require(
                 file,
                 dataset,
-                dataset.getSchemasList().stream().limit(schemas).toList().equals(saved.getSchemasList())
+                AbandonedSchemas.continues(dataset.getSchemasList(), saved.getSchemasList())
                         && dataset.getUnshownSchemasList().stream()
                                 .allMatch(id -> id > schemas
                                         || saved.getUnshownSchemasList().contains(id)),
