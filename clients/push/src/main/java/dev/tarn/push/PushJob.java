@@ -26,6 +26,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Groups;
 import dev.tarn.protocol.control.JobRuns;
+import dev.tarn.protocol.control.OnlyWriters;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import java.time.Duration;
@@ -273,7 +274,9 @@ public final class PushJob {
             Groups.requireAlone(
                     dataset, "Push it with --hold, or in Spark the option hold, and then run `tarn activate GROUP`");
         }
-        States.requireLabelKept(dataset, States.push(dataset, target.pushId()).orElseThrow(), asked.confirmed);
+        Push push = States.push(dataset, target.pushId()).orElseThrow();
+        States.requireLabelKept(dataset, push, asked.confirmed);
+        OnlyWriters.requireNoTombstones(dataset, push, asked.confirmed);
         PushColumns checked = new PushColumns(
                 dataset, plan.dataset(), new StreamedColumns(client, dataset, target.pushId())::requireEmpty);
         checked.check(inputs, asked.confirmed);

@@ -9,6 +9,7 @@ import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.FeedRewind;
 import dev.tarn.push.write.Restore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -87,6 +88,14 @@ final class BatchNotes {
 
         boolean mayBeOfAnother(Restore restore) {
             return datasets.isEmpty() && wrote() && restore.likely();
+        }
+
+        boolean isIn(Feed.Backup backup) {
+            return rounds.stream().anyMatch(round -> round.epoch() == backup.getEpoch())
+                    && isAmong(SavedWrites.newBuilder()
+                            .setDatasetId(backup.getDataset())
+                            .setBeforeMs(backup.getBeforeMs())
+                            .build());
         }
 
         /** Whether the writes include this batch and all before it. */
@@ -267,11 +276,7 @@ final class BatchNotes {
         Noted previous = entry.getValue();
         boolean hasGoneOn =
                 Stream.concat(previous.rounds.stream(), own.rounds.stream()).anyMatch(round -> round.isOf(epoch));
-        boolean isInBackup = previous.rounds.stream().anyMatch(round -> round.epoch() == feed.getBackupEpoch())
-                && previous.isAmong(SavedWrites.newBuilder()
-                        .setDatasetId(feed.getBackupDataset())
-                        .setBeforeMs(feed.getBackupBeforeMs())
-                        .build());
+        boolean isInBackup = FeedRewind.backupsOf(feed).stream().anyMatch(previous::isIn);
         if (!hasGoneOn && !isInBackup) {
             throw new TarnException(
                     ErrorCode.CONFLICT,

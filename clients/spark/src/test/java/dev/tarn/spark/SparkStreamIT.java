@@ -10,7 +10,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import dev.tarn.client.Cut;
-import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
@@ -294,7 +293,6 @@ class SparkStreamIT {
     }
 
     @Test
-    @KnownBug(value = "H914", failsWith = "may lack batches before 1")
     void aQueryGoesOnFromABackupOfARestoreThatHadItsBatches() throws Exception {
         create("stream-restored-twice");
         String backup = dir.resolve("all.backup").toString();
@@ -308,6 +306,23 @@ class SparkStreamIT {
         arrive(2);
         run(adding(events()));
         assertViews(2, 2);
+    }
+
+    @Test
+    void aBackupOfARestoreThatLackedABatchLacksItToo() throws Exception {
+        create("stream-restored-short");
+        String backup = dir.resolve("all.backup").toString();
+        arrive(2);
+        run(adding(events()));
+        backUp(backup);
+        arrive(2);
+        run(adding(events()));
+        cluster.tarn("restore", name, backup, "--confirm");
+        backUp(backup);
+        cluster.tarn("restore", name, backup, "--confirm");
+
+        arrive(2);
+        assertThatThrownBy(() -> run(adding(events()))).hasMessageContaining("may lack batches before 2");
     }
 
     /** A backup vouches only for what is older than its replicas' lag. */

@@ -140,7 +140,6 @@ class OutagesIT {
     }
 
     @Test
-    @KnownBug(value = "H889", failsWith = "the first plain put")
     void anOrderedDatasetsFirstPlainPutNeedsNoController(@TempDir Path dir) throws IOException {
         cluster.tarn("dataset", "create", "ordered", "--key=id", "--partitions=1", "--order-by=at");
         cluster.tarn(

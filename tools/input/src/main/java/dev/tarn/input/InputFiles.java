@@ -161,6 +161,10 @@ public final class InputFiles implements AutoCloseable {
                         .map(time -> time.toEpochMilli() % 1000 == 0 ? time.plusSeconds(1) : time);
     }
 
+    public boolean hasPipe() {
+        return paths.stream().anyMatch(InputFiles::isPipe);
+    }
+
     public boolean canBeReadAgain() {
         return files.stream().allMatch(file -> file.pipe() == null);
     }

@@ -20,6 +20,7 @@ import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.WriteDebts;
+import dev.tarn.protocol.control.OnlyWriters;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
@@ -253,9 +254,9 @@ public final class Writer {
 
     /** A feed of tombstones must learn that it isn't the dataset's only writer. */
     private boolean bringsFirstPlainRow(EncodedWrites writes, Dataset dataset) {
-        return !dataset.getTakesPlainRows()
-                && writes.hasPlainRows()
+        return writes.hasPlainRows()
                 && !dataset.getSpec().getOrderBy().isEmpty()
+                && (!dataset.getStreamed() || OnlyWriters.exist(dataset))
                 && States.inFormat(control.state(), 5);
     }
 

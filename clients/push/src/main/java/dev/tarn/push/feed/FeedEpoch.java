@@ -12,6 +12,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.protocol.control.States;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A feed as its sender found it in the control state.
@@ -19,8 +20,36 @@ import java.util.function.Consumer;
  * @param generation see {@link FeedRules#generation}
  */
 public record FeedEpoch(int index, Feed feed, long generation) {
+    /** A feed as it is to be, and its index. */
+    public record Placed(int index, Feed.Builder feed) {}
+
     /** Finds or creates a feed, and changes it. The change runs again if another came first. Blocks. */
     public static FeedEpoch open(Admin admin, Dataset known, String name, Consumer<Feed.Builder> change) {
+        return put(admin, known, dataset -> {
+            int index = indexFor(dataset, name);
+            Feed before = FeedRules.at(dataset, index);
+            Feed.Builder after = before.getName().isEmpty()
+                    ? Feed.newBuilder().setName(name).setEpoch(before.getEpoch() + 1)
+                    : before.toBuilder();
+            change.accept(after);
+            return new Placed(index, after);
+        });
+    }
+
+    /** Changes this feed, unless its epoch has ended, and returns what is in its place. Blocks. */
+    public Feed change(Admin admin, Dataset known, Consumer<Feed.Builder> change) {
+        return put(admin, known, dataset -> {
+                    Feed.Builder now = FeedRules.at(dataset, index).toBuilder();
+                    if (now.getEpoch() == epoch() && now.getName().equals(feed.getName())) {
+                        change.accept(now);
+                    }
+                    return new Placed(index, now);
+                })
+                .feed();
+    }
+
+    /** Stores a feed. The function runs again if another change came first. Blocks. */
+    public static FeedEpoch put(Admin admin, Dataset known, Function<Dataset, Placed> place) {
         for (Dataset dataset = current(admin, known); ; ) {
             if (dataset.getLossUnmarked()) {
                 throw new TarnException(
@@ -28,12 +57,10 @@ public record FeedEpoch(int index, Feed feed, long generation) {
                         "The controllers are still finding out what "
                                 + dataset.getSpec().getName() + " has lost");
             }
-            int index = indexFor(dataset, name);
+            Placed placed = place.apply(dataset);
+            int index = placed.index;
             Feed before = FeedRules.at(dataset, index);
-            Feed.Builder after = before.getName().isEmpty()
-                    ? Feed.newBuilder().setName(name).setEpoch(before.getEpoch() + 1)
-                    : before.toBuilder();
-            change.accept(after);
+            Feed.Builder after = placed.feed;
             if (after.getPaused() && (after.getEpoch() == before.getEpoch() || !after.getRestored())) {
                 throw waitsForRestore(dataset);
             }
@@ -110,7 +137,7 @@ public record FeedEpoch(int index, Feed feed, long generation) {
     }
 
     /** A forgotten feed's index is taken last, since that silences any sender that it still has. */
-    private static int indexFor(Dataset dataset, String name) {
+    public static int indexFor(Dataset dataset, String name) {
         if (name.isEmpty()) {
             throw new TarnException(ErrorCode.INVALID, "A feed's name can't be empty");
         }

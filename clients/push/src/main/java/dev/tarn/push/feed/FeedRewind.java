@@ -17,6 +17,7 @@ import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.MarkTable;
+import dev.tarn.protocol.control.FeedRules;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,6 +32,8 @@ import java.util.stream.IntStream;
  * backup's marks. It stays paused until the backup is served, since what it sends again would count twice in any earlier version. Blocks.
  */
 public final class FeedRewind {
+
+    private static final int BACKUPS_KEPT = 32;
 
     private final List<Feed> feeds;
     private final Map<Integer, List<Mark>> marksByPartition;
@@ -54,12 +57,17 @@ public final class FeedRewind {
                 != saved.getPartitions()) {
             return Optional.empty();
         }
-        List<Feed> feeds = new ArrayList<>(partitions.get(0).getFeedsList());
+        List<Feed> feeds = new ArrayList<>();
+        for (KeptMarks kept : partitions) {
+            if (!join(feeds, kept.getFeedsList())) {
+                return Optional.empty();
+            }
+        }
         Map<Integer, List<Mark>> marks = new HashMap<>();
         for (KeptMarks kept : partitions) {
             List<Mark> own = kept.getMarks().getMarksList();
             if (!kept.hasMarks()
-                    || !epochs(kept.getFeedsList()).equals(epochs(feeds))
+                    || !feeds.stream().skip(kept.getFeedsCount()).allMatch(FeedRules::isUnnamed)
                     || own.stream()
                             .anyMatch(mark -> mark.getFeed() >= feeds.size()
                                     || mark.getEpoch()
@@ -67,9 +75,6 @@ public final class FeedRewind {
                     || !marks.computeIfAbsent(kept.getPartition() % saved.getPartitions(), unused -> own)
                             .equals(own)) {
                 return Optional.empty();
-            }
-            for (int index = 0; index < feeds.size(); index++) {
-                feeds.set(index, join(feeds.get(index), kept.getFeeds(index)));
             }
         }
         return Optional.of(new FeedRewind(
@@ -79,16 +84,31 @@ public final class FeedRewind {
                 partitions.stream().anyMatch(kept -> kept.getMarks().getPartial())));
     }
 
+    /** False if a feed has begun another epoch. Unnamed inputs may come at any time, and the latest has the place. */
+    private static boolean join(List<Feed> feeds, List<Feed> others) {
+        for (int index = 0; index < others.size(); index++) {
+            Feed other = others.get(index);
+            if (index == feeds.size()) {
+                feeds.add(other);
+            }
+            Feed one = feeds.get(index);
+            if (one.getEpoch() == other.getEpoch()) {
+                feeds.set(index, join(one, other));
+            } else if (FeedRules.isUnnamed(one) && FeedRules.isUnnamed(other)) {
+                feeds.set(index, one.getEpoch() > other.getEpoch() ? one : other);
+            } else {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Partitions are saved at different times, and these two only rise within an epoch. */
     private static Feed join(Feed one, Feed other) {
         return one.toBuilder()
                 .setRounds(Math.max(one.getRounds(), other.getRounds()))
                 .setTrustValue(Math.max(one.getTrustValue(), other.getTrustValue()))
                 .build();
-    }
-
-    private static List<Long> epochs(List<Feed> feeds) {
-        return feeds.stream().map(Feed::getEpoch).toList();
     }
 
     /** Call it before the restore takes its cut. */
@@ -121,6 +141,8 @@ public final class FeedRewind {
                     .setBackupDataset(writes.getDatasetId())
                     .setBackupBeforeMs(writes.getBeforeMs())
                     .setBackupMarksStarts(marksStarts(then))
+                    .clearEarlierBackups()
+                    .addAllEarlierBackups(backupsOf(then))
                     .setIdsIndex(keepsIds ? then.getIdsIndex() : feeds.indexOf(then))
                     .setIdsEpoch(keepsIds ? then.getIdsEpoch() : then.getEpoch())
                     .setTrust(lacksMarks(then) ? Feed.Trust.LOST : Feed.Trust.UNRECORDED)
@@ -136,6 +158,20 @@ public final class FeedRewind {
                                 MarkRecords.passing(dataset, marks(partition, begun))))
                 .toList()));
         return new PausedFeeds(Map.copyOf(Maps.transformValues(begun, FeedEpoch::epoch)));
+    }
+
+    /** The latest backups whose rows the feed's epoch began with, oldest first. */
+    public static List<Feed.Backup> backupsOf(Feed feed) {
+        if (!feed.getRestored()) {
+            return List.of();
+        }
+        List<Feed.Backup> all = new ArrayList<>(feed.getEarlierBackupsList());
+        all.add(Feed.Backup.newBuilder()
+                .setEpoch(feed.getBackupEpoch())
+                .setDataset(feed.getBackupDataset())
+                .setBeforeMs(feed.getBackupBeforeMs())
+                .build());
+        return all.subList(Math.max(0, all.size() - BACKUPS_KEPT), all.size());
     }
 
     /** A sender that names its source also marks where each partition begins, once it has run in the epoch. */

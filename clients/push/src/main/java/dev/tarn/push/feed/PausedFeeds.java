@@ -6,6 +6,7 @@ import dev.tarn.proto.Feed;
 import dev.tarn.proto.FeedOrBuilder;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FeedRules;
 import java.util.Map;
 import java.util.Objects;
 
@@ -33,6 +34,10 @@ public record PausedFeeds(Map<String, Long> epochs) {
                 var unused = FeedEpoch.open(admin, dataset, feed.getName(), now -> {
                     requireOwn(now);
                     now.clearPaused();
+                    if (FeedRules.isUnnamed(now) && now.getInputsCount() == 0) {
+                        // The backup lacks that input, so there is nothing to remember.
+                        now.clear().setEpoch(feed.getEpoch());
+                    }
                 });
             }
         }

@@ -147,7 +147,6 @@ public final class ControlFold {
             }
             if (format >= 5 && !States.inFormat(state, 5)) {
                 AbortReasons.dropEarlier(state);
-                FeedRules.inferPlainRows(state);
             }
             state.setRaisedFormat(format);
         }
@@ -205,11 +204,11 @@ public final class ControlFold {
                 }
             }
             case RENEW_REVISION -> Revisions.renew(state, dataset);
-            case OPEN_STREAM -> PushSchemas.openStream(state, FeedRules.notePlainRows(state, dataset, command));
+            case OPEN_STREAM -> PushSchemas.openStream(state, OnlyWriters.notePlainRows(dataset, command));
             case TAKE_IDS -> {
                 States.requireUpgraded(state, "A write with an id");
                 PushSchemas.openStream(
-                        state, FeedRules.notePlainRows(state, dataset, command).setTakesIds(true));
+                        state, OnlyWriters.notePlainRows(dataset, command).setTakesIds(true));
             }
             case TAKE_EVENT_TIMES -> {
                 States.requireFormat(state, 4, "Recording that a dataset takes event times");

@@ -1,11 +1,11 @@
 package dev.tarn.protocol.control;
 
-import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.FeedOrBuilder;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.NoteMarks;
 import dev.tarn.proto.PutFeed;
@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 /** The rules for a dataset's feeds. Marks outlive the stream, so it is trimmed only to where they have been noted. */
 public final class FeedRules {
     public static final int MOST_FEEDS = 256;
+    /** Begins the names that {@code tarn write} makes up for its inputs. */
+    public static final String UNNAMED = "unnamed:";
+
     private static final int MOST_FEED_BYTES = 64 << 10;
 
     private FeedRules() {}
@@ -28,6 +31,10 @@ public final class FeedRules {
     /** The index of the feed with this name, or -1. */
     public static int indexOf(DatasetOrBuilder dataset, String name) {
         return dataset.getFeedsList().stream().map(Feed::getName).toList().indexOf(name);
+    }
+
+    public static boolean isUnnamed(FeedOrBuilder feed) {
+        return feed.getName().startsWith(UNNAMED);
     }
 
     /** Past the end of the list, it has no name and no epoch. */
@@ -123,7 +130,8 @@ public final class FeedRules {
             throw Rejections.invalid("The feed has no such index or epoch");
         }
         Feed now = at(dataset, index);
-        if (now.equals(after)) {
+        Feed stored = OnlyWriters.settle(state, dataset, now, after);
+        if (now.equals(stored)) {
             return;
         }
         int namesake = after.getName().isEmpty() ? -1 : indexOf(dataset, after.getName());
@@ -131,10 +139,11 @@ public final class FeedRules {
             throw Rejections.conflict("Another command has changed the dataset's feeds");
         }
         if (index == dataset.getFeedsCount()) {
-            dataset.addFeeds(after);
+            dataset.addFeeds(stored);
         } else {
-            dataset.setFeeds(index, after);
+            dataset.setFeeds(index, stored);
         }
+        OnlyWriters.noteFeed(dataset, stored);
     }
 
     /** Nothing needs the stream below these offsets, but for its marks. */
@@ -164,25 +173,5 @@ public final class FeedRules {
             throw Rejections.conflict("The stream can't be trimmed to where these marks were noted");
         }
         dataset.clearTrim().addAllTrim(note.getTrimList()).clearMarkNotes().addAllMarkNotes(note.getMarkNotesList());
-    }
-
-    static Dataset.Builder notePlainRows(ClusterStateOrBuilder state, Dataset.Builder dataset, Command command) {
-        boolean isOld = command.hasSeen() && command.getSeen().getKnownFormat() < 5;
-        boolean plain = command.getPlainRows() || (isOld && isOrderedWithoutFeeds(dataset));
-        return plain && States.inFormat(state, 5) ? dataset.setTakesPlainRows(true) : dataset;
-    }
-
-    /** Format 4 didn't record who writes, but a stream that no feed has written has had another writer. */
-    static void inferPlainRows(ClusterState.Builder state) {
-        state.build().getDatasetsMap().forEach((name, dataset) -> {
-            if (dataset.getStreamed() && isOrderedWithoutFeeds(dataset)) {
-                state.putDatasets(
-                        name, dataset.toBuilder().setTakesPlainRows(true).build());
-            }
-        });
-    }
-
-    private static boolean isOrderedWithoutFeeds(DatasetOrBuilder dataset) {
-        return !dataset.getSpec().getOrderBy().isEmpty() && dataset.getFeedsCount() == 0;
     }
 }

@@ -294,6 +294,7 @@ final class PushRules {
         }
         Confirmed confirmed = Confirmed.of(seal);
         States.requireLabelKept(dataset, push, confirmed);
+        OnlyWriters.notePush(dataset, push, confirmed);
         KeyCounts.check(dataset, push, States.keys(seal.getManifest()), confirmed);
         // It has positions already if it carries erasures.
         List<Long> minPosition = !positioned

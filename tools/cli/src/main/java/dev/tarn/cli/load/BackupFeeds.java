@@ -34,7 +34,8 @@ final class BackupFeeds {
         Optional<FeedRewind> rewind =
                 FeedRewind.of(saved, export.getWrites(), marks).filter(_ -> samePlaces);
         if (rewind.isEmpty()
-                && (dataset.getFeedsCount() > 0 || marks.stream().anyMatch(kept -> kept.getFeedsCount() > 0))) {
+                && (hasNamed(dataset.getFeedsList())
+                        || marks.stream().anyMatch(kept -> hasNamed(kept.getFeedsList())))) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     (samePlaces
@@ -51,7 +52,7 @@ final class BackupFeeds {
     static void requireEventTimes(ClusterState state, Exported export, Dataset dataset) {
         long unknownBeforeMs = export.getEventsUnknownBeforeMs();
         if (export.hasEventsUnknownBeforeMs()
-                && dataset.getFeedsCount() > 0
+                && hasNamed(dataset.getFeedsList())
                 && States.mayTakeEventTimes(state, dataset)
                 && OldPushes.refusalOfEvent(state, dataset.getSpec().getName(), unknownBeforeMs - 1)
                         .isEmpty()) {
@@ -61,6 +62,11 @@ final class BackupFeeds {
                             + ", as when release 0.4.0 saved a patched version. A feed would stop at such an event, and no rollback would be left."
                             + " Restore it into a new dataset, or add --leave-feeds");
         }
+    }
+
+    /** Unnamed inputs need no marks to be safe, as a rerun of one is then refused. */
+    private static boolean hasNamed(List<Feed> feeds) {
+        return feeds.stream().anyMatch(feed -> !feed.getName().isEmpty() && !FeedRules.isUnnamed(feed));
     }
 
     private static List<Integer> placement(DatasetSpec spec) {
@@ -74,8 +80,11 @@ final class BackupFeeds {
      * refused. A topic's consumer group and Spark's checkpoint notice another dataset by themselves. Blocks.
      */
     static void noteInputs(Admin admin, Dataset dataset, Collection<Feed> saved) {
+        UnnamedInput.noteAll(admin, dataset, saved);
         for (Feed then : saved) {
-            if (then.getInputsCount() > 0 && FeedRules.indexOf(dataset, then.getName()) < 0) {
+            if (!FeedRules.isUnnamed(then)
+                    && then.getInputsCount() > 0
+                    && FeedRules.indexOf(dataset, then.getName()) < 0) {
                 var _ = FeedEpoch.open(admin, dataset, then.getName(), feed -> {
                     if (feed.getInputsCount() == 0) {
                         feed.addAllInputs(then.getInputsList())

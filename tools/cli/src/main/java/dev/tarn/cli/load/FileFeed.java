@@ -18,6 +18,8 @@ import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.WriteRules;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Marks an input's rows by their numbers, so that each counts once however often it is written. Each input has its own epoch. */
@@ -28,9 +30,9 @@ final class FileFeed {
     private final Dataset dataset;
     private final FeedEpoch epoch;
     private final Marker marker;
-    private final FeedIds ids;
+    private final UnaryOperator<Change> ids;
+    private final boolean isRerun;
     private long rows;
-    private boolean isRerun;
 
     /** A feed, and the run if the user has named one. */
     record Name(String feed, @Nullable String run) {
@@ -48,16 +50,30 @@ final class FileFeed {
      */
     record Identity(long key, long detail, boolean isRun) {}
 
-    FileFeed(Admin admin, Dataset dataset, WriteRules rules, String name, Identity input, Confirmed confirmed) {
+    static FileFeed named(
+            Admin admin, Dataset dataset, WriteRules rules, String name, Identity input, Confirmed confirmed) {
+        AtomicBoolean isNew = new AtomicBoolean();
+        FeedEpoch epoch = FeedEpoch.open(admin, dataset, name, feed -> isNew.set(begin(feed, input, confirmed)));
+        return new FileFeed(admin, dataset, epoch, !isNew.get(), new FeedIds(rules, epoch, 0)::scoped);
+    }
+
+    /** Its ids match those of any client. */
+    static FileFeed unnamed(Admin admin, Dataset dataset, UnnamedInput input) {
+        FeedEpoch epoch = FeedEpoch.put(admin, dataset, input::placeIn);
+        return new FileFeed(admin, dataset, epoch, input.isRerun(), UnaryOperator.identity());
+    }
+
+    private FileFeed(Admin admin, Dataset dataset, FeedEpoch epoch, boolean isRerun, UnaryOperator<Change> ids) {
         this.admin = admin;
         this.dataset = dataset;
-        epoch = FeedEpoch.open(admin, dataset, name, feed -> isRerun = !begin(feed, input, confirmed));
+        this.epoch = epoch;
+        this.isRerun = isRerun;
+        this.ids = ids;
         if (isRerun && epoch.mayLackMarks()) {
             var _ = FeedMarks.ask(admin, dataset, epoch)
                     .require(0, "Or push rows that have this input, and go on with the next one");
         }
         marker = new Marker(dataset.getSpec(), epoch.index(), epoch.epoch(), 0).onlyIn(epoch.generation());
-        ids = new FeedIds(rules, epoch, 0);
     }
 
     boolean isRerun() {
@@ -68,7 +84,7 @@ final class FileFeed {
     List<Change> mark(List<Change> row) {
         long number = rows++;
         return row.stream()
-                .map(change -> marker.mark(ids.scoped(change), number))
+                .map(change -> marker.mark(ids.apply(change), number))
                 .toList();
     }
 
@@ -79,11 +95,7 @@ final class FileFeed {
                     ErrorCode.OUTCOME_UNKNOWN,
                     "Some rows may not have counted, since the feed was given another input meanwhile, or the dataset lost writes. Run it again");
         }
-        var _ = FeedEpoch.open(
-                admin,
-                dataset,
-                epoch.feed().getName(),
-                feed -> feed.setUnfinished(feed.getUnfinished() && feed.getEpoch() != epoch.epoch()));
+        var _ = epoch.change(admin, dataset, Feed.Builder::clearUnfinished);
     }
 
     /** Returns whether the input is a new one, whose rows will all count. Throws if that is in doubt. */

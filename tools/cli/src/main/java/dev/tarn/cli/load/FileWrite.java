@@ -2,17 +2,21 @@ package dev.tarn.cli.load;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.WriteSequence;
 import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
 import dev.tarn.input.Receiver;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.Inheritance;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.Change;
@@ -24,6 +28,7 @@ import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.Row;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +43,10 @@ public final class FileWrite {
     private final IdRules ids;
     private final FlagCheck flag;
     private final Inheritance erasures;
+    /** What the check of the files has met. */
+    private volatile boolean merges;
+
+    private volatile boolean sets;
 
     private FileWrite(
             Input input, Dataset dataset, WriteRules rules, IdRules ids, FlagCheck flag, Inheritance erasures) {
@@ -55,7 +64,7 @@ public final class FileWrite {
     /**
      * Returns once all rows are saved. A failure says which were.
      *
-     * @param feed null for writes without marks
+     * @param feed null unless the user has named one
      */
     static Result run(
             TarnClient client,
@@ -80,8 +89,16 @@ public final class FileWrite {
             Confirmed confirmed) {
         FileWrite write;
         FileFeed feed = null;
+        PipedIds pipe;
         try {
             FileFeed.Identity identity = feedName == null ? null : feedName.of(files, rules);
+            boolean isUnnamed = feedName == null
+                    && rules.merges()
+                    && States.inFormat(client.admin().state(), 4);
+            Long fingerprint = isUnnamed && !files.hasPipe() ? files.fingerprint(rules.text()) : null;
+            pipe = isUnnamed && files.hasPipe() && rules.id() != null
+                    ? new PipedIds(client, dataset, rules, confirmed)
+                    : null;
             write = prepare(
                     client,
                     dataset,
@@ -90,7 +107,17 @@ public final class FileWrite {
                     IdRules.of(dataset, feedName == null ? rules : WriteRules.WHOLE_ROWS),
                     confirmed);
             if (feedName != null && identity != null) {
-                feed = new FileFeed(client.admin(), dataset, rules, feedName.feed(), identity, confirmed);
+                feed = FileFeed.named(client.admin(), dataset, rules, feedName.feed(), identity, confirmed);
+            } else if (fingerprint != null && write.merges) {
+                feed = FileFeed.unnamed(
+                        client.admin(),
+                        dataset,
+                        new UnnamedInput(
+                                rules.id() == null ? UnnamedInput.Kind.FILES : UnnamedInput.Kind.FILES_WITH_IDS,
+                                fingerprint,
+                                await(Cut.logTime(client, dataset)).toEpochMilli(),
+                                confirmed));
+                write.announceSets(client, dataset);
             }
             write.schemas.register(client.admin());
             write.erasures.beforeWrites();
@@ -98,21 +125,39 @@ public final class FileWrite {
             throw WriteWindow.nothingSaved(e);
         }
         WriteWindow window = new WriteWindow(sequence, write.schemas, rules.id() != null, files::requireUnchanged);
-        if (feed == null) {
-            return new Result(
-                    write.send(
-                            window,
-                            files,
-                            rules.id() != null && rules.merges() && dataset.getTakesIds()
-                                    ? new Rerun(
-                                            new LoggedIds(client, dataset, confirmed.has(Check.UNCHECKED_IDS)),
-                                            MOST_IDS)::admit
-                                    : UnaryOperator.identity()),
-                    false);
+        boolean isRerun = feed != null && feed.isRerun();
+        UnaryOperator<List<Change>> unsent = feedName == null && !isRerun && rules.id() != null && rules.merges()
+                ? unsent(client, dataset, pipe, confirmed)
+                : UnaryOperator.identity();
+        long rows = write.send(window, files, feed == null ? unsent : unsent.andThen(feed::mark));
+        if (feed != null) {
+            feed.finish();
+        } else if (pipe != null) {
+            pipe.finish();
         }
-        long rows = write.send(window, files, feed::mark);
-        feed.finish();
-        return new Result(rows, feed.isRerun());
+        return new Result(rows, isRerun);
+    }
+
+    /** Leaves out the rows whose ids an earlier run has sent, where no marks do that. */
+    private static UnaryOperator<List<Change>> unsent(
+            TarnClient client, Dataset dataset, @Nullable PipedIds pipe, Confirmed confirmed) {
+        return new Rerun(
+                new LoggedIds(client, dataset, confirmed.has(Check.UNCHECKED_IDS)),
+                MOST_IDS,
+                pipe == null ? (_, nowMs) -> nowMs : pipe::firstRunMs)::admit;
+    }
+
+    /** Its sets have marks, so the client doesn't take them for another writer's. */
+    private void announceSets(TarnClient client, Dataset dataset) {
+        if (sets && !dataset.getSpec().getOrderBy().isEmpty()) {
+            await(client.admin()
+                    .submit(Command.newBuilder()
+                            .setDataset(dataset.getSpec().getName())
+                            .setDatasetId(dataset.getId())
+                            .setOpenStream(Nothing.getDefaultInstance())
+                            .setPlainRows(true)
+                            .build()));
+        }
     }
 
     private static FileWrite prepare(
@@ -135,7 +180,7 @@ public final class FileWrite {
         return write;
     }
 
-    private long send(WriteWindow window, InputFiles files, UnaryOperator<List<Change>> unsent) {
+    private long send(WriteWindow window, InputFiles files, Function<List<Change>, List<Change>> unsent) {
         try {
             input.read(
                     List.of(window.receiver(row -> {
@@ -174,9 +219,20 @@ public final class FileWrite {
         }
     }
 
+    private void note(Change.Kind kind) {
+        if (!sets && kind == Change.Kind.SET) {
+            sets = true;
+        } else if (!merges && (kind == Change.Kind.ADD || kind == Change.Kind.APPEND)) {
+            merges = true;
+        }
+    }
+
     private void check(ClusterState state) {
         Sendable sendable = new Sendable(state, schemas.dataset());
-        Receiver<Row> encode = (row, place) -> changes(row).forEach(sendable::require);
+        Receiver<Row> encode = (row, place) -> changes(row).forEach(change -> {
+            sendable.require(change);
+            note(change.kind());
+        });
         input.read(Collections.nCopies(Input.threads(), encode), bytes -> {});
     }
 }

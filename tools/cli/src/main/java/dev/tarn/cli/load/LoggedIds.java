@@ -44,6 +44,9 @@ final class LoggedIds implements Rerun.Stream {
 
     @Override
     public List<Rerun.Send> sends(Change change, long fromMs) {
+        if (!dataset.getTakesIds()) {
+            return List.of();
+        }
         List<Rerun.Send> sends = new ArrayList<>();
         ByteString key = ByteString.copyFrom(change.key());
         IntStream partition = IntStream.of(KeyPlacement.of(dataset.getSpec()).partition(change.key()));

@@ -40,7 +40,14 @@ final class Rerun {
         void forEachId(long fromMs, long untilMs, BiConsumer<byte[], String> reader);
     }
 
+    /** What the dataset remembers of inputs, for longer than of ids. */
+    interface Inputs {
+        /** When the first run began that this one continues, or else now. Throws if the input must not be sent. */
+        long firstRunMs(Change first, long nowMs);
+    }
+
     private final Stream stream;
+    private final Inputs inputs;
     private final long mostIds;
     private boolean begun;
     private long beganMs;
@@ -49,7 +56,8 @@ final class Rerun {
 
     private @Nullable Set<HashCode> sent;
 
-    Rerun(Stream stream, long mostIds) {
+    Rerun(Stream stream, long mostIds, Inputs inputs) {
+        this.inputs = inputs;
         this.stream = stream;
         this.mostIds = mostIds;
     }
@@ -59,6 +67,11 @@ final class Rerun {
         if (!begun && !row.isEmpty()) {
             begun = true;
             beganMs = stream.nowMs();
+            long firstRunMs = inputs.firstRunMs(row.getFirst(), beganMs);
+            if (beganMs - firstRunMs >= Limits.ID_WINDOW_MS - UNDER_WAY_MS) {
+                earlierMs = firstRunMs;
+                return admit(row);
+            }
             List<Send> recent = stream.sends(row.getFirst(), beganMs - Limits.ID_WINDOW_MS);
             if (recent.isEmpty()) {
                 return row;

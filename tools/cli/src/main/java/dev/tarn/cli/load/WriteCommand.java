@@ -64,9 +64,9 @@ public final class WriteCommand extends Subcommand {
             ObjectNode document = Output.object().put("rows", done.rows());
             String rows = Output.count(done.rows(), "row");
             print(
-                    feed == null ? document : document.put("rerun", done.isRerun()),
+                    feed == null && !done.isRerun() ? document : document.put("rerun", done.isRerun()),
                     done.isRerun()
-                            ? "The feed has had this input of " + rows
+                            ? (feed == null ? name : "The feed") + " has had this input of " + rows
                                     + " before. Only those that were missing have counted now."
                             : "Saved " + rows + ".");
         }

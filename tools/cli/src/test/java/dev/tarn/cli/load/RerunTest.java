@@ -3,7 +3,6 @@ package dev.tarn.cli.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.Limits;
 import dev.tarn.push.write.Change;
 import java.util.ArrayList;
@@ -22,6 +21,8 @@ class RerunTest implements Rerun.Stream {
     private final List<Integer> counted = new ArrayList<>();
     private long nowMs = 100 * MINUTE;
     private long trimmedMs;
+    /** Of an input that the dataset remembers as unfinished. */
+    private long firstRunMs = Long.MAX_VALUE;
 
     @Test
     void eachRowCountsOnceThoughTheLaterRunsAreSlower() {
@@ -33,9 +34,9 @@ class RerunTest implements Rerun.Stream {
     }
 
     @Test
-    @KnownBug(value = "W665", failsWith = "the rows that counted")
     void eachRowCountsOnceThoughTheRerunIsLate() {
         run(3, 1_000, 1_000);
+        firstRunMs = log.getFirst().timeMs;
         nowMs += 11 * MINUTE;
         run(3, 1_000, 1_000);
         assertThat(counted).as("the rows that counted").containsExactly(0, 1, 2);
@@ -70,7 +71,7 @@ class RerunTest implements Rerun.Stream {
     }
 
     private void run(int rows, long rowMs, long mostIds) {
-        Rerun rerun = new Rerun(this, mostIds);
+        Rerun rerun = new Rerun(this, mostIds, (_, beganMs) -> Math.min(firstRunMs, beganMs));
         for (int row = 0; row < rows; row++, nowMs += rowMs) {
             Change given = Change.delete(KEY).withId("" + row);
             for (Change change : rerun.admit(List.of(given))) {

@@ -98,6 +98,14 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     }
 
     @Override
+    public boolean reliesOnBeingAlone() {
+        return FeedRules.at(dataset(), epoch.index()).getUnvouchedTombstones()
+                || Resender.patiently(() -> epoch.change(
+                                client.admin(), dataset, feed -> feed.setUnvouchedTombstones(feed.getOnlyWriter())))
+                        .getOnlyWriter();
+    }
+
+    @Override
     public long catchUp(int partition) {
         long end = topic.end(partition);
         while (true) {

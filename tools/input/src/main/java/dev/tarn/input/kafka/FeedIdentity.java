@@ -72,12 +72,6 @@ record FeedIdentity(String topic, String name, String source, Supplier<List<Stri
         }
     }
 
-    /** The same for feeds that are known to read one topic of one cluster, whatever their groups and rules. */
-    static String origin(Feed feed) {
-        int end = feed.getSource().indexOf('/');
-        return end < 0 ? feed.getName() : feed.getSource().substring(0, end);
-    }
-
     private void rename(Admin admin, Dataset dataset, Feed restored) {
         // This group's notes say nothing of the backup's rounds.
         Feed.Builder renamed = restored.toBuilder()

@@ -49,6 +49,11 @@ final class Screen {
         /** Adds a producer's new fields to {@link #dataset}. */
         void adopt(Schema producers);
 
+        /** Whether the topic is known to be the dataset's only writer. If so, this records that a tombstone rests on that. */
+        default boolean reliesOnBeingAlone() {
+            return false;
+        }
+
         /** What is known of the name of {@code --delete-if}. */
         FlagCheck flag();
     }
@@ -128,7 +133,11 @@ final class Screen {
             }
             changes = withoutUnknown(message, e);
         }
-        if (!changes.isEmpty() && message.value() == null && !orderBy.isEmpty() && hasOtherWriters(schemas.dataset())) {
+        if (!changes.isEmpty()
+                && message.value() == null
+                && !orderBy.isEmpty()
+                && !options.confirmed().has(Check.TOMBSTONE_TIMES)
+                && !schemas.reliesOnBeingAlone()) {
             requireTombstonesOrder(message);
         }
         if (!changes.isEmpty() && !brought.isEmpty()) {
@@ -181,26 +190,15 @@ final class Screen {
         }
     }
 
-    /** An earlier group of this topic has written only the topic's own rows. */
-    private boolean hasOtherWriters(Dataset dataset) {
-        return dataset.getTakesPlainRows()
-                || dataset.getFeedsList().stream()
-                                .filter(feed -> !feed.getName().isEmpty())
-                                .map(FeedIdentity::origin)
-                                .distinct()
-                                .count()
-                        > 1;
-    }
-
     /** The topic orders a tombstone among its own rows, but not among another writer's. */
     private void requireTombstonesOrder(ConsumerRecord<byte[], byte[]> message) {
         stopUnless(
                 Check.TOMBSTONE_TIMES,
                 message,
                 "a tombstone has no value in '" + orderBy
-                        + "', and the dataset has other writers. If it was sent late, its"
+                        + "', and the dataset may have rows of pushes or other writers. If it was sent late, its"
                         + " timestamp would delete their newer row. Send deletes as rows with that column, for --delete-if."
-                        + " If tombstones carry the times of their deletes, or no other writer has this topic's keys, add ");
+                        + " If tombstones carry the times of their deletes, or the topic also gets every row that is made again, add ");
     }
 
     /** Over a push with a newer row, it would take that row's order. A put of that order heals this, but sets don't. */

@@ -3,15 +3,10 @@ package dev.tarn.input.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tarn.input.kafka.Ingest.KeyFormat;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Feed;
-import dev.tarn.proto.Push;
-import dev.tarn.proto.Version;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.FlagCheck;
@@ -37,37 +32,19 @@ class MisreadMessagesTest implements Screen.Schemas {
     private Mode mode = Mode.REPLACE;
     private List<Schema> avro = List.of();
     private KeyFormat keys;
+    private boolean isAlone;
 
     @Test
     void amongOtherWritersATombstoneGoesByItsTimestampOnlyIfTheUserVouchesForThat() {
         dataset = dataset("at", ID + N + AT);
         send("a", null);
-        dataset = dataset.toBuilder()
-                .addFeeds(Feed.newBuilder().setName("t@group").setSource("east/a"))
-                .addFeeds(Feed.newBuilder().setName("t@earlier").setSource("east/b"))
-                .addFeeds(Feed.getDefaultInstance())
-                .build();
+        isAlone = true;
         assertThat(feed()).containsExactly("a");
-        dataset = dataset.toBuilder()
-                .addFeeds(Feed.newBuilder().setName("t@other").setSource("west/a"))
-                .build();
-        assertThatThrownBy(this::feed).hasMessageContainingAll("--delete-if", "--confirm=tombstone-times");
-        dataset = dataset.toBuilder().clearFeeds().setTakesPlainRows(true).build();
-        assertThatThrownBy(this::feed).hasMessageContaining("other writers");
-        assertThat(feed("tombstone-times")).containsExactly("a");
-    }
 
-    @Test
-    @KnownBug(value = "S612", failsWith = "a tombstone that may be older than a pushed row")
-    void theSameHoldsOverAPush() {
-        dataset = dataset("at", ID + N + AT).toBuilder()
-                .addPushes(Push.newBuilder().setId(1))
-                .addVersions(Version.newBuilder().setPushId(1))
-                .build();
-        send("a", null);
-        assertThat(catchThrowable(this::feed))
-                .as("the refusal of a tombstone that may be older than a pushed row")
-                .isNotNull();
+        isAlone = false;
+        assertThatThrownBy(this::feed)
+                .hasMessageContainingAll("other writers", "--delete-if", "--confirm=tombstone-times");
+        assertThat(feed("tombstone-times")).containsExactly("a");
     }
 
     @Test
@@ -224,6 +201,11 @@ class MisreadMessagesTest implements Screen.Schemas {
     @Override
     public Dataset dataset() {
         return dataset;
+    }
+
+    @Override
+    public boolean reliesOnBeingAlone() {
+        return isAlone;
     }
 
     @Override

@@ -1,0 +1,71 @@
+package dev.tarn.cli.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.cli.load.UnnamedInput.Kind;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
+import dev.tarn.protocol.Confirmed;
+import dev.tarn.push.feed.FeedEpoch;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class UnnamedInputTest {
+    private static final long MINUTE = 60_000;
+
+    private final Dataset.Builder dataset = Dataset.newBuilder();
+    private long nowMs = MINUTE;
+
+    @ParameterizedTest
+    @EnumSource(names = {"FILES_WITH_IDS", "PIPE_WITH_IDS"})
+    void aRerunWithIdsGoesOnOrIsRefusedHoweverLateItIs(Kind kind) {
+        assertThat(isRerun(kind, 1, true)).isFalse();
+        assertThat(isRerun(kind, 2, false)).isFalse();
+        nowMs += 9 * MINUTE;
+        assertThat(isRerun(kind, 1, true)).isTrue();
+
+        nowMs += 11 * MINUTE;
+        assertThatThrownBy(() -> isRerun(kind, 1, true)).hasMessageContaining("--confirm=repeated-input");
+        assertThat(isRerun(kind, 2, true)).isTrue();
+    }
+
+    @Test
+    void theLatestInputsAreRememberedInAFewPlacesAndAnUnfinishedOneKeepsItsOwn() {
+        isRerun(Kind.FILES, -1, false);
+        LongStream.range(0, 2_500).forEach(input -> isRerun(Kind.FILES, input, true));
+
+        assertThat(dataset.getFeedsCount()).isEqualTo(9);
+        assertThatThrownBy(() -> isRerun(Kind.FILES, 500, true)).hasMessageContaining("has had this input");
+        assertThat(isRerun(Kind.FILES, -1, true)).isTrue();
+    }
+
+    @Test
+    void abandonedInputsDoNotUseUpTheFeeds() {
+        for (int input = 0; input < 300; input++, nowMs += 60 * MINUTE) {
+            isRerun(Kind.FILES, input, false);
+        }
+        assertThat(dataset.getFeedsCount()).isEqualTo(64);
+    }
+
+    @Test
+    void aFinishedInputIsSentAgainAfterALoss() {
+        isRerun(Kind.FILES, 1, true);
+        dataset.setLossesAccepted(1);
+        assertThat(isRerun(Kind.FILES, 1, true)).isTrue();
+    }
+
+    private boolean isRerun(Kind kind, long fingerprint, boolean finishes) {
+        UnnamedInput input = new UnnamedInput(kind, fingerprint, nowMs++, Confirmed.NONE);
+        FeedEpoch.Placed placed = input.placeIn(dataset.build());
+        Feed.Builder feed = placed.feed().setUnfinished(!finishes);
+        if (placed.index() == dataset.getFeedsCount()) {
+            dataset.addFeeds(feed);
+        } else {
+            dataset.setFeeds(placed.index(), feed);
+        }
+        return input.isRerun();
+    }
+}
