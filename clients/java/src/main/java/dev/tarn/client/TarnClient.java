@@ -298,7 +298,7 @@ public final class TarnClient implements AutoCloseable {
         return log;
     }
 
-    /** Fails the requests that are under way. Wait for writes first, or their outcome may be unknown. */
+    /** Fails the requests that are under way, but waits up to 15 s for the writes that were sent, so that none lands later. */
     @Override
     public void close() {
         control.follower.close();

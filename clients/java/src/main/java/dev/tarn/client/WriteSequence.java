@@ -61,7 +61,7 @@ public final class WriteSequence implements AutoCloseable {
         return new TarnException(ErrorCode.UNAVAILABLE, "The writes were not sent, since their sequence is closed");
     }
 
-    /** Wait for the writes first, or their outcome may be unknown. */
+    /** Refuses the writes that aren't sent yet, and waits up to 15 s for the others unless its connection is shared. */
     @Override
     public void close() {
         way.close();

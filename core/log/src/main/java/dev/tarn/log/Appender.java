@@ -1,5 +1,7 @@
 package dev.tarn.log;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -66,6 +68,8 @@ final class Appender implements AutoCloseable {
 
     private final boolean halts;
     private final AtomicBoolean aborted = new AtomicBoolean();
+
+    private final CountDownLatch settled = new CountDownLatch(1);
 
     private volatile boolean closed;
     private volatile boolean halted;
@@ -149,7 +153,17 @@ final class Appender implements AutoCloseable {
             for (Append append = arrivals.poll(); append != null; append = arrivals.poll()) {
                 refuse(append, closedError());
             }
+            awaitWrites();
+            settled.countDown();
             dropProducer();
+        }
+    }
+
+    /** Closing the producer would call no attempt back, so it stays open until each write is answered or can't land. */
+    private void awaitWrites() {
+        while (deadlines.open().anyMatch(result -> result instanceof Append append && append.holdsUpClose())) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MS));
+            deadlines.check();
         }
     }
 
@@ -297,10 +311,20 @@ final class Appender implements AutoCloseable {
                 cause);
     }
 
-    @Override
-    public void close() {
+    /** Refuses what the producer hasn't taken, without waiting for the rest. */
+    void beginClose() {
         closed = true;
         arrivals.add(wakeUp);
+    }
+
+    /** Returns once no write with a deadline can still land. */
+    @Override
+    public void close() {
+        beginClose();
+        if (Thread.currentThread() != thread) {
+            // All deadlines have passed by then, even if the caller is a callback that holds the answers up.
+            var unused = Uninterruptibles.awaitUninterruptibly(settled, Duration.ofMillis(Log.STREAM_PATIENCE_MS));
+        }
         LogThreads.awaitEnd(thread);
     }
 
@@ -309,6 +333,7 @@ final class Appender implements AutoCloseable {
         final String topic;
         final int partition;
         final int valueBytes;
+        final boolean isHeartbeat;
         final long identity;
         final Log.@Nullable Ends ends;
         final int index;
@@ -338,6 +363,7 @@ final class Appender implements AutoCloseable {
             this.partition = partition;
             this.value = value;
             valueBytes = value.length;
+            isHeartbeat = StreamMarks.isHeartbeat(value);
             this.identity = identity;
         }
 
@@ -381,9 +407,8 @@ final class Appender implements AutoCloseable {
         /** A copy may still be on its way, so the caller hears of it only once the log would refuse that. */
         void giveUp(Exception cause) {
             givenUp = true;
-            // A sequence's client outlives it, and may write the keys again.
             // The producer's own timeout comes after the deadline of the batch's first record.
-            long leftMs = (closed && !halts) || !hasDeadline || cause instanceof TimeoutException
+            long leftMs = (closed && isHeartbeat) || !hasDeadline || cause instanceof TimeoutException
                     ? 0
                     : lane.deliveryTimeoutMs - sinceSentMs();
             Runnable fail = () -> completeExceptionally(unknown(cause));
@@ -393,6 +418,10 @@ final class Appender implements AutoCloseable {
             } else {
                 fail.run();
             }
+        }
+
+        boolean holdsUpClose() {
+            return hasDeadline && !isHeartbeat;
         }
 
         private long sinceSentMs() {

@@ -1,5 +1,8 @@
 package dev.tarn.log;
 
+import dev.tarn.log.Attempts.Place;
+import java.util.Optional;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.reflect.AbstractInvocationHandler;
@@ -37,6 +40,7 @@ final class AttemptHook extends AbstractInvocationHandler {
     private static final Field SENDER = field(KafkaProducer.class, "", "sender");
     private static final Field BATCHES = field(Sender.class, "", "inFlightBatches");
     private static final Field THUNKS = field(ProducerBatch.class, "", "thunks");
+    private static final Field LAST_ATTEMPT = field(ProducerBatch.class, "", "lastAttemptMs");
     private static final Field CALLBACKS = field(ProducerBatch.class, "$Thunk", "callback");
     private static final Field CALLBACK = field(KafkaProducer.class, "$AppendCallbacks", "userCallback");
 
@@ -68,10 +72,16 @@ final class AttemptHook extends AbstractInvocationHandler {
                 && arguments[0] instanceof String node
                 && arguments[1] instanceof ProduceRequest.Builder request
                 && arguments[5] instanceof RequestCompletionHandler sender) {
-            prepare(node, (ProduceRequestData) read(REQUEST_DATA, request));
+            Map<Place, ProducerBatch> batches = prepare(node, (ProduceRequestData) read(REQUEST_DATA, request));
+            if (stamps && arguments[4] instanceof Integer timeoutMs) {
+                arguments[4] = attempts.timeoutMs(node, timeoutMs);
+            }
             arguments[5] = (RequestCompletionHandler) response -> {
-                attempts.ended(node, (ProduceResponse) response.responseBody());
+                batches.keySet()
+                        .retainAll(attempts.ended(
+                                node, (ProduceResponse) response.responseBody(), response.requestLatencyMs()));
                 sender.onComplete(response);
+                batches.values().forEach(AttemptHook::skipBackoff);
             };
         }
         try {
@@ -81,27 +91,43 @@ final class AttemptHook extends AbstractInvocationHandler {
         }
     }
 
-    private void prepare(String node, ProduceRequestData request) {
-        int stamp = attempts.stamp(node);
+    private Map<Place, ProducerBatch> prepare(String node, ProduceRequestData request) {
+        Map<Place, ProducerBatch> batches = new HashMap<>();
         request.topicData()
                 .forEach(topic -> topic.partitionData().forEach(partition -> {
-                    List<Log.@Nullable Ends> callers = callers(new TopicPartition(topic.name(), partition.index()));
+                    Optional<ProducerBatch> batch = underWay(new TopicPartition(topic.name(), partition.index()));
+                    batch.ifPresent(found -> batches.put(new Place(topic.topicId(), partition.index()), found));
+                    List<Log.@Nullable Ends> callers = callers(batch);
+                    int stamp = stamps ? attempts.stamp(node, callers) : RecordBatch.NO_PARTITION_LEADER_EPOCH;
                     MemoryRecords wanted = Attempts.stillWanted((MemoryRecords) partition.records(), callers);
                     if (stamps) {
-                        int own = Attempts.needsStamp(callers) ? stamp : RecordBatch.NO_PARTITION_LEADER_EPOCH;
-                        wanted.batches().forEach(batch -> batch.setPartitionLeaderEpoch(own));
+                        wanted.batches().forEach(records -> records.setPartitionLeaderEpoch(stamp));
                     }
                     partition.setRecords(wanted);
                 }));
+        return batches;
     }
 
     /** Empty for a batch that has just expired, which Kafka sends all the same. It has missed its deadline. */
-    private List<Log.@Nullable Ends> callers(TopicPartition partition) {
-        Map<?, ?> underWay = (Map<?, ?>) read(BATCHES, read(SENDER, requireNonNull(producer)));
-        List<?> thunks = underWay.get(partition) instanceof List<?> batches && !batches.isEmpty()
-                ? (List<?>) read(THUNKS, batches.get(batches.size() - 1))
-                : List.of();
+    private Optional<ProducerBatch> underWay(TopicPartition partition) {
+        Map<?, ?> all = (Map<?, ?>) read(BATCHES, read(SENDER, requireNonNull(producer)));
+        return all.get(partition) instanceof List<?> batches && !batches.isEmpty()
+                ? Optional.of((ProducerBatch) batches.get(batches.size() - 1))
+                : Optional.empty();
+    }
+
+    private static List<Log.@Nullable Ends> callers(Optional<ProducerBatch> batch) {
+        List<?> thunks = batch.isEmpty() ? List.of() : (List<?>) read(THUNKS, batch.get());
         return thunks.stream().<Log.@Nullable Ends>map(AttemptHook::caller).toList();
+    }
+
+    /** Otherwise another request would take the connection first, and the batch would lose a whole round trip. */
+    private static void skipBackoff(ProducerBatch batch) {
+        try {
+            LAST_ATTEMPT.setLong(batch, 0);
+        } catch (IllegalAccessException e) {
+            throw SteadyProducers.wrongKafka(e);
+        }
     }
 
     private static Log.@Nullable Ends caller(Object thunk) {

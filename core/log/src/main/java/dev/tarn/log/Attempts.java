@@ -1,10 +1,15 @@
 package dev.tarn.log;
 
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import dev.tarn.log.AttemptStamps.PutOff;
+import com.google.common.primitives.Longs;
+import com.google.common.collect.Maps;
+import org.apache.kafka.common.Uuid;
+import java.util.Set;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.compress.Compression;
@@ -22,11 +27,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * Prepares each attempt that a producer makes to send a batch, and hears how it went. An attempt leaves out the writes that
  * are no longer wanted, and carries a {@linkplain AttemptStamps stamp} from just before that check. So a leader can tell
- * whether a caller may have given up, and written the key again, while the attempt was on its way. Thread-safe.
+ * whether a caller may have given up, and written the key again, while the attempt was on its way.
+ *
+ * <p>On keys that others keep changing, every attempt is overtaken until those others are made to wait. So a writer that has met
+ * such keys asks for a grace, unless a caller of the batch can give up while the writer lives. Thread-safe.
  */
 final class Attempts {
     /** Two machines' monotonic clocks differ by less than one part in so many. */
     private static final long DRIFT = 1_000;
+
+    /** A writer that is put off twice within this time at one node is not just wrong about that node's clock. */
+    private static final long AGAIN_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final long SHARING_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    /** How much longer than an earlier attempt the next may take, and still count as prompt. */
+    private static final long SLACK_MS = 250;
+
+    record Place(Uuid topic, int partition) {}
+
+    /** An attempt that was put off, and how long its answer took. */
+    private record Setback(long heardNanos, long tookMs) {}
 
     private record Reading(long nodeMs, long heardNanos) {
         long earliestNowMs() {
@@ -36,48 +57,75 @@ final class Attempts {
     }
 
     private final Map<String, Reading> clocks = new HashMap<>();
+    private final Map<String, Setback> setbacks = new HashMap<>();
+    private final Map<String, Long> lastTookMs = new HashMap<>();
     private final AtomicLong inDoubt = new AtomicLong();
+    private long sharesKeysUntilNanos = System.nanoTime();
 
     /** How many may have been saved though they failed. Kafka reports only a record's last failure. */
     long inDoubt() {
         return inDoubt.get();
     }
 
-    synchronized int stamp(String node) {
+    /** For a batch with these callers. Ask for it before they are asked whether they still wait. */
+    int stamp(String node, List<Log.@Nullable Ends> callers) {
+        return stamp(node, callers.stream().anyMatch(caller -> caller != null && caller.mayBeGivenUp()));
+    }
+
+    private synchronized int stamp(String node, boolean mayBeGivenUp) {
         Reading clock = clocks.get(node);
-        return clock == null ? AttemptStamps.UNTIMED : AttemptStamps.of(clock.earliestNowMs());
+        Setback last = setbacks.get(node);
+        if (clock == null || last == null) {
+            return AttemptStamps.UNTIMED;
+        }
+        boolean hasGrace = !mayBeGivenUp && System.nanoTime() - sharesKeysUntilNanos < 0;
+        return AttemptStamps.of(clock.earliestNowMs(), hasGrace ? last.tookMs + SLACK_MS : 0);
     }
 
-    /** A stamp costs further attempts on busy keys, so only a batch whose callers may give up gets one. */
-    static boolean needsStamp(List<Log.@Nullable Ends> callers) {
-        return callers.stream().anyMatch(caller -> caller != null && caller.mayBeGivenUp());
+    /** A node that answers just in time gets up to half as long again, since a batch that misses an answer misses its turn. */
+    synchronized int timeoutMs(String node, int usualMs) {
+        long neededMs = lastTookMs.getOrDefault(node, 0L) + 2 * SLACK_MS;
+        return (int) Longs.constrainToRange(neededMs, usualMs, usualMs * 3L / 2);
     }
 
-    /** @param answer null if none came */
-    synchronized void ended(String node, @Nullable ProduceResponse answer) {
+    /**
+     * Returns the batches that were overtaken, which gain nothing by waiting.
+     *
+     * @param answer null if none came
+     */
+    synchronized Set<Place> ended(String node, @Nullable ProduceResponse answer, long tookMs) {
         if (answer == null) {
             inDoubt.incrementAndGet();
-
-            return;
+            return Set.of();
         }
-
-        answer.data().responses().stream()
-                .flatMap(topic -> topic.partitionResponses().stream())
-                .filter(partition -> partition.errorCode() != Errors.NONE.code())
-                .flatMapToLong(partition -> failed(partition).stream())
-                .max()
-                .ifPresent(nodeMs -> heard(node, nodeMs));
+        lastTookMs.put(node, tookMs);
+        Map<Place, PutOff> putOff = new HashMap<>();
+        for (TopicProduceResponse topic : answer.data().responses()) {
+            for (PartitionProduceResponse partition : topic.partitionResponses()) {
+                if (Errors.forCode(partition.errorCode()).exception() instanceof RetriableException) {
+                    PutOff.in(partition.errorMessage())
+                            .ifPresentOrElse(
+                                    why -> putOff.put(new Place(topic.topicId(), partition.index()), why),
+                                    inDoubt::incrementAndGet);
+                }
+            }
+        }
+        putOff.values().stream().mapToLong(PutOff::nodeMs).max().ifPresent(nodeMs -> {
+            heard(node, nodeMs);
+            setBack(node, tookMs);
+        });
+        return Maps.filterValues(putOff, PutOff::overtaken).keySet();
     }
 
-    private OptionalLong failed(PartitionProduceResponse answer) {
-        OptionalLong putOffMs = AttemptStamps.timeIn(answer.errorMessage());
-        if (putOffMs.isEmpty() && Errors.forCode(answer.errorCode()).exception() instanceof RetriableException) {
-            inDoubt.incrementAndGet();
+    private void setBack(String node, long tookMs) {
+        long nowNanos = System.nanoTime();
+        Setback before = setbacks.put(node, new Setback(nowNanos, tookMs));
+        if (before != null && nowNanos - before.heardNanos < AGAIN_NANOS) {
+            sharesKeysUntilNanos = nowNanos + SHARING_NANOS;
         }
-        return putOffMs;
     }
 
-    private synchronized void heard(String node, long nodeMs) {
+    private void heard(String node, long nodeMs) {
         // An answer waits for all its partitions, so an earlier reading may be the better one.
         Reading known = clocks.get(node);
         long aheadMs = known == null ? -1 : known.earliestNowMs() - nodeMs;

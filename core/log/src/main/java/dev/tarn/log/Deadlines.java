@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import java.util.stream.Stream;
 import dev.tarn.protocol.TarnException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,12 @@ final class Deadlines {
 
     boolean isIdle() {
         return open.isEmpty() && latest.isEmpty();
+    }
+
+    /** Those that have yet to end. */
+    Stream<CompletableFuture<?>> open() {
+        return Stream.concat(open.stream().flatMap(appends -> appends.results.stream()), latest.stream())
+                .filter(result -> !result.isDone());
     }
 
     void check() {

@@ -1,5 +1,8 @@
 package dev.tarn.log;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -33,7 +36,10 @@ public final class KafkaLog implements Log {
     private static final boolean UNLIMITED = Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS));
 
     private final ClusterConfig cluster;
-    private final boolean halts;
+    /** Only a connection that halts has one. */
+    private final @Nullable KafkaLog parent;
+
+    private final Set<KafkaLog> halting = ConcurrentHashMap.newKeySet();
     private final KafkaClients clients;
     private final WriterClock clock;
     private final String region;
@@ -52,13 +58,13 @@ public final class KafkaLog implements Log {
                 new KafkaClients(cluster),
                 region,
                 new WriterClock(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())),
-                false);
+                null);
     }
 
-    private KafkaLog(ClusterConfig cluster, KafkaClients clients, String region, WriterClock clock, boolean halts) {
+    private KafkaLog(ClusterConfig cluster, KafkaClients clients, String region, WriterClock clock, @Nullable KafkaLog parent) {
         this.clock = clock;
         this.cluster = cluster;
-        this.halts = halts;
+        this.parent = parent;
         this.clients = clients;
         this.region = region;
         pacer = new Pacer(cluster.kafka() == null ? Pacer.OWN_LOG : Pacer.SHARED_LOG);
@@ -80,8 +86,13 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    public Log haltingOnFailure() {
-        return new KafkaLog(cluster, clients, region, clock, true);
+    public synchronized Log haltingOnFailure() {
+        KafkaLog connection = new KafkaLog(cluster, clients, region, clock, this);
+        halting.add(connection);
+        if (closed) {
+            connection.close();
+        }
+        return connection;
     }
 
     /** An existing Kafka keeps no deadlines. */
@@ -150,7 +161,7 @@ public final class KafkaLog implements Log {
                         hooks -> clients.producer(lane, hooks),
                         paced ? pacer : null,
                         lane == TrafficClass.LIVE ? clock : null,
-                        halts));
+                        parent != null));
     }
 
     @Override
@@ -183,14 +194,25 @@ public final class KafkaLog implements Log {
         return new TarnException(ErrorCode.UNAVAILABLE, "The connection to the log is closed");
     }
 
-    /** Appends that are still open get a second to finish, and then fail. */
+    /**
+     * Waits until each write with a deadline is answered or can't land, also those of its halting connections. Other appends
+     * get a second to finish, and then fail.
+     */
     @Override
     public void close() {
-        synchronized (this) {
-            closed = true;
-        }
+        beginClose();
+        halting.forEach(KafkaLog::close);
         appenders.values().forEach(Appender::close);
         readers.values().forEach(lane -> lane.forEach(SharedFetcher::close));
+        if (parent != null) {
+            parent.halting.remove(this);
+        }
+    }
+
+    private synchronized void beginClose() {
+        closed = true;
+        appenders.values().forEach(Appender::beginClose);
+        halting.forEach(KafkaLog::beginClose);
     }
 
     @Override

@@ -74,7 +74,7 @@ public interface Log extends AutoCloseable {
 
     /**
      * Says that the log's clock showed this time at most so long ago. From the first call on, an append to a stream
-     * carries a deadline, and fails with OUTCOME_UNKNOWN only once the log would refuse it, unless this is closed first.
+     * carries a deadline, and fails with OUTCOME_UNKNOWN only once the log would refuse it. Closing waits for that too.
      */
     default void tellTime(long logMs, long withinMs) {}
 

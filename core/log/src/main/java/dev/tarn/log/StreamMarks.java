@@ -66,6 +66,11 @@ public final class StreamMarks {
         return mark(dataset).build().toByteArray();
     }
 
+    /** By its first bytes: the format, and then the tag that a write would have for its key. */
+    static boolean isHeartbeat(byte[] record) {
+        return record.length > 2 && record[2] == StreamRecord.HEARTBEAT_FIELD_NUMBER << 3;
+    }
+
     /** One that a log node refuses if it knows of a loss that this state of the dataset hasn't accepted. */
     public static byte[] checkLosses(Dataset dataset) {
         return mark(dataset)

@@ -1,5 +1,7 @@
 package dev.tarn.log;
 
+import dev.tarn.known.KnownBug;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,6 +14,7 @@ import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.Test;
 
 class AttemptsTest {
+    private static final long TOOK_MS = 1_960;
     private static final Uuid TOPIC = new Uuid(1, 2);
     private static final Log.Ends OWN = (index, offset, failure) -> {};
     private static final Log.Ends REMOTE = new Log.Ends() {
@@ -27,27 +30,54 @@ class AttemptsTest {
     private final Attempts attempts = new Attempts();
 
     @Test
-    void onlyABatchThatSomebodyMayGiveUpIsStamped() {
-        assertThat(Attempts.needsStamp(List.of(OWN))).isFalse();
-        assertThat(Attempts.needsStamp(List.of(OWN, REMOTE))).isTrue();
+    void onlyAWriterOfSharedKeysAsksForAGraceAndNeverForOneWhoMayGiveUp() {
+        assertThat(attempts.stamp("1", List.of(OWN))).isEqualTo(AttemptStamps.UNTIMED);
+        putOff();
+        assertThat(passesAfter(0, OWN)).isFalse();
+        putOff();
+        assertThat(passesAfter(TOOK_MS, OWN)).isTrue();
+        assertThat(passesAfter(TOOK_MS + 500, OWN)).isFalse();
+        assertThat(passesAfter(0, OWN, REMOTE)).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "S930", failsWith = "a killed client's prompt attempt passes a newer write")
+    void everyAttemptOnABusyKeyCanBeStopped() {
+        putOff();
+        putOff();
+        assertThat(passesAfter(TOOK_MS, OWN))
+                .as("a killed client's prompt attempt passes a newer write")
+                .isFalse();
+    }
+
+    @Test
+    void aFarBatchThatWasOvertakenGoesAgainAtOnceAndHasTimeForItsAnswer() {
+        assertThat(attempts.timeoutMs("1", 2_000)).isEqualTo(2_000);
+        assertThat(putOff()).containsExactly(new Attempts.Place(TOPIC, 0));
+        assertThat(attempts.timeoutMs("1", 2_000)).isBetween(2_300, 3_000);
     }
 
     @Test
     void anAttemptThatIsPutOffIsNotInDoubt() {
         putOff();
         assertThat(attempts.inDoubt()).isZero();
-        attempts.ended("1", null);
+        attempts.ended("1", null, 0);
         assertThat(attempts.inDoubt()).isOne();
     }
 
-    private void putOff() {
+    private boolean passesAfter(long ms, Log.Ends... callers) {
+        int stamp = attempts.stamp("1", List.of(callers));
+        return AttemptStamps.isWithinGrace(stamp, AttemptStamps.sentMs(stamp, 15_000) + ms);
+    }
+
+    private Set<Attempts.Place> putOff() {
         ProduceResponseData answer = new ProduceResponseData();
         answer.responses()
                 .add(new TopicProduceResponse()
                         .setTopicId(TOPIC)
                         .setPartitionResponses(List.of(new PartitionProduceResponse()
                                 .setErrorCode(Errors.NOT_ENOUGH_REPLICAS.code())
-                                .setErrorMessage(AttemptStamps.putOff(5)))));
-        attempts.ended("1", new ProduceResponse(answer));
+                                .setErrorMessage(new AttemptStamps.PutOff(5, true).message()))));
+        return attempts.ended("1", new ProduceResponse(answer), TOOK_MS);
     }
 }

@@ -1,9 +1,11 @@
 package dev.tarn.broker;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
@@ -123,9 +125,11 @@ class AbandonedWritesIT {
         assertThat(values("key")).isEmpty();
     }
 
-    /** The leader takes longer to read the large write, so the small one is usually first. */
+    /**
+     * Without a clock, closing is as abrupt as a kill. The leader takes longer to read the large write, so the small one is
+     * usually first.
+     */
     @Test
-    @KnownBug(value = "S930", failsWith = "the key's values", racy = true)
     void whatAClosedWriterLeftWithAPausedLeaderUndoesNothing() throws Exception {
         for (int round = 0; round < 4; round++) {
             String key = "key" + round;
@@ -170,6 +174,31 @@ class AbandonedWritesIT {
         older.exceptionally(_ -> -1L).get();
         second.append(topic, 0, put("key", "new")).get();
         assertThat(values("key")).endsWith("new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"client", "sequence", "client of a sequence"})
+    void closingWaitsForTheAnswerAndNoLonger(String closes) throws Exception {
+        first.tellTime(System.currentTimeMillis(), 0);
+        Log writer = closes.equals("client") ? first : first.haltingOnFailure();
+        writer.append(topic, 0, HEARTBEAT).get();
+        int leader = leader();
+        CompletableFuture<Long> write;
+        CompletableFuture<Void> closed;
+        cluster.signal("STOP", leader);
+        try {
+            write = writer.append(topic, 0, put("key", "old"));
+            Thread.sleep(500);
+            closed = CompletableFuture.runAsync((closes.equals("sequence") ? writer : first)::close);
+            Thread.sleep(1_500);
+            assertThat(!closed.isDone() || write.state() == Future.State.SUCCESS)
+                    .as("it closes only after the answer")
+                    .isTrue();
+        } finally {
+            cluster.signal("CONT", leader);
+        }
+        closed.get();
+        assertThat(write).isCompleted();
     }
 
     @Test

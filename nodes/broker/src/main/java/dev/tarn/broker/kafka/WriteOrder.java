@@ -1,5 +1,6 @@
 package dev.tarn.broker.kafka;
 
+import dev.tarn.log.AttemptStamps.PutOff;
 import dev.tarn.log.AttemptStamps;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -20,7 +21,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
  *
  * <p>An attempt's {@linkplain AttemptStamps stamp} names a time at which its callers still waited, so whatever they write next
  * arrives after that time. If another writer's batch with one of the keys has arrived since then and was appended, the attempt
- * is put off. Its writer then sends again only what is still wanted. Nobody waits for it, unless it has been overtaken
+ * is put off, unless it is within its grace. Its writer then sends again only what is still wanted. Nobody waits for it, unless it has been overtaken
  * often, or for long. It then gets a turn, in which newer batches with its keys are put off. Thread-safe.
  */
 final class WriteOrder {
@@ -33,7 +34,7 @@ final class WriteOrder {
     static final int OVERTAKEN_FOR_A_TURN = 3;
 
     /** A batch that is still overtaken after this long has no time for several more attempts. */
-    static final long PATIENCE_MS = 2_000;
+    static final long PATIENCE_MS = 1_000;
 
     /** So that a stamp for an earlier run of this node is unlikely to look recent. */
     private static final long CLOCK_BASE_MS = new SecureRandom().nextInt(AttemptStamps.PERIOD_MS);
@@ -92,14 +93,12 @@ final class WriteOrder {
 
     /** Why the attempt must be made again, if it must. The error is one that producers retry without asking who leads. */
     Optional<ApiException> objection(MemoryRecords records) {
-        return admits(records, false)
-                ? Optional.empty()
-                : Optional.of(new NotEnoughReplicasException(AttemptStamps.putOff(clockMs.getAsLong())));
+        return judge(records, false).map(why -> new NotEnoughReplicasException(why.message()));
     }
 
     /** Call it with no other append between this and the records' own, since one may have come after {@link #objection}. */
     void willAppend(MemoryRecords records) {
-        if (!admits(records, true)) {
+        if (judge(records, true).isPresent()) {
             // Kafka would log any other error that a producer retries.
             throw new NotLeaderOrFollowerException("Another writer's batch has just overtaken this one");
         }
@@ -122,18 +121,19 @@ final class WriteOrder {
         }
     }
 
-    private boolean admits(MemoryRecords records, boolean appends) {
-        return !(records.firstBatch() instanceof DefaultRecordBatch batch)
-                || admits(batch, BatchKeys.of(batch), appends);
+    private Optional<PutOff> judge(MemoryRecords records, boolean appends) {
+        return records.firstBatch() instanceof DefaultRecordBatch batch
+                ? judge(batch, BatchKeys.of(batch), appends)
+                : Optional.empty();
     }
 
-    private synchronized boolean admits(DefaultRecordBatch attempt, BatchKeys keys, boolean appends) {
+    private synchronized Optional<PutOff> judge(DefaultRecordBatch attempt, BatchKeys keys, boolean appends) {
         long nowMs = clockMs.getAsLong();
         forgetOld(nowMs);
         Id id = Id.of(attempt);
         if (isRepeat(id)) {
             // Kafka appends nothing, and only answers again.
-            return true;
+            return Optional.empty();
         }
         Batch before = putOff.get(id.writer);
         Batch batch = before != null && before.id.equals(id)
@@ -142,10 +142,11 @@ final class WriteOrder {
         int stamp = attempt.partitionLeaderEpoch();
         boolean overtaken = !keys.isEmpty()
                 && AttemptStamps.isStamp(stamp)
+                && !AttemptStamps.isWithinGrace(stamp, nowMs)
                 && mayBeOvertaken(batch, AttemptStamps.sentMs(stamp, nowMs));
         if (overtaken || wouldOvertake(batch)) {
             putOff.put(id.writer, new Batch(id, keys, batch.arrivedMs, nowMs, batch.overtaken + (overtaken ? 1 : 0)));
-            return false;
+            return Optional.of(new PutOff(nowMs, overtaken));
         }
         if (appends) {
             putOff.remove(id.writer);
@@ -153,7 +154,7 @@ final class WriteOrder {
                 appended.add(batch);
             }
         }
-        return true;
+        return Optional.empty();
     }
 
     private boolean isRepeat(Id id) {

@@ -1,5 +1,6 @@
 package dev.tarn.broker.kafka;
 
+import dev.tarn.known.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +36,43 @@ class WriteOrderTest {
         assertThat(appends(attempt(FAR, AttemptStamps.of(nowMs + 5_000), put("key"))))
                 .isFalse();
         assertThat(appends(attempt(FAR, stamp(), put("key")))).isTrue();
+    }
+
+    @Test
+    void aGraceLetsOnlyAPromptAttemptPass() {
+        int before = AttemptStamps.of(nowMs, 400);
+        assertThat(appends(attempt(NEAR, stamp(), put("key")))).isTrue();
+        assertThat(appends(attempt(FAR, before, put("key")))).isTrue();
+        nowMs += 400;
+        assertThat(appends(attempt(FAR, before, put("key")))).isFalse();
+    }
+
+    @Test
+    void aBatchFromTwoSecondsAwayGetsItsTurnAtItsThirdAttempt() {
+        overtakeAFarBatchTwice();
+        int third = stamp();
+        nowMs += 1_000;
+        assertThat(appends(attempt(NEAR, stamp(), put("key")))).isFalse();
+        nowMs += 900;
+        assertThat(appends(attempt(FAR, third, put("key")))).isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "H932", failsWith = "a near write while a far gateway has its turn")
+    void nobodyWaitsForAFarGateway() {
+        overtakeAFarBatchTwice();
+        assertThat(appends(attempt(NEAR, stamp(), put("key"))))
+                .as("a near write while a far gateway has its turn")
+                .isTrue();
+    }
+
+    private void overtakeAFarBatchTwice() {
+        for (int round = 0; round < 2; round++) {
+            int before = stamp();
+            assertThat(appends(attempt(NEAR, before, put("key")))).isTrue();
+            nowMs += 1_900;
+            assertThat(appends(attempt(FAR, before, put("key")))).isFalse();
+        }
     }
 
     @Test
