@@ -3,7 +3,8 @@
 set -euo pipefail
 url="$1/v1/datasets/$2"
 
-saved=$(curl -sS --fail-with-body "$url/write" -d '{"writes": [
+# The deadline keeps a request that is delivered late from undoing a newer write.
+saved=$(curl -sS --fail-with-body "$url/write" --max-time 40 -H "Tarn-Deadline: $(($(date +%s) + 40))000" -d '{"writes": [
   {"key": 17, "value": {"connections": 3, "embedding": [1, 0]}},
   {"key": 18, "value": {"connections": 4, "embedding": [0, 1]}},
   {"key": 17, "set": {"connections": 5}}]}')

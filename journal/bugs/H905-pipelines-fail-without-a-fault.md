@@ -8,6 +8,6 @@
 
 **Fix.** It reads ahead only into half the budget, and goes on writing if it can't. A caller counts as gone only after the gateway itself has stood still.
 
-**Cost.** A close behind a pipeline that finds no room stays hidden, as in 0.4.0.
+**Cost.** A close behind a pipeline that found no room stayed hidden, until the gateway learned to read on into a file (S625).
 
 **Test.** `LateChangesTest.aCallerWhosePipelineFindsNoRoomDoesNotCountAsGone`.

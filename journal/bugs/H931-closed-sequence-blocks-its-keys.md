@@ -4,6 +4,8 @@
 
 **Cause,** by reading. The outcome of an attempt without a stamp is held for 15 s, and so are its keys. A write that waits for them gives up after 10 s. The sequence could keep its producer open until the answer comes.
 
-**Open.** That fix is kept, since the lost writes were worse. No cure has been tried.
+**Fix.** It does so now, as part of the fix of [S930](S930-closed-client-insists.md). The keys are free as soon as the log answers.
 
-**Test.** None yet. The script is in `trials/bugs/`.
+**Cost.** Closing a sequence waits for that answer.
+
+**Test.** `AbandonedWritesIT.closingWaitsForTheAnswerAndNoLonger`, which failed before.

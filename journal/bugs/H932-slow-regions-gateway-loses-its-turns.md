@@ -4,6 +4,10 @@
 
 **Cause,** by reading. A far batch needs up to four round trips, and the batch behind it then passes its 15 s.
 
-**Open.** That fix is kept, since the lost writes were worse. No cure has been tried.
+Kafka's backoff also let another request take the connection between two attempts, and an answer that came just after the 2 s timeout was lost. Either made a batch miss its turn.
 
-**Test.** None yet. The script is in `trials/bugs/`.
+**Fix.** A batch that has been overtaken for 1 s gets its turn, so it needs three round trips. An overtaken batch is sent again at once. A node whose last answer was just in time gets up to 3 s for the next.
+
+**What remains.** Other regions' batches with those keys still wait during the far gateway's turn. The argument in [S930](S930-closed-client-insists.md) shows that the only other choices are to starve the far gateway or to let an abandoned write undo a newer one.
+
+**Tests.** `WriteOrderTest.aBatchFromTwoSecondsAwayGetsItsTurnAtItsThirdAttempt` and `AttemptsTest`. `WriteOrderTest.nobodyWaitsForAFarGateway` is the expected failure for what remains.

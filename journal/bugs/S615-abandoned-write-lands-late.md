@@ -25,10 +25,10 @@ attempts for a save, and Kafka's producer logs a warning for each. With 12 calle
 In the same runs, one for each release on a crowded machine, callers that gave up within 30 ms undid 21 of 400 later writes before the fix, and none after it. A writer is also put off once by each log node to learn its time, and again when that figure has aged.
 If a writer dies in its turn, batches with its keys wait 3 s. The stamp is in a field of the batch that every leader overwrites, so no stored format changes, and log nodes of 0.4.0 ignore it.
 
-**Only gateways stamp.** At first the Java client's own writes were stamped too, and the figures above are from then. Healthy regions waited for a slow one, which failed `slow-region`. Leaving the stamp off from the third attempt on
-then failed `link-cut`, with a save p99 of 1,179 ms against a usual 453. So those writes now go as in 0.4.0. `trials/stamps-for-java-clients.patch` has the last form of that design.
+**Java clients.** At first the Java client's own writes took turns too, and the figures above are from then. Healthy regions waited for a slow one, which failed `slow-region`. Leaving the stamp off from the third attempt on
+then failed `link-cut`, with a save p99 of 1,179 ms against a usual 453. They now ask for a grace instead ([S930](S930-closed-client-insists.md)). `trials/stamps-for-java-clients.patch` has the last form of that design.
 
-**What remains.** A Java client that is closed or killed can land its last attempt late ([S930](S930-closed-client-insists.md)). A slow region's gateway can still delay other regions' writes of the same keys, by one of its round trips in four.
+**What remains.** A Java client that is killed while it shares keys can land its last attempt late ([S930](S930-closed-client-insists.md)). A slow region's gateway can still delay other regions' writes of the same keys, by one of its round trips in three.
 Writers of 0.4.0 send no stamp. An existing Kafka has only the writer's half. A close that never reaches the gateway is S617.
 
 **Tests.** `AbandonedWritesIT` and `WriteOrderTest`.

@@ -12,6 +12,6 @@ For 10 minutes after a deletion, a `PUT` of that name needs a revision or a dead
 
 **Cost.** A program that deletes a dataset and at once creates it again over plain HTTP must send `If-Match` or a deadline.
 
-**What remains.** A late write without a deadline, which includes every Redis write, is byte for byte a new request on an open connection. No gateway can refuse the one and take the other. HTTP could demand a deadline for every change, which would break all plain callers; that was not tried. Python's first change at a gateway goes by its own clock.
+**What remains.** A late write without a deadline, which includes every Redis write, is byte for byte a new request on an open connection. No gateway can refuse the one and take the other. HTTP could demand a deadline for every change, which would break every plain caller of 0.4.0. Tarn's own callers all send one: both of Python's transports, and the shell example. The status page changes nothing. Python's first change at a gateway goes by its own clock.
 
 **Test.** `LateChangesTest`, and `test_a_write_has_a_deadline_by_the_gateways_clock`.

@@ -8,8 +8,8 @@
 
 **Fix.** Such a row has its defaults. A command whose count isn't zero claims its keys in `CountClaims`, and reads again if another connection has claimed one meanwhile. Taking turns at each key would have let a busy key take only a few writes a second.
 
-**Cost.** Up to four more reads, and only where two commands would count the same key.
+**Cost.** More reads, and only where two commands would count the same key.
 
-**What remains.** Commands at two gateways, or in [many overlapping pipelines](W903-one-gateway-counts-twice.md), can still both count one change, and a count can miss a `SET` or an HTTP write that comes in between. An exact count would have to come from the replica that applies the write.
+**What remains.** Commands at two gateways can still both count one change, and a count can miss a `SET` or an HTTP write that comes in between. An exact count would have to come from the replica that applies the write.
 
 **Test.** `RedisCountsTest`, whose `soItIsAtTwoGateways` is an expected failure.

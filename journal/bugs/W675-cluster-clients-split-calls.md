@@ -8,8 +8,12 @@
 
 **Fix.** Keys may be written `{DATASET}:KEY`, which gives a dataset one slot. The manual tells cluster clients to. The scripts pass with their keys written so.
 
-**Cost.** None.
+With plain keys Lettuce still splits the call, so `SplitCalls` refuses the parts, and names the spelling that works. A part is an `MGET` or `MSET` of plain keys in one slot, from a library that calls itself Lettuce, at an address and for a user for which Lettuce has asked for the cluster's layout.
 
-**What remains.** With plain keys the client still splits the call. The gateway gets separate commands that are the same as a pipeline's, so it can't tell. Not tried: naming a port of its own to cluster clients, which refuses plain keys.
+A port of its own for cluster clients would have been exact. But it would have cut off every cluster client, also correct ones, wherever firewalls or the cluster file have no third port.
 
-**Test.** `RedisTest.aDatasetsNameMayBeAHashTag`.
+**Cost.** A Lettuce cluster client must change its keys before it can call `mget` or `mset`. A plain Lettuce client at the same address gets that refusal for a call whose keys share a slot, such as one of a single key.
+
+**What remains.** A gateway that has restarted doesn't know a running client until that asks for the layout again, though a new program fails at its first call. The parts of a `del` or `exists` can't be told from ordinary commands of one key. Other libraries that split silently aren't recognized.
+
+**Tests.** `RedisTest.aDatasetsNameMayBeAHashTag`, `RedisTest.onlyWhatAClusterClientMayHaveSplitIsRefused` and `RedisClientsIT.andOneOfPlainKeys`.

@@ -6,8 +6,8 @@
 
 **Cause.** A run that has lost its claim five times takes its counts as they are.
 
-**Fix.** None yet. It is a part of [W657](W657-redis-counts.md) that stays open.
+**Fix.** A run that has lost three times takes a turn at its keys, in which nobody else can claim them. A key also stays claimed until its write is sent, and a run whose rivals' claims may have been forgotten reads again.
 
-**Cost.** None.
+**Cost.** Runs that keep counting the same keys go one after another, at one read each.
 
-**Test.** `RedisCountsTest.soItIsAtTwoGateways` shows W657, but no test shows this way to it.
+**Test.** `RedisCountsTest.norDoManyPipelinesThatKeepMeetingAtKeys`, which counted 82 deletions of 66 keys before.

@@ -1,5 +1,6 @@
 package dev.tarn.gateway;
 
+import java.io.UncheckedIOException;
 import static dev.tarn.gateway.BufferBudget.OWN_BYTES;
 
 import dev.tarn.protocol.ErrorCode;
@@ -62,6 +63,7 @@ abstract class CallerConnection<R> {
 
     private final BufferBudget.Account requestMemory;
     private final BufferBudget.Account replyMemory;
+    private final Spill spill;
     private final Input input = new Input();
     private final Deque<R> waiting = new ArrayDeque<>();
     /** Of the waiting requests, and before them of those that are being answered. */
@@ -73,6 +75,10 @@ abstract class CallerConnection<R> {
     /** No more requests are taken, and the connection ends once those before are answered. */
     private boolean ending;
 
+    private boolean wantsInput = true;
+    private boolean replays;
+    private boolean answersAChange;
+    private boolean watchesChange;
     private boolean readsAhead;
     private boolean inputEnded;
     private @Nullable Stopping stopping;
@@ -81,6 +87,7 @@ abstract class CallerConnection<R> {
     private long discarded;
 
     private boolean discards;
+    private boolean discardsForOthers;
     private long partialBytes;
     private long waitingBytes;
 
@@ -88,6 +95,7 @@ abstract class CallerConnection<R> {
         this.peer = peer;
         this.channel = channel;
         this.resources = resources;
+        spill = new Spill(resources.spilledBytes);
         requestMemory = resources.requests.open(
                 this::awaitingClientNanos, () -> channel.eventLoop().execute(this::giveUpInput));
         replyMemory = resources.replies.open(this::awaitingClientNanos, channel::close);
@@ -134,6 +142,7 @@ abstract class CallerConnection<R> {
                 channel.eventLoop().scheduleAtFixedRate(this::closeIfSilent, periodMs, periodMs, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(closed -> {
             watch.cancel(false);
+            spill.clear();
             waiting.clear();
             requestMemory.close();
             replyMemory.close();
@@ -156,7 +165,6 @@ abstract class CallerConnection<R> {
             waiting.add(request);
             long size =
                     partialBytes + overheadBytes(request) + (waiting.size() > MAX_WAITING ? REQUEST_OVERHEAD_BYTES : 0);
-            noteRead(size - partialBytes);
             sizes.add(size);
             waitingBytes += size;
             partialBytes = 0;
@@ -183,7 +191,7 @@ abstract class CallerConnection<R> {
 
     /** Whether the gateway is stopping, and the client has sent nothing beyond what is being answered. */
     final boolean canStopAfterReply() {
-        return stopping != null && waiting.isEmpty() && partialBytes == 0 && !isMidway();
+        return stopping != null && waiting.isEmpty() && partialBytes == 0 && spill.isEmpty() && !isMidway();
     }
 
     private void advance() {
@@ -194,15 +202,15 @@ abstract class CallerConnection<R> {
         if (turn != Turn.READING) {
             setReading((hasRoom && (waiting.isEmpty() || mayReadAhead() || discards))
                     || (discards && partialBytes < OWN_BYTES));
-        } else if (!waiting.isEmpty()
-                && hasRoom
-                && looksForClose()
-                && mayReadAhead()
-                && mayChange(waiting.getFirst())) {
+        } else if (mustSeeClose() && (spill.hasRoom() || !peer.hiddenClose.isAssumed())) {
             waitingSinceNanos = System.nanoTime();
-            setReading(true);
+            setReading(hasRoom && mayReadAhead());
         } else if (!waiting.isEmpty()) {
             turn = Turn.ANSWERING;
+            answersAChange = mayChange(waiting.getFirst());
+            if (!watchesChange) {
+                watchChange();
+            }
             answer(waiting).whenCompleteAsync(this::send, channel.eventLoop());
         } else if (discarded > 0) {
             refuseDiscarded();
@@ -220,7 +228,7 @@ abstract class CallerConnection<R> {
     }
 
     private void refuseDiscarded() {
-        TarnException cause = TarnException.remote(
+        TarnException cause = discardsForOthers ? BufferBudget.noRoom() : TarnException.remote(
                 ErrorCode.TOO_LARGE,
                 "The gateway holds at most " + resources.limits.requestBytes()
                         + " bytes of a pipeline whose replies aren't read");
@@ -242,7 +250,8 @@ abstract class CallerConnection<R> {
         if (sending.isDone()) {
             return;
         }
-        if (!channel.config().isAutoRead()) {
+        if (!wantsInput) {
+            discardsForOthers = discards ? discardsForOthers : inputBytes() < resources.limits.requestBytes();
             discards = true;
             advance();
         }
@@ -259,8 +268,37 @@ abstract class CallerConnection<R> {
         return peer.hiddenClose.isPossible() && !inputEnded;
     }
 
-    private void noteRead(long bytes) {
-        peer.hiddenClose.read(bytes, resources.limits.requestBytes() * 3 / 4);
+    /** Whether a change is due or under way, for a caller that may have gone. */
+    private boolean mustSeeClose() {
+        return looksForClose()
+                && !isStranger()
+                && switch (turn) {
+                    case READING -> !waiting.isEmpty() && mayChange(waiting.getFirst());
+                    case ANSWERING -> answersAChange;
+                    case SENDING -> false;
+                };
+    }
+
+    private void beginBacklog() {
+        if (mayPipeline(sizes.size())) {
+            long periodMs = BACKLOG_CHECK_MS + 2 * peer.roundTripMs();
+            peer.hiddenClose.beginBacklog(periodMs);
+            watchBacklog(periodMs);
+        }
+    }
+
+    /** While a slow change keeps the socket unread, a backlog can build up of which little was seen. */
+    private void watchChange() {
+        watchesChange = turn == Turn.ANSWERING && answersAChange && channel.isActive();
+        if (watchesChange) {
+            Runnable check = () -> {
+                if (turn == Turn.ANSWERING && !channel.config().isAutoRead() && peer.hiddenClose.isUnwatchedForLong()) {
+                    beginBacklog();
+                }
+                watchChange();
+            };
+            channel.eventLoop().schedule(check, READ_AHEAD_AFTER_MS, TimeUnit.MILLISECONDS);
+        }
     }
 
     private void watchBacklog(long periodMs) {
@@ -276,7 +314,17 @@ abstract class CallerConnection<R> {
         channel.eventLoop().schedule(check, periodMs, TimeUnit.MILLISECONDS);
     }
 
-    private void setReading(boolean reading) {
+    /** Says whether the decoder is to get more. The socket may be read without that, into the spill. */
+    private void setReading(boolean wanted) {
+        wantsInput = wanted;
+        if (ending) {
+            spill.clear();
+        }
+        if (wanted && !spill.isEmpty() && !replays) {
+            replays = true;
+            channel.eventLoop().execute(input::replay);
+        }
+        boolean reading = (wanted && spill.isEmpty()) || (mustSeeClose() && spill.hasRoom());
         channel.config().setAutoRead(reading);
         if (!reading) {
             peer.hiddenClose.stoppedReading();
@@ -406,7 +454,34 @@ abstract class CallerConnection<R> {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             ByteBuf bytes = (ByteBuf) message;
-            noteRead(bytes.readableBytes());
+            peer.hiddenClose.read(bytes.readableBytes());
+            if (!ending && (!spill.isEmpty() || (!wantsInput && channel.config().isAutoRead()))) {
+                spill.add(bytes);
+                setReading(wantsInput);
+            } else {
+                decode(context, bytes);
+            }
+        }
+
+        void replay() {
+            replays = false;
+            if (!wantsInput || spill.isEmpty()) {
+                return;
+            }
+            try {
+                ByteBuf bytes = spill.take(channel.alloc());
+                peer.hiddenClose.replayed(bytes.readableBytes());
+                ChannelHandlerContext context = channel.pipeline().context(this);
+                decode(context, bytes);
+                ending |= inputEnded && spill.isEmpty();
+                setReading(wantsInput);
+                channelReadComplete(context);
+            } catch (IOException e) {
+                fail(new UncheckedIOException(e));
+            }
+        }
+
+        private void decode(ChannelHandlerContext context, ByteBuf bytes) {
             if (ending) {
                 bytes.release();
                 return;
@@ -428,10 +503,8 @@ abstract class CallerConnection<R> {
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
-            if (mayPipeline(sizes.size()) && peer.hiddenClose.isBacklogNew()) {
-                long periodMs = BACKLOG_CHECK_MS + 2 * peer.roundTripMs();
-                peer.hiddenClose.beginBacklog(periodMs);
-                watchBacklog(periodMs);
+            if (peer.hiddenClose.isBacklogNew()) {
+                beginBacklog();
             }
             // Not passed on: a decoder with half a request would ask for more input while reading is paused.
             advance();
@@ -441,7 +514,7 @@ abstract class CallerConnection<R> {
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
             if (event instanceof ChannelInputShutdownEvent) {
                 inputEnded = true;
-                ending = true;
+                ending |= spill.isEmpty();
                 advance();
             } else if (event instanceof Stopping stage) {
                 stopping = stage;

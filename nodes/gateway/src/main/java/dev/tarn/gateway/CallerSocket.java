@@ -56,7 +56,7 @@ class CallerSocket {
             return Optional.of(
                     TarnException.remote(
                             ErrorCode.OVERLOADED,
-                            "Nothing was changed: the gateway stood still during the pipeline, and can't yet tell whether the caller still waits"));
+                            "Nothing was changed: the gateway stood still or had no room to read the pipeline on, and can't yet tell whether the caller still waits"));
         }
         EpollTcpInfo info = info();
         return (info == null || info.state() == TCP_ESTABLISHED) && channel.isActive() && !channel.isInputShutdown()

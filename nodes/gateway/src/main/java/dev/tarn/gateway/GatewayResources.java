@@ -1,5 +1,6 @@
 package dev.tarn.gateway;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.tarn.net.ConnectionLimit;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -40,6 +41,9 @@ final class GatewayResources implements AutoCloseable {
 
     final BufferBudget rows;
     final CountClaims countClaims = new CountClaims();
+    final SplitCalls splitCalls = new SplitCalls();
+    /** Of all connections' {@link Spill}s. */
+    final AtomicLong spilledBytes = new AtomicLong();
     /** By user. */
     final Map<String, SessionTable> redisSessions = new ConcurrentHashMap<>();
 

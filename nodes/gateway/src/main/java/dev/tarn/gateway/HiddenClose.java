@@ -16,6 +16,9 @@ final class HiddenClose {
     /** Less fills no receive window, and a sender with a backlog gets more through between two checks. */
     private static final long BACKLOG_BYTES = 16 << 10;
 
+    /** More than two kernels hold of one connection. */
+    private static final long DRAIN_BYTES = 48 << 20;
+
     /** Reading for so many outlasts what a closed socket still had to send. */
     private static final int DRAIN_CHECKS = 50;
 
@@ -39,18 +42,22 @@ final class HiddenClose {
         return backlog && System.nanoTime() - seenNanos >= POSSIBLE_NANOS;
     }
 
-    /** Whether the gateway has stood still for so long that the caller counts as gone, until it is seen again. */
+    /** Whether the gateway has read nothing for so long that the caller counts as gone, until it is seen again. */
     boolean isAssumed() {
         return backlog && System.nanoTime() - assumedFromNanos >= 0;
     }
 
-    /** @param drainBytes more than kernels hold */
-    void read(long count, long drainBytes) {
+    void read(long count) {
         bytes += count;
         drainedBytes += count;
-        if (backlog && drainedBytes >= drainBytes) {
+        if (backlog && drainedBytes >= DRAIN_BYTES) {
             drained();
         }
+    }
+
+    /** The socket isn't read while input comes from the {@link Spill}, so a new backlog may build up. */
+    void replayed(long count) {
+        bytes += backlog ? 0 : count;
     }
 
     void stoppedReading() {
@@ -62,6 +69,10 @@ final class HiddenClose {
     void replied() {
         repliedNanos = System.nanoTime();
         bytes = backlog ? bytes : 0;
+    }
+
+    boolean isUnwatchedForLong() {
+        return !backlog && System.nanoTime() - repliedNanos >= POSSIBLE_NANOS;
     }
 
     boolean isBacklogNew() {
@@ -83,7 +94,7 @@ final class HiddenClose {
 
     /** Returns whether there may still be a backlog. */
     boolean check(boolean reading) {
-        if (!isAssumed()) {
+        if (reading && !isAssumed()) {
             assumedFromNanos = System.nanoTime() + ASSUMED_NANOS + slackNanos;
         }
         // One quiet check is not enough, since the gateway may have stood still since the last.

@@ -33,7 +33,7 @@ final class Listeners implements AutoCloseable {
     private final Datasets datasets;
     private final Function<SocketChannel, CallerSocket> peers;
     private final @Nullable Tls tls;
-    private final GatewayResources resources;
+    final GatewayResources resources;
 
     /** Closing it stops the event loops. */
     Listeners(

@@ -58,7 +58,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
             Datasets datasets,
             RedisCluster cluster) {
         super(channel, peer, resources);
-        handshake = new RedisHandshake(resources.keyring, cluster);
+        handshake = new RedisHandshake(resources.keyring, cluster, resources.splitCalls, channel.remoteAddress().getAddress());
         sessions = new RedisSessions(
                 datasets,
                 () -> resources.redisSessions.computeIfAbsent(handshake.userName(), _ -> new SessionTable(datasets)));
@@ -131,7 +131,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
 
     private Kind kindOf(RedisCommand command) {
         RedisVerb verb = command.verb();
-        return verb == null || transaction != null ? Kind.OTHER : verb.kind;
+        return verb == null || transaction != null || handshake.mayBePartOfACall(command) ? Kind.OTHER : verb.kind;
     }
 
     private ByteBuf otherRun(Deque<RedisCommand> commands) {
@@ -169,6 +169,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
                 transaction = null;
                 yield open == null ? Inputs.invalid(command.name() + " without MULTI") : Resp.OK;
             }
+            case "MGET", "MSET" -> SplitCalls.refusal();
             case "TARN.SESSION" -> sessions.answer(command);
             case "TARN.UNSHARE" -> sessions.unshare(command);
             case "TARN.LAG" -> reads.takeLagMs(command);

@@ -1,5 +1,7 @@
 package dev.tarn.gateway;
 
+import java.util.Set;
+import java.net.InetAddress;
 import static dev.tarn.gateway.Inputs.invalid;
 
 import com.google.common.collect.ImmutableMap;
@@ -26,13 +28,18 @@ final class RedisHandshake {
     private final long id = LAST_ID.incrementAndGet();
     private final @Nullable Keyring keyring;
     private final RedisCluster cluster;
+    private final SplitCalls splitCalls;
+    private final InetAddress address;
+    private boolean librarySplits;
     private Login login = Login.NONE;
     private volatile String userName = "";
     private boolean resp3;
     private @Nullable String clientName;
 
     /** Without a keyring, nobody logs in. */
-    RedisHandshake(@Nullable Keyring keyring, RedisCluster cluster) {
+    RedisHandshake(@Nullable Keyring keyring, RedisCluster cluster, SplitCalls splitCalls, InetAddress address) {
+        this.splitCalls = splitCalls;
+        this.address = address;
         this.cluster = cluster;
         this.keyring = keyring;
     }
@@ -59,6 +66,10 @@ final class RedisHandshake {
         return userName;
     }
 
+    boolean mayBePartOfACall(RedisCommand command) {
+        return librarySplits && splitCalls.mayBePart(command, new SplitCalls.Client(address, userName));
+    }
+
     boolean resp3() {
         return resp3;
     }
@@ -76,11 +87,18 @@ final class RedisHandshake {
             case "CLIENT" -> client(command);
             case "CONFIG" -> config(command);
             case "COMMAND" -> describeCommands(command);
-            case "CLUSTER" -> cluster.answer(command);
+            case "CLUSTER" -> describeCluster(command);
             case "INFO" -> INFO;
             case "READONLY", "READWRITE" -> Resp.OK;
             default -> throw unknown(command.name());
         };
+    }
+
+    private Object describeCluster(RedisCommand command) {
+        if (librarySplits && Set.of("NODES", "SHARDS", "SLOTS").contains(command.keyword(0))) {
+            splitCalls.askedForLayout(new SplitCalls.Client(address, userName));
+        }
+        return cluster.answer(command);
     }
 
     /** AUTH and HELLO both end here. */
@@ -134,7 +152,11 @@ final class RedisHandshake {
             }
             case "GETNAME" -> clientName;
             case "ID" -> id;
-            case "SETINFO", "NO-EVICT", "NO-TOUCH", "CAPA" -> Resp.OK;
+            case "SETINFO" -> {
+                librarySplits |= command.size() == 3 && SplitCalls.areMadeBy(command.text(2));
+                yield Resp.OK;
+            }
+            case "NO-EVICT", "NO-TOUCH", "CAPA" -> Resp.OK;
             default -> throw invalid("unknown subcommand " + Inputs.quote(command.text(0)));
         };
     }

@@ -22,8 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Carries out the writes of one Redis connection, in its sessions. */
 record RedisWrites(
@@ -33,9 +32,6 @@ record RedisWrites(
         RedisRows.Source rows,
         ReplyRoom room,
         CountClaims claims) {
-    /** After so many reads a command takes its count as it is, so that a busy key starves nobody. */
-    private static final int MOST_READS = 5;
-
     /**
      * A command that only writes.
      *
@@ -62,43 +58,32 @@ record RedisWrites(
     CompletableFuture<List<Object>> run(List<RedisCommand> commands, Executor parser) {
         if (commands.getFirst().verb() == RedisVerb.HDEL) {
             return completedFuture(commands.getFirst())
-                    .thenCompose(command -> clearFields(command, MOST_READS))
+                    .thenCompose(command -> claims.<Object>run(
+                            () -> List.of(RedisKey.parse(command.bytes(0))), rows.eventLoop(), attempt -> clearFields(command, attempt)))
                     .exceptionally(TarnException::from)
                     .thenApply(List::of);
         }
         List<Object> parsed = commands.stream()
                 .map(command -> RedisReplies.attempt(() -> parse(command)))
                 .toList();
-        return countAndSend(parsed, parser, MOST_READS);
+        return claims.run(() -> countedKeys(parsed), rows.eventLoop(), attempt -> countAndSend(parsed, parser, attempt));
     }
 
-    private CompletableFuture<List<Object>> countAndSend(List<Object> parsed, Executor parser, int reads) {
-        long claimBefore = claims.latest();
+    private CompletableFuture<List<Object>> countAndSend(List<Object> parsed, Executor parser, CountClaims.Attempt<List<Object>> attempt) {
         return readCounted(parsed)
                 .whenComplete((_, _) -> rows.room().release())
                 .thenCompose(before -> room.run(0, () -> CompletableFuture.supplyAsync(() -> encode(parsed), parser))
                         .exceptionally(noRoom -> Collections.nCopies(parsed.size(), TarnException.from(noRoom)))
                         .thenComposeAsync(
-                                encoded -> claiming(
-                                        countingKeys(parsed, before),
-                                        claimBefore,
-                                        reads,
-                                        left -> countAndSend(parsed, parser, left),
+                                encoded -> attempt.send(countingKeys(parsed, before),
                                         () -> sendAll(encoded, before, parser)),
                                 parser));
     }
 
-    private <T> T claiming(
-            List<RedisKey> keys, long claimBefore, int reads, IntFunction<T> readAgain, Supplier<T> send) {
-        if (keys.isEmpty()) {
-            return send.get();
-        }
-        if (!claims.tryClaim(keys, claimBefore) && reads > 1) {
-            return readAgain.apply(reads - 1);
-        }
-        T sent = send.get();
-        claims.claim(keys);
-        return sent;
+    private static List<RedisKey> countedKeys(List<Object> parsed) {
+        return parsed.stream()
+                .flatMap(one -> one instanceof Change change ? change.counted().stream() : Stream.empty())
+                .toList();
     }
 
     private static List<RedisKey> countingKeys(List<Object> parsed, Map<String, Object> before) {
@@ -251,11 +236,10 @@ record RedisWrites(
      * The log's order decides whether there is a row to change, and the read is only for the reply's count. A name that the
      * schema lacks is left out only once the control state can't lack a change from before the command came.
      */
-    private CompletableFuture<Object> clearFields(RedisCommand command, int reads) {
+    private CompletableFuture<Object> clearFields(RedisCommand command, CountClaims.Attempt<Object> attempt) {
         RedisKey key = RedisKey.parse(command.bytes(0));
         List<String> names = command.from(1).stream().map(RedisCommand::text).toList();
         long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - command.arrivalNanos());
-        long claimBefore = claims.latest();
         return rows.read(key.dataset(), List.of(key), names)
                 .thenCompose(known -> known.mayGainAny(names)
                         ? datasets.catchUp(ageMs).thenCompose(_ -> rows.read(key.dataset(), List.of(key), names))
@@ -266,11 +250,8 @@ record RedisWrites(
                         return completedFuture(known.holdsBytes(key) ? Resp.WRONG_TYPE : 0);
                     }
                     long count = known.count(key, names);
-                    return claiming(
+                    return attempt.send(
                             count == 0 ? List.of() : List.of(key),
-                            claimBefore,
-                            reads,
-                            left -> clearFields(command, left),
                             () -> save(
                                     key.dataset(),
                                     count,

@@ -1,5 +1,6 @@
 package dev.tarn.gateway;
 
+import static org.awaitility.Awaitility.await;
 import static dev.tarn.gateway.TestGateway.command;
 import static dev.tarn.gateway.TestGateway.post;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -193,10 +194,11 @@ class LateChangesTest {
     }
 
     /** The pipeline is more than the gateway's kernel takes, so the close waits behind it in the caller's. */
-    @Test
+    @ParameterizedTest
+    @ValueSource(ints = {64 << 20, 128 << 10})
     @EnabledOnOs(OS.LINUX)
-    void nothingIsChangedForACallerWhoseCloseWaitsBehindItsPipeline() throws IOException {
-        try (TestGateway roomy = new TestGateway(100, Duration.ofMinutes(1), 64 << 20)) {
+    void nothingIsChangedForACallerWhoseCloseWaitsBehindItsPipeline(int memoryBytes) throws IOException {
+        try (TestGateway roomy = new TestGateway(100, Duration.ofMinutes(1), memoryBytes)) {
             roomy.seesClosing = true;
             String pipeline = command("SET", "blobs:k", "o".repeat(200)).repeat(5000);
             CompletableFuture<Void> woken = roomy.freeze();
@@ -213,6 +215,41 @@ class LateChangesTest {
             try (Socket waits = TestGateway.send(roomy.redisPort, pipeline + command("QUIT"))) {
                 assertThat(answer(waits).lines()).hasSize(5001).containsOnly("+OK");
             }
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aCloseBehindMoreThanFitsInMemoryIsSeenWhileTheLogStalls() throws Exception {
+        gateway.datasets.saving = new CompletableFuture<>();
+        try (ExecutorService sender = Executors.newSingleThreadExecutor();
+                Socket caller = TestGateway.send(gateway.redisPort, "SET blobs:k old\n")) {
+            await().until(() -> gateway.datasets.lastWriter != null);
+            var _ = sender.submit(() -> {
+                // The gateway stops reading at this one, and has then seen no backlog.
+                caller.getOutputStream().write("SET blobs:k old\n".getBytes(ISO_8859_1));
+                Thread.sleep(50);
+                caller.getOutputStream().write("SET blobs:k old\n".repeat(1_000_000).getBytes(ISO_8859_1));
+                caller.shutdownOutput();
+                return null;
+            });
+            await("the gateway's sight of the close")
+                    .atMost(Duration.ofSeconds(20))
+                    .until(() -> gateway.datasets.lastWriter.refusalIfGone().isPresent());
+        }
+    }
+
+    @Test
+    void withNoRoomOnDiskEitherAGatewayRefusesWritesUntilAReplyHasDrawnNoReset() throws Exception {
+        gateway.listeners.resources.spilledBytes.set(Spill.GATEWAY_BYTES);
+        byte[] pipeline = (command("SET", "blobs:k", "o".repeat(200)).repeat(8000) + "QUIT\n").getBytes(ISO_8859_1);
+        try (Socket caller = TestGateway.send(gateway.redisPort, "");
+                ExecutorService sender = Executors.newSingleThreadExecutor()) {
+            CompletableFuture<Void> woken = gateway.freeze();
+            var _ = sender.submit(() -> new ByteArrayInputStream(pipeline).transferTo(caller.getOutputStream()));
+            Thread.sleep(500);
+            woken.complete(null);
+            assertThat(answer(caller)).startsWith("-OVERLOADED").endsWith("+OK\r\n+OK\r\n");
         }
     }
 

@@ -54,6 +54,8 @@ final class MemoryDatasets implements Datasets, Management {
     final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
     final List<Session> writeSessions = new CopyOnWriteArrayList<>();
 
+    volatile CallerSocket lastWriter;
+    volatile long readMs;
     volatile ErrorCode failure;
     volatile int maxValueBytes = Integer.MAX_VALUE;
     /** Asked once for each batch-get. */
@@ -115,7 +117,10 @@ final class MemoryDatasets implements Datasets, Management {
             String name, Function<KeyCodec, List<byte[]>> keys, View view, ReadOptions options) {
         return CompletableFuture.supplyAsync(
                         () -> lookUp(name, keys, view, atTheEnd.contains(options.session())), soon())
-                .thenCombine(answering, (result, _) -> result);
+                .thenCombine(answering, (result, _) -> result)
+                .thenCompose(result -> readMs == 0
+                        ? CompletableFuture.completedFuture(result)
+                        : new CompletableFuture<ReadResult<byte[]>>().completeOnTimeout(result, readMs, TimeUnit.MILLISECONDS));
     }
 
     private synchronized ReadResult<byte[]> lookUp(
@@ -143,6 +148,7 @@ final class MemoryDatasets implements Datasets, Management {
             throw gone;
         });
         DatasetCodec codec = codec(name);
+        lastWriter = peer;
         writeSessions.add(session);
         for (Write write : writes.apply(codec)) {
             StreamRecord record = WriteRecords.of(write);

@@ -1,5 +1,12 @@
 package dev.tarn.gateway;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -29,6 +36,30 @@ class RedisCountsTest {
     @ValueSource(strings = {"DEL members:1", "HDEL members:1 name", "HSET members:1 embedding [1]"})
     void ofTwoConnectionsThatMakeOneChangeOnlyOneCountsIt(String command) throws IOException {
         assertThat(atOnce(command, gateway, gateway)).containsExactlyInAnyOrder(":0", ":1");
+    }
+
+    @Test
+    void norDoManyPipelinesThatKeepMeetingAtKeys() throws Exception {
+        int connections = 12;
+        // Each two share a key of their own, so every winner has all the rest read again.
+        List<String> pipelines = IntStream.range(0, connections)
+                .mapToObj(one -> IntStream.range(0, connections)
+                        .filter(other -> other != one)
+                        .mapToObj(other -> "DEL blobs:" + Math.min(one, other) + "-" + Math.max(one, other) + "\n")
+                        .collect(Collectors.joining()))
+                .toList();
+        gateway.redis(String.join("", pipelines).replace("DEL", "SET").replace("\n", " v\n"));
+        gateway.datasets.readMs = 100;
+        try (ExecutorService callers = Executors.newCachedThreadPool()) {
+            List<Future<String>> answers = callers.invokeAll(pipelines.stream()
+                    .<Callable<String>>map(pipeline -> () -> gateway.redis(pipeline))
+                    .toList());
+            int counted = 0;
+            for (Future<String> answer : answers) {
+                counted += Collections.frequency(List.of(answer.get().split(" ")), ":1");
+            }
+            assertThat(counted).isEqualTo(connections * (connections - 1) / 2);
+        }
     }
 
     @KnownBug(value = "W657", failsWith = "the counts at two gateways")

@@ -1,5 +1,6 @@
 package dev.tarn.gateway;
 
+import java.util.List;
 import static dev.tarn.gateway.TestGateway.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +26,26 @@ class RedisTest {
 
         gateway.reachesAServer = false;
         assertThat(gateway.redis("CLUSTER INFO\n")).contains("cluster_state:fail");
+    }
+
+    @Test
+    void onlyWhatAClusterClientMayHaveSplitIsRefused() throws IOException {
+        String lettuce = "CLIENT SETINFO lib-name Lettuce\n";
+        assertThat(gateway.redis("CLIENT SETINFO lib-name redis-py\nCLUSTER SLOTS\nMGET blobs:a\n"))
+                .doesNotContain("-ERR");
+        assertThat(gateway.redis(lettuce + "MSET blobs:a 1\nMGET blobs:a\nCLUSTER NODES\n"))
+                .doesNotContain("-ERR");
+
+        // The last two keys share a slot.
+        for (String part : List.of("MSET blobs:a 2", "MGET blobs:a", "MGET blobs:{x}a blobs:{x}b")) {
+            assertThat(gateway.redis(lettuce + part + "\n")).contains("-ERR", "{DATASET}:KEY");
+        }
+        assertThat(gateway.redis(lettuce + "GET blobs:a\nMGET blobs:a\nGET blobs:a\n"))
+                .startsWith("+OK $1 1 -ERR")
+                .endsWith("$1 1");
+        assertThat(gateway.redis(lettuce + "SET blobs:b 1\nDEL blobs:b\nMGET {blobs}:a\nMGET blobs:a blobs:b\n"))
+                .doesNotContain("-ERR");
+        assertThat(gateway.redis("MGET blobs:a\n")).isEqualTo("*1 $1 1");
     }
 
     @Test

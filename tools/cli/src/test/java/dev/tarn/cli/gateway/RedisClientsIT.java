@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tarn.known.KnownBug;
 import dev.tarn.records.Json;
 import dev.tarn.testing.CommandRunner;
 import io.lettuce.core.ClientOptions;
@@ -209,7 +208,7 @@ class RedisClientsIT {
         assertThat(savedByARefusedMset("{redis}:701", "{redis}:702")).isFalse();
     }
 
-    @KnownBug(value = "W675", failsWith = "a part of the refused call")
+    @Test
     void andOneOfPlainKeys() {
         assertThat(savedByARefusedMset("redis:703", "redis:704"))
                 .as("a part of the refused call")
