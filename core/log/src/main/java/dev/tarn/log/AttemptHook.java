@@ -1,17 +1,17 @@
 package dev.tarn.log;
 
-import dev.tarn.log.Attempts.Place;
-import java.util.Optional;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.reflect.AbstractInvocationHandler;
 import com.google.common.reflect.Reflection;
+import dev.tarn.log.Attempts.Place;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.clients.producer.Callback;

@@ -1,20 +1,20 @@
 package dev.tarn.log;
 
-import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
-import dev.tarn.log.AttemptStamps.PutOff;
-import com.google.common.primitives.Longs;
 import com.google.common.collect.Maps;
-import org.apache.kafka.common.Uuid;
-import java.util.Set;
+import com.google.common.primitives.Longs;
+import dev.tarn.log.AttemptStamps.PutOff;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;

@@ -1,11 +1,11 @@
 package dev.tarn.log;
 
-import java.util.stream.Stream;
 import dev.tarn.protocol.TarnException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**

@@ -1,8 +1,5 @@
 package dev.tarn.log;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -18,12 +15,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log on Kafka. It starts no thread and opens no connection until it is used. Futures complete on threads that
@@ -61,7 +61,8 @@ public final class KafkaLog implements Log {
                 null);
     }
 
-    private KafkaLog(ClusterConfig cluster, KafkaClients clients, String region, WriterClock clock, @Nullable KafkaLog parent) {
+    private KafkaLog(
+            ClusterConfig cluster, KafkaClients clients, String region, WriterClock clock, @Nullable KafkaLog parent) {
         this.clock = clock;
         this.cluster = cluster;
         this.parent = parent;

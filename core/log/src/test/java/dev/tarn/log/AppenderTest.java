@@ -39,7 +39,8 @@ class AppenderTest {
                     return producer;
                 },
                 null)) {
-            assertThat(denied(appender, () -> attempts.join().ended("1", null, 0))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+            assertThat(denied(appender, () -> attempts.join().ended("1", null, 0)))
+                    .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
             assertThat(denied(appender, () -> {})).isEqualTo(ErrorCode.FORBIDDEN);
         }
     }

@@ -1,10 +1,10 @@
 package dev.tarn.log;
 
-import dev.tarn.known.KnownBug;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;

@@ -1,6 +1,5 @@
 package dev.tarn.gateway;
 
-import java.io.UncheckedIOException;
 import static dev.tarn.gateway.BufferBudget.OWN_BYTES;
 
 import dev.tarn.protocol.ErrorCode;
@@ -14,6 +13,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -228,10 +228,12 @@ abstract class CallerConnection<R> {
     }
 
     private void refuseDiscarded() {
-        TarnException cause = discardsForOthers ? BufferBudget.noRoom() : TarnException.remote(
-                ErrorCode.TOO_LARGE,
-                "The gateway holds at most " + resources.limits.requestBytes()
-                        + " bytes of a pipeline whose replies aren't read");
+        TarnException cause = discardsForOthers
+                ? BufferBudget.noRoom()
+                : TarnException.remote(
+                        ErrorCode.TOO_LARGE,
+                        "The gateway holds at most " + resources.limits.requestBytes()
+                                + " bytes of a pipeline whose replies aren't read");
         int count = (int) Math.min(discarded, MAX_WAITING / 10);
         discarded -= count;
         ending |= discarded == 0;

@@ -58,7 +58,11 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
             Datasets datasets,
             RedisCluster cluster) {
         super(channel, peer, resources);
-        handshake = new RedisHandshake(resources.keyring, cluster, resources.splitCalls, channel.remoteAddress().getAddress());
+        handshake = new RedisHandshake(
+                resources.keyring,
+                cluster,
+                resources.splitCalls,
+                channel.remoteAddress().getAddress());
         sessions = new RedisSessions(
                 datasets,
                 () -> resources.redisSessions.computeIfAbsent(handshake.userName(), _ -> new SessionTable(datasets)));

@@ -1,16 +1,16 @@
 package dev.tarn.gateway;
 
-import java.util.Set;
-import java.net.InetAddress;
 import static dev.tarn.gateway.Inputs.invalid;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.security.Keyring;
+import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 

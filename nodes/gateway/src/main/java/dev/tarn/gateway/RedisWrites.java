@@ -59,24 +59,28 @@ record RedisWrites(
         if (commands.getFirst().verb() == RedisVerb.HDEL) {
             return completedFuture(commands.getFirst())
                     .thenCompose(command -> claims.<Object>run(
-                            () -> List.of(RedisKey.parse(command.bytes(0))), rows.eventLoop(), attempt -> clearFields(command, attempt)))
+                            () -> List.of(RedisKey.parse(command.bytes(0))),
+                            rows.eventLoop(),
+                            attempt -> clearFields(command, attempt)))
                     .exceptionally(TarnException::from)
                     .thenApply(List::of);
         }
         List<Object> parsed = commands.stream()
                 .map(command -> RedisReplies.attempt(() -> parse(command)))
                 .toList();
-        return claims.run(() -> countedKeys(parsed), rows.eventLoop(), attempt -> countAndSend(parsed, parser, attempt));
+        return claims.run(
+                () -> countedKeys(parsed), rows.eventLoop(), attempt -> countAndSend(parsed, parser, attempt));
     }
 
-    private CompletableFuture<List<Object>> countAndSend(List<Object> parsed, Executor parser, CountClaims.Attempt<List<Object>> attempt) {
+    private CompletableFuture<List<Object>> countAndSend(
+            List<Object> parsed, Executor parser, CountClaims.Attempt<List<Object>> attempt) {
         return readCounted(parsed)
                 .whenComplete((_, _) -> rows.room().release())
                 .thenCompose(before -> room.run(0, () -> CompletableFuture.supplyAsync(() -> encode(parsed), parser))
                         .exceptionally(noRoom -> Collections.nCopies(parsed.size(), TarnException.from(noRoom)))
                         .thenComposeAsync(
-                                encoded -> attempt.send(countingKeys(parsed, before),
-                                        () -> sendAll(encoded, before, parser)),
+                                encoded -> attempt.send(
+                                        countingKeys(parsed, before), () -> sendAll(encoded, before, parser)),
                                 parser));
     }
 

@@ -59,7 +59,9 @@ final class Spill {
                 gatewayBytes.addAndGet(count);
             }
         } catch (IOException e) {
-            LOG.warn("Can't keep a pipeline in a temporary file, so some of its writes may be refused: {}", e.toString());
+            LOG.warn(
+                    "Can't keep a pipeline in a temporary file, so some of its writes may be refused: {}",
+                    e.toString());
         }
         if (bytes.isReadable()) {
             unwritten.add(bytes);

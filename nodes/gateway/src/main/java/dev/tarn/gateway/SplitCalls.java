@@ -22,8 +22,10 @@ final class SplitCalls {
 
     record Client(InetAddress address, String user) {}
 
-    private final Set<Client> clusterClients = Collections.newSetFromMap(
-            CacheBuilder.newBuilder().maximumSize(CLIENTS_KEPT).<Client, Boolean>build().asMap());
+    private final Set<Client> clusterClients = Collections.newSetFromMap(CacheBuilder.newBuilder()
+            .maximumSize(CLIENTS_KEPT)
+            .<Client, Boolean>build()
+            .asMap());
 
     /** Jedis and redis-py refuse such a call themselves. */
     static boolean areMadeBy(String library) {
@@ -31,8 +33,9 @@ final class SplitCalls {
     }
 
     static TarnException refusal() {
-        return Inputs.invalid("Lettuce's cluster client splits an MGET or MSET of such keys, so that it could mix versions or"
-                + " be saved in part. Write the keys as {DATASET}:KEY, which names the same rows");
+        return Inputs.invalid(
+                "Lettuce's cluster client splits an MGET or MSET of such keys, so that it could mix versions or"
+                        + " be saved in part. Write the keys as {DATASET}:KEY, which names the same rows");
     }
 
     void askedForLayout(Client client) {

@@ -1,10 +1,10 @@
 package dev.tarn.gateway;
 
-import static org.awaitility.Awaitility.await;
 import static dev.tarn.gateway.TestGateway.command;
 import static dev.tarn.gateway.TestGateway.post;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
@@ -229,7 +229,8 @@ class LateChangesTest {
                 // The gateway stops reading at this one, and has then seen no backlog.
                 caller.getOutputStream().write("SET blobs:k old\n".getBytes(ISO_8859_1));
                 Thread.sleep(50);
-                caller.getOutputStream().write("SET blobs:k old\n".repeat(1_000_000).getBytes(ISO_8859_1));
+                caller.getOutputStream()
+                        .write("SET blobs:k old\n".repeat(1_000_000).getBytes(ISO_8859_1));
                 caller.shutdownOutput();
                 return null;
             });

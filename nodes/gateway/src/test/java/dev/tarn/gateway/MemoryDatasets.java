@@ -120,7 +120,8 @@ final class MemoryDatasets implements Datasets, Management {
                 .thenCombine(answering, (result, _) -> result)
                 .thenCompose(result -> readMs == 0
                         ? CompletableFuture.completedFuture(result)
-                        : new CompletableFuture<ReadResult<byte[]>>().completeOnTimeout(result, readMs, TimeUnit.MILLISECONDS));
+                        : new CompletableFuture<ReadResult<byte[]>>()
+                                .completeOnTimeout(result, readMs, TimeUnit.MILLISECONDS));
     }
 
     private synchronized ReadResult<byte[]> lookUp(

@@ -1,11 +1,11 @@
 package dev.tarn.gateway;
 
-import java.util.List;
 import static dev.tarn.gateway.TestGateway.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.Session;
 import java.io.IOException;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

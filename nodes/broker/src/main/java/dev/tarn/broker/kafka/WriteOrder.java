@@ -1,7 +1,7 @@
 package dev.tarn.broker.kafka;
 
-import dev.tarn.log.AttemptStamps.PutOff;
 import dev.tarn.log.AttemptStamps;
+import dev.tarn.log.AttemptStamps.PutOff;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,10 +1,10 @@
 package dev.tarn.broker.kafka;
 
-import dev.tarn.known.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.AttemptStamps;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.StreamRecord;
