@@ -11,6 +11,7 @@ import dev.hardwood.internal.reader.PageDecoder;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -147,14 +148,34 @@ final class ColumnPages implements AutoCloseable {
                                 ? header.dataPageHeaderV2().numValues()
                                 : 0;
                 if (header.dictionaryPageHeader() != null) {
+                    requireNoLengths(header);
                     dictionary = DictionaryParser.parse(page, column, about.metaData(), DECODERS);
                 } else if (values > valuesLeft) {
                     throw new IOException("a page has more values than its row group");
                 } else if (values > 0) {
+                    boolean isFirst = valuesLeft == about.metaData().numValues();
                     valuesLeft -= values;
                     Dictionary entries = dictionary;
-                    return () -> decoder.decodePage(offHeap(page), entries);
+                    return () -> decode(page, entries, isFirst);
                 }
+            }
+        }
+
+        private Page decode(ByteBuffer bytes, @Nullable Dictionary entries, boolean isFirst) throws IOException {
+            Page page = decoder.decodePage(offHeap(bytes), entries);
+            if (isFirst && page.repetitionLevels() != null && page.repetitionLevels()[0] != 0) {
+                throw new IOException("a row group starts within a row");
+            }
+            return page;
+        }
+
+        /** Some releases of arrow-rs put a length before each value of a fixed length, and the library would read those as data. */
+        private void requireNoLengths(PageHeader header) throws IOException {
+            long values = header.dictionaryPageHeader().numValues();
+            if (column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY
+                    && values > 0
+                    && header.uncompressedPageSize() == values * (column.typeLength() + Integer.BYTES)) {
+                throw new IOException("a dictionary's values are longer than their type");
             }
         }
 

@@ -70,8 +70,11 @@ final class ParquetLeaves {
                 field(
                         Schema.create(Schema.Type.FLOAT),
                         value -> Float.float16ToFloat(littleEndian(value).getShort()));
-            case LogicalType.NullType _ -> field(Schema.create(Schema.Type.NULL), value -> value);
-            case LogicalType.IntervalType _ ->
+            // The format has no logical type for intervals, so parquet-java gives them that of nulls.
+            case LogicalType.NullType _
+            when node.type() != PhysicalType.FIXED_LEN_BYTE_ARRAY ->
+                field(Schema.create(Schema.Type.NULL), value -> value);
+            case LogicalType.NullType _, LogicalType.IntervalType _ ->
                 field(durationOf("millis"), value -> intervalMillis(littleEndian(value)));
             case LogicalType.DateType _ -> dated(LogicalTypes.date());
             case TimestampType type -> dated(timestamp(type));

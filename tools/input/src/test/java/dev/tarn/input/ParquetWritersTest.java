@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Files as pandas, Polars, PyArrow and DuckDB write them. make_writers.py, beside them, has their content. */
+/** Files as pandas, Polars, PyArrow and DuckDB write them. The scripts beside them have their content. */
 class ParquetWritersTest {
     @Test
     void readsThePaddedPagesAndTheEmptyPartsOfFastparquet() {
@@ -71,6 +71,18 @@ class ParquetWritersTest {
     @ValueSource(strings = {"seen-millis", "seen-int96-nanos", "seen-seconds-pyarrow"})
     void readsTheOtherTimesOfPandas(String name) {
         assertThat(load(name).rows().get("1")).contains("2027-01-06T12:00:01");
+    }
+
+    @Test
+    void readsTheIntervalsOfParquetJava() {
+        assertThat(load("wait-parquet-java").rows()).containsEntry("0", "{'wait':'PT1M30S'}");
+    }
+
+    @Test
+    void refusesPagesThatWouldGiveOtherValuesThanWereWritten() {
+        assertThat(List.of("starts-within-a-row", "dictionary-with-lengths"))
+                .allSatisfy(name -> assertThatThrownBy(() -> load(name))
+                        .hasMessageContainingAll(name, name.startsWith("starts") ? "within a row" : "dictionary"));
     }
 
     @Test
