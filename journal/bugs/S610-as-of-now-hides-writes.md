@@ -10,9 +10,13 @@ A patch counts only the writes of its own keys, or no hourly patch of a streamed
 
 At most 500,000 records are read, from the end, since a day's stream can be much larger than the push. If that, a trim or a missing right leaves records after the files' time unread, the push stops.
 
-**What no check can see.** A file that was written after a write needn't have it, as when a job dumps first and writes its output later. A pipe and a data frame have no time at all. Those pushes
-report the count and go on. A patch from Spark reports nothing, since only the executors see its keys, and `PushJob` with `AsOf.NOW` doesn't either.
+An age and a rewind count from the push's start too, so a scheduler's late retry hid writes in the same way, and `--as-of 0s` got round the check. They now get it if the files are older than the as-of time.
+A pipe dates from the process's start, and redirected input from its file. A Spark job that reads only files dates from the newest, and a patch takes one more pass to find its keys among the hidden writes.
+
+**What no check can see.** A file that was written after a write needn't have it, as when a job dumps first and writes its output later, and neither need a pipe that `cat` fills from an old file.
+The same bytes, at the same times, are a correct push if the job did read late. Those pushes report the count and go on. Stopping at any hidden write would stop every correct push as of now, whose purpose is to replace those writes.
+`PushJob` takes its cut before the caller reads anything, and knows nothing of the caller's source. A time or a cut that the job names is believed.
 
 **Cost.** Such a push of a streamed dataset needs the read right or the confirmation, and takes two heartbeats and that read longer. No path of reads or writes changed.
 
-**Test.** `ChecksIT.aPushAsOfNowStopsAtWritesThatItsInputCantHave` and `aPatchAsOfNowStopsOnlyAtWritesOfItsOwnKeys`.
+**Test.** `ChecksIT.aPushAsOfNowStopsAtWritesThatItsInputCantHave` and `aPatchAsOfNowStopsOnlyAtWritesOfItsOwnKeys`. The cases of ages and of standard input there, and that of Spark in `SparkWriteIT`, failed before their fix.

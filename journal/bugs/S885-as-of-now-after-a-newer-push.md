@@ -6,9 +6,12 @@
 
 **Fix.** It begins at the stream's trim.
 
-**Still open.** Writes that are trimmed below the served cut aren't seen, and neither is a patch from after the file. Comparing the file's time with the served version's as-of time would refuse every
-repeat of a push as of now. Recording each push's input time should tell those apart, and was not tried.
+That left writes which are trimmed below the served cut, and patches from after the file. Comparing the file's time with their as-of times would refuse every repeat of a push as of now.
+So such a push records its input's time in its manifest, erring early. A full push stops if it would drop a patch whose input is newer than its own, or if the served push's input is newer and the stream is trimmed.
+A push without that record is as new as its as-of time.
 
-**Cost.** The command may read more, up to the same limit.
+**Not checked.** A patch of old files over a newer patch or push. Separate jobs ordinarily patch different keys, and the command doesn't read other layers' keys.
 
-**Test.** `OvertakenInputIT`. Its test of a patch is expected to fail.
+**Cost.** The command may read more, up to the same limit. The manifest has a new field, which older programs ignore.
+
+**Test.** `OvertakenInputIT`. Its cases of a patch and of a trim failed before.

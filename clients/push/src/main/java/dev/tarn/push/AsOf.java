@@ -1,6 +1,7 @@
 package dev.tarn.push;
 
 import dev.tarn.client.Cut;
+import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
@@ -32,7 +33,14 @@ public final class AsOf {
 
     private final BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request;
 
+    private final boolean isAge;
+
     private AsOf(BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request) {
+        this(false, request);
+    }
+
+    private AsOf(boolean isAge, BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request) {
+        this.isAge = isAge;
         this.request = request;
     }
 
@@ -200,8 +208,10 @@ public final class AsOf {
 
     /** That long before the push begins, by the log's clock and not this machine's. */
     public static AsOf age(Duration age) {
-        return new AsOf((client, dataset) -> Cut.logTimeAtCall(client, dataset)
-                .thenApply(now -> at(now.minus(age)).build()));
+        return new AsOf(
+                true,
+                (client, dataset) -> Cut.logTimeAtCall(client, dataset)
+                        .thenApply(now -> at(now.minus(age)).build()));
     }
 
     /** Right only if the job's input has every write from before the cut, which a lake that lags doesn't. It needs no clock. */
@@ -219,6 +229,12 @@ public final class AsOf {
                     .addAllCut(cut.offsets())
                     .build());
         });
+    }
+
+    /** Whether a delay of the push makes the moment later, though its data stays as old. */
+    @Internal
+    public boolean movesWithThePush(Dataset dataset) {
+        return isAge || equals(NOW) || (equals(DEFAULT) && dataset.getSpec().hasRewindMs());
     }
 
     /** Reads {@code now}, the text of a cut, or an ISO-8601 time with its offset. */

@@ -1,26 +1,34 @@
 package dev.tarn.push;
 
 import static dev.tarn.client.TarnClient.await;
+import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.tarn.client.Cut;
 import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
+import dev.tarn.log.ClockReading;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Generations;
+import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.write.StreamScan;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -39,8 +47,9 @@ public final class HiddenWrites {
     private final TarnClient client;
     private final Dataset dataset;
     private final Push push;
-    /** On the log's clock. */
-    private final long inputMs;
+    private final boolean counts;
+    /** On the log's clock. It errs late, so that no write which was saved before the input counts as saved after it. */
+    private long inputMs = Long.MAX_VALUE;
 
     private final Tally hidden = new Tally();
     private final Tally afterInput = new Tally();
@@ -70,16 +79,27 @@ public final class HiddenWrites {
      * Reads the stream, and blocks meanwhile.
      *
      * @param inputWritten by this machine's clock, if it is known
+     * @param counts whether to {@link #report} the writes. Otherwise it reads none unless the input is older than the as-of time
      */
-    public HiddenWrites(TarnClient client, PushJob job, Optional<Instant> inputWritten) {
+    public HiddenWrites(
+            TarnClient client, PushJob job, Optional<Instant> inputWritten, Confirmed confirmed, boolean counts) {
         this.client = client;
+        this.counts = counts;
         dataset = job.dataset();
         push = States.push(dataset, job.target().pushId()).orElseThrow();
-        inputMs = inputWritten
-                .filter(unused -> dataset.getStreamed())
-                .map(this::onLogClock)
-                .orElse(Long.MAX_VALUE);
-        if (!dataset.getStreamed()) {
+        inputWritten.ifPresent(written -> {
+            // The first question also waits for a connection.
+            ClockReading ahead =
+                    Collections.min(List.of(readLogClock(), readLogClock()), comparingLong(ClockReading::errorMs));
+            // S3, and some file systems, keep only whole seconds.
+            long writtenMs =
+                    written.toEpochMilli() + (written.toEpochMilli() % 1_000 == 0 ? 1_000 : 0) + ahead.offsetMs();
+            job.dateInput(writtenMs - ahead.errorMs() - SLACK_MS);
+            if (!confirmed.has(Check.HIDDEN_WRITES)) {
+                inputMs = writtenMs + ahead.errorMs() + SLACK_MS;
+            }
+        });
+        if (!dataset.getStreamed() || (!counts && inputMs >= push.getAsOfMs())) {
             return;
         }
         try {
@@ -89,16 +109,22 @@ public final class HiddenWrites {
         }
     }
 
-    /** It errs late, so that no write which was saved before the input counts as saved after it. */
-    private long onLogClock(Instant time) {
-        // The first question also waits for a connection.
-        long firstMs = logAheadMs();
-        return time.toEpochMilli() + Math.min(firstMs, logAheadMs()) + SLACK_MS;
+    private ClockReading readLogClock() {
+        long askedMs = System.currentTimeMillis();
+        return ClockReading.of(await(Cut.logTime(client, dataset)).toEpochMilli(), askedMs, System.currentTimeMillis());
     }
 
-    private long logAheadMs() {
-        long askedMs = System.currentTimeMillis();
-        return await(Cut.logTime(client, dataset)).toEpochMilli() - askedMs;
+    /** A repeat's as-of time is later each time, and its input's is not. */
+    private boolean isNewerThanInput(Push served) {
+        return served.getAsOfMs() > inputMs
+                && (!served.getManifest().hasInputMs() || served.getManifest().getInputMs() > inputMs);
+    }
+
+    private boolean isOvertaken() {
+        return States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
+                .filter(Push::getOverStream)
+                .filter(this::isNewerThanInput)
+                .isPresent();
     }
 
     private void read(int partition) {
@@ -109,13 +135,14 @@ public final class HiddenWrites {
         // The served push may be newer than this one's input, and have writes from after it.
         long wanted = inputMs == Long.MAX_VALUE ? served : 0;
         long first = Longs.max(wanted, trim, end - MOST_RECORDS / push.getCutCount());
-        String why = first == trim ? "a checkpoint has trimmed the stream" : "the stream is too long to search";
-        if (first > served && first >= end) {
+        String why = first == trim ? "the stream has been trimmed" : "the stream is too long to search";
+        boolean skips = first > served || (first > 0 && !push.getPatch() && isOvertaken());
+        if (skips && first >= end) {
             leaveUnread(push.getAsOfMs(), why);
         }
         long from = Generations.position(dataset, partition, first);
         StreamScan.read(client, dataset, partition, from, push.getCut(partition), (write, logged) -> {
-            if (first > served && logged.offset() == from) {
+            if (skips && logged.offset() == from) {
                 leaveUnread(logged.appendTimeMs(), why);
             }
             if (!write.hasHeartbeat()
@@ -138,6 +165,11 @@ public final class HiddenWrites {
         whyUnread = why;
     }
 
+    /** The hashes of the keys that a patch need name. */
+    public Set<Long> keysInQuestion() {
+        return Set.copyOf(Sets.union(hidden.byKeyHash.elementSet(), afterInput.byKeyHash.elementSet()));
+    }
+
     /** Returns the key. */
     public byte[] notePatched(byte[] key) {
         if (push.getPatch()) {
@@ -148,19 +180,31 @@ public final class HiddenWrites {
         return key;
     }
 
-    /** The input can't have a write that was saved after it was written. */
+    /** The input can't have a write that was saved after it was written, or what a newer patch has. */
     public void requireNoneAfterInput() {
         long late = afterInput.writes.sum();
-        if (late > 0 || unreadUntilMs.get() > inputMs) {
+        List<Long> staying = Patches.prospect(dataset, push).getPatchesList();
+        long patches = Patches.of(dataset, States.currentVersion(dataset)).stream()
+                .filter(patch ->
+                        !staying.contains(patch.getId()) && patch.getLabel().equals(push.getLabel()))
+                .filter(this::isNewerThanInput)
+                .count();
+        if (late > 0 || patches > 0 || unreadUntilMs.get() > inputMs) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The input dates from " + Instant.ofEpochMilli(inputMs - SLACK_MS)
-                            + ", so it lacks later writes. With this --as-of the push "
+                            + ", so it lacks later writes. As of " + Instant.ofEpochMilli(push.getAsOfMs())
+                            + ", the push "
                             + (late > 0
                                     ? "would hide " + count(late) + " from after that"
-                                    : "may hide some, but " + whyUnread)
+                                    : patches > 0
+                                            ? "would drop " + patches + (patches == 1 ? " patch" : " patches")
+                                                    + " from after that"
+                                            : "may hide some, but " + whyUnread)
                             + ". To keep them, "
-                            + (States.currentVersion(dataset).getAsOfMs() > inputMs
+                            + (Patches.floor(dataset, States.currentVersion(dataset), push.getPatch())
+                                                    .getAsOfMs()
+                                            > inputMs
                                     ? "run the job again, since a newer push or checkpoint has passed this input"
                                     : "give --as-of the time up to which the job's input is complete")
                             + ". To discard them, add "
@@ -172,7 +216,7 @@ public final class HiddenWrites {
     public Optional<String> report() {
         long seen = hidden.writes.sum();
         boolean whole = whyUnread.isEmpty();
-        if (whole && seen == 0) {
+        if (!counts || (whole && seen == 0)) {
             return Optional.empty();
         }
         return Optional.of("The push hides "

@@ -84,6 +84,7 @@ public final class PushJob {
     private final Set<Long> inherits = new ConcurrentSkipListSet<>();
     private volatile boolean doubtfulKeys;
     private volatile long keysWithoutRows;
+    private volatile Manifest inputTime = Manifest.getDefaultInstance();
     /** By the seal that was asked for. A repeat must not carry them again, which would make another manifest. */
     private final Map<SealPush, SealPush> withDeletes = new ConcurrentHashMap<>();
 
@@ -289,6 +290,10 @@ public final class PushJob {
         keysWithoutRows = keys;
     }
 
+    void dateInput(long logMs) {
+        inputTime = Manifest.newBuilder().setInputMs(logMs).build();
+    }
+
     /** Has the seal fail, confirmed or not, unless the tasks have put exactly so many rows. */
     public void expectRows(long rows) {
         expected = ExpectedRows.exactly(rows);
@@ -332,6 +337,7 @@ public final class PushJob {
     public CompletableFuture<Void> seal(Collection<TaskResult> results, Option... options) {
         Manifest manifest = TaskResult.manifest(target, results).toBuilder()
                 .setDoubtfulKeys(doubtfulKeys)
+                .mergeFrom(inputTime)
                 .build();
         PushColumns checked = columns;
         Confirmed confirmed = confirmed(results, options);

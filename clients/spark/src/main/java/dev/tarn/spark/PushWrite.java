@@ -8,10 +8,8 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
-import dev.tarn.push.AsOf;
 import dev.tarn.push.DeleteFlag;
 import dev.tarn.push.DuplicateKeyException;
-import dev.tarn.push.HiddenWrites;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.Sample;
@@ -29,7 +27,6 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.connector.write.V1Write;
 import org.apache.spark.sql.sources.InsertableRelation;
-import org.slf4j.LoggerFactory;
 
 /**
  * The driver's side of a write. It is Spark's older kind of write, which alone gets the data frame before any of its
@@ -102,12 +99,7 @@ record PushWrite(WriteOptions options) implements V1Write {
         }
         SchemaPlan schemas = new SchemaPlan(push.job.dataset(), inputs);
         push.job.checkColumns(schemas, inputs, sealOptions);
-        if (options.asOf().equals(AsOf.NOW) && !push.job.target().patch()) {
-            // A data frame has no time of writing, so there is nothing to refuse.
-            new HiddenWrites(push.client, push.job, Optional.empty())
-                    .report()
-                    .ifPresent(LoggerFactory.getLogger(PushWrite.class)::warn);
-        }
+
         if (shownOnly) {
             schemas.requireShown();
         }
@@ -136,6 +128,7 @@ record PushWrite(WriteOptions options) implements V1Write {
                 AbortWatch unused = new AbortWatch(rows.sparkSession().sparkContext(), push.job.whenStopped())) {
             JavaRDD<Row> entries = rows.queryExecution().toRdd().toJavaRDD().mapPartitions(encoder);
             ExportedInputs.check(rows, entries, push, options.toSeal().confirmed());
+            StaleInputs.check(rows, entries, push, options);
             if (options.compress()) {
                 await(push.job.compress(sample(entries)));
             }

@@ -29,6 +29,7 @@ public final class TarnPush implements AutoCloseable {
     final ClusterConfig cluster;
     final String region;
     final TarnClient client;
+    final AsOf asOf;
     final PushJob job;
     private @Nullable PushResult result;
     private boolean ended;
@@ -36,6 +37,7 @@ public final class TarnPush implements AutoCloseable {
     TarnPush(Target target, AsOf asOf, PushOptions options) {
         this.cluster = target.cluster();
         this.region = target.region();
+        this.asOf = asOf;
         this.client = TarnClient.connect(cluster, this.region);
         try {
             this.job = await(PushJob.begin(client, target.dataset(), asOf, 0, options));

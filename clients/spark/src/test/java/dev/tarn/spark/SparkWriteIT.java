@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -437,6 +439,30 @@ class SparkWriteIT {
 
         assertThatThrownBy(() -> writer(night, "guarded").option("asOf", "now").save())
                 .hasMessageContaining("lacks column 'trust'");
+    }
+
+    @Test
+    void aPushAsOfNowStopsAtWritesFromAfterTheOnlyFilesThatItRead() throws IOException {
+        create("stale");
+        Path file = Files.writeString(dir.resolve("stale.json"), "{\"id\":1,\"n\":1}\n{\"id\":2,\"n\":1}");
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(600)));
+        Dataset<Row> old = spark.read().json(file.toString());
+        writer(old, "stale").save();
+        Path put = Files.writeString(dir.resolve("put.csv"), "id,n\n1,5\n");
+        cluster.tarn("write", "stale", put.toString());
+
+        assertThatThrownBy(writer(old, "stale").option("asOf", "now")::save).hasMessageContaining("hide 1 saved write");
+        assertThatThrownBy(writer(old, "stale").option("asOf", "now").option("patch", true)::save)
+                .hasMessageContaining("hide 1 saved write");
+        writer(old.where("id = 2"), "stale")
+                .option("asOf", "now")
+                .option("patch", true)
+                .save();
+        assertThat(export("stale")).contains("{\"id\":1,\"n\":5}");
+
+        // Any other source may be live.
+        writer(old.join(spark.range(3), "id"), "stale").option("asOf", "now").save();
+        assertThat(export("stale")).contains("{\"id\":1,\"n\":1}");
     }
 
     @Test

@@ -3,12 +3,16 @@ package dev.tarn.cli;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
+import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +60,37 @@ class ChecksIT {
         cluster.tarn("write", name, file("put.jsonl", "{'id':1,'n':4}"));
         assertHides(cluster.run("push", name, stale, "--as-of=now", "--confirm=hidden-writes"), "1 saved write,");
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':2}", "{'id':2,'n':2}");
+    }
+
+    @Test
+    void soDoesAPushWhoseAgeOrRewindIsLessThanItsInputsAge() throws IOException {
+        cluster.tarn("dataset", "create", "late", "--key=id", "--partitions=1", "--rewind=1s");
+        cluster.tarn("push", "late", file("first.jsonl", "{'id':1,'n':1}"), "--as-of=2d");
+        String stale = aged(file("stale.jsonl", "{'id':1,'n':2}"));
+        cluster.tarn("write", "late", file("put.jsonl", "{'id':1,'n':3}"));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+
+        assertRefused(cluster.run("push", "late", stale, "--as-of=0s"), "would hide 1 saved write");
+        assertRefused(cluster.run("push", "late", stale), "would hide 1 saved write");
+        cluster.tarn("push", "late", stale, "--as-of=1d");
+        assertThat(Exports.rows(cluster, "late")).containsExactly("{'id':1,'n':3}");
+        cluster.tarn("push", "late", file("fresh.jsonl", "{'id':1,'n':4}"));
+        assertThat(Exports.rows(cluster, "late")).containsExactly("{'id':1,'n':4}");
+    }
+
+    @Test
+    void standardInputIsAsOldAsItsFileOrElseTheCommand() throws IOException, InterruptedException {
+        String name = create("piped");
+        cluster.tarn("push", name, file("first.jsonl", "{'id':1,'n':1}"));
+        File stale = new File(aged(file("stale.jsonl", "{'id':1,'n':2}")));
+        cluster.tarn("write", name, file("put.jsonl", "{'id':1,'n':3}"));
+
+        Process redirected = cluster.command("push", name, "-", "--as-of=now")
+                .redirectInput(stale)
+                .start();
+        assertThat(redirected.getErrorStream()).asString(StandardCharsets.UTF_8).contains("would hide 1 saved write");
+        assertThat(redirected.waitFor()).isOne();
+        assertHides(cluster.runWithInput("{\"id\":1,\"n\":4}", "push", name, "-", "--as-of=now"), "1 saved write");
     }
 
     @Test

@@ -2,13 +2,15 @@ package dev.tarn.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
+import dev.tarn.client.TarnClient;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,13 +33,47 @@ class OvertakenInputIT {
     }
 
     @Test
-    @KnownBug(value = "S885", failsWith = "the patched row")
     void itDropsNoNewerPatch() throws IOException {
         String stale = begin("patched-since");
         cluster.tarn("push", "patched-since", row(2).toString(), "--patch", "--as-of=now");
 
-        var _ = cluster.run("push", "patched-since", stale, "--as-of=now");
-        assertThat(Exports.rows(cluster, "patched-since")).as("the patched row").containsExactly("{'id':1,'n':2}");
+        assertThat(cluster.run("push", "patched-since", stale, "--as-of=now").stderr())
+                .contains("drop 1 patch", "--confirm=hidden-writes");
+        assertThat(Exports.rows(cluster, "patched-since")).containsExactly("{'id':1,'n':2}");
+        cluster.tarn("push", "patched-since", stale, "--as-of=now", "--confirm=hidden-writes");
+        assertThat(Exports.rows(cluster, "patched-since")).containsExactly("{'id':1,'n':1}");
+    }
+
+    @Test
+    void itDropsAPatchOfAnOlderFileThatWasPushedLater() throws IOException {
+        String oldPatch = begin("patched-late");
+        Path night =
+                Files.setLastModifiedTime(row(2), FileTime.from(Instant.now().minusSeconds(300)));
+        cluster.tarn("push", "patched-late", oldPatch, "--patch", "--as-of=now");
+
+        cluster.tarn("push", "patched-late", night.toString(), "--as-of=now");
+        assertThat(Exports.rows(cluster, "patched-late")).containsExactly("{'id':1,'n':2}");
+    }
+
+    @Test
+    void itUndoesNoWriteThatIsTrimmedThoughTheNewerPushMayBeRepeated() throws IOException {
+        String stale = begin("trimmed-since");
+        cluster.tarn("write", "trimmed-since", row(2).toString());
+        cluster.tarn("push", "trimmed-since", row(2).toString(), "--as-of=now");
+        String newer = row(3).toString();
+        cluster.tarn("push", "trimmed-since", newer, "--as-of=now");
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            Awaitility.await()
+                    .atMost(Duration.ofMinutes(2))
+                    .until(() -> TarnClient.await(client.admin().describe("trimmed-since"))
+                                    .getTrim(0)
+                            > 0);
+        }
+
+        assertThat(cluster.run("push", "trimmed-since", stale, "--as-of=now").stderr())
+                .contains("may hide some", "run the job again");
+        cluster.tarn("push", "trimmed-since", newer, "--as-of=now");
+        assertThat(Exports.rows(cluster, "trimmed-since")).containsExactly("{'id':1,'n':3}");
     }
 
     /** Returns the slow job's file. */

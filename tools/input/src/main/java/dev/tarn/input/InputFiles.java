@@ -19,10 +19,12 @@ import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -51,6 +53,9 @@ public final class InputFiles implements AutoCloseable {
     private final List<Path> paths;
     private final InputOptions options;
     private final List<Found> found;
+    /** Taken at once, since standard input is closed once it is read. */
+    private final List<Instant> pipeTimes;
+
     private final ImmutableListMultimap<String, Found> foundByName;
     private final List<InputFile> files = new ArrayList<>();
     private final List<Path> copies = Collections.synchronizedList(new ArrayList<>());
@@ -63,6 +68,10 @@ public final class InputFiles implements AutoCloseable {
         this.paths = resolve();
         this.options = options;
         this.found = list(paths);
+        pipeTimes = paths.stream()
+                .filter(InputFiles::isPipe)
+                .map(InputFiles::timeOfPipe)
+                .toList();
         foundByName = Multimaps.index(found, file -> file.path().toString());
     }
 
@@ -138,7 +147,7 @@ public final class InputFiles implements AutoCloseable {
         return all.hash().asLong();
     }
 
-    /** By when all files were written. Empty with a pipe, whose rows may be newer. */
+    /** By when all files were written. */
     public Optional<Instant> written() {
         return batchTime().or(this::modified);
     }
@@ -152,13 +161,17 @@ public final class InputFiles implements AutoCloseable {
     }
 
     private Optional<Instant> modified() {
-        return paths.stream().anyMatch(InputFiles::isPipe)
-                ? Optional.empty()
-                : found.stream()
-                        .map(file -> file.modified().toInstant())
-                        .max(Comparator.naturalOrder())
-                        // S3, and some file systems, keep only whole seconds.
-                        .map(time -> time.toEpochMilli() % 1000 == 0 ? time.plusSeconds(1) : time);
+        return Stream.concat(found.stream().map(file -> file.modified().toInstant()), pipeTimes.stream())
+                .max(Comparator.naturalOrder());
+    }
+
+    /** A shell starts the job that fills a pipe together with this process, so a dump lacks what is saved from then on. */
+    private static Instant timeOfPipe(Path pipe) {
+        File redirected = new File("/dev/stdin");
+        return Instant.ofEpochMilli(
+                pipe.equals(STANDARD_INPUT) && redirected.isFile()
+                        ? redirected.lastModified()
+                        : ManagementFactory.getRuntimeMXBean().getStartTime());
     }
 
     public boolean hasPipe() {

@@ -115,10 +115,9 @@ public final class FilePush {
         });
     }
 
-    /** For a push as of now, which then stops if the files are older than writes that it would hide. */
-    void findHiddenWrites(InputFiles files, Confirmed confirmed) throws IOException {
-        hidden = abortingOnFailure(() ->
-                new HiddenWrites(client, job, files.written().filter(_ -> !confirmed.has(Check.HIDDEN_WRITES))));
+    /** The push then stops if the files are older than writes that it would hide. */
+    void findHiddenWrites(InputFiles files, Confirmed confirmed, boolean counts) throws IOException {
+        hidden = abortingOnFailure(() -> new HiddenWrites(client, job, files.written(), confirmed, counts));
     }
 
     /** A patch shows which writes it hides only once its keys are read. */

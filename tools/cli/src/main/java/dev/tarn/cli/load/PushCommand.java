@@ -189,12 +189,16 @@ public final class PushCommand extends Subcommand {
     }
 
     private PushResult push(TarnClient client, InputFiles files, AsOf given) throws IOException {
-        FilePush push = newPush(client, begin(client, files, given));
+        PushJob job = begin(client, files, given);
+        FilePush push = newPush(client, job);
         push.deleteIf(deleteIf);
 
-        if (given.equals(AsOf.NOW) || push.abortingOnFailure(files::batchTime).isPresent()) {
-            push.findHiddenWrites(files, confirm.checks());
-        } else if (!confirm.checks().has(Check.EXPORTED_ADDITIONS)) {
+        boolean hides = given.equals(AsOf.NOW)
+                || push.abortingOnFailure(files::batchTime).isPresent();
+        if (hides || given.movesWithThePush(job.dataset())) {
+            push.findHiddenWrites(files, confirm.checks(), hides);
+        }
+        if (!hides && !confirm.checks().has(Check.EXPORTED_ADDITIONS)) {
             push.checkAdditions(client, files);
         }
         return push.run(files, new PushJob.Option(hold || canary != null, confirm.checks()));
