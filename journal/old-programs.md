@@ -56,4 +56,5 @@ Release 0.4.0 served programs of 0.3.0 in part, by a list of the features that t
 Release 0.5.0 refuses them whole, by the format in the hello, and the list, the altered state and the lone polls of followers are gone. Only a poll for the state gets past the hello,
 since the answer to that is what stops an old client's writes.
 
-The log still doesn't look at Kafka's client id, so an old writer that reaches no upgraded server or controller goes on writing.
+The log refuses a stream's records from a producer whose client id names no release, if a replica would apply them. So an old writer that reaches no other node stops too, which ends what was left of W56.
+`StrangersIT.aWriteOfAProgramThatNamesNoReleaseIsRefused` failed before. Other programs' junk is still saved and skipped. Each append costs one more comparison of a prefix.

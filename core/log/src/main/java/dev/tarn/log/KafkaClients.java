@@ -26,6 +26,9 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Makes every Kafka client that talks to the log. Making one looks up host names, so it may block. */
 public final class KafkaClients {
+    /** Programs from before release 0.4.0 have ids without it. */
+    public static final String ID_PREFIX = "tarn-";
+
     private static final int ADMIN_TIMEOUT_MS = 15_000;
     private static final long BULK_SILENCE_MS = 3_000;
     private static final int MIN_BUFFER_BYTES = KafkaLayout.MAX_BATCH_BYTES + (1 << 20);
@@ -166,7 +169,8 @@ public final class KafkaClients {
         settings.put(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
         settings.put(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
         // Names the release's format, by which a later log can refuse it. Kafka wants each id once in a process.
-        settings.put(CommonClientConfigs.CLIENT_ID_CONFIG, "tarn-" + ControlFold.FORMAT + "-" + MADE.incrementAndGet());
+        settings.put(
+                CommonClientConfigs.CLIENT_ID_CONFIG, ID_PREFIX + ControlFold.FORMAT + "-" + MADE.incrementAndGet());
         settings.putAll(connection());
         return settings;
     }

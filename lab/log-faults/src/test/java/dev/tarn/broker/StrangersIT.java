@@ -1,6 +1,7 @@
 package dev.tarn.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.KafkaLog;
@@ -9,6 +10,7 @@ import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -69,6 +71,17 @@ class StrangersIT {
                 .containsExactly(1, 0);
         log.append(topic, 0, new byte[2]).get();
         assertThat(KafkaLogIT.read(cursor, 1).getFirst().offset()).isEqualTo(2);
+    }
+
+    /** A writer from before release 0.4.0 has Kafka's default id too. */
+    @Test
+    void aWriteOfAProgramThatNamesNoReleaseIsRefused() throws Exception {
+        Topic topic = create(4);
+        byte[] write = StreamRecord.newBuilder().setDelete(true).build().toByteArray();
+        try (Producer<byte[], byte[]> old = producer(Map.of())) {
+            assertThatThrownBy(old.send(record(topic, write))::get).hasMessageContaining("before release 0.4.0");
+        }
+        assertThat(log.append(topic, 0, write).get()).isZero();
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tarn.broker;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.broker.kafka.BrokerSettings;
 import dev.tarn.broker.kafka.EmbeddedKafka;
@@ -117,7 +118,7 @@ public final class BrokerNode implements RunningNode {
         NodeDir dir = new NodeDir(Path.of(node.dir()));
         dir.spare().makeRoomToStart();
         roster = new Roster(cluster, node, this::kafka);
-        timekeeper = new Timekeeper(roster, node);
+        timekeeper = new Timekeeper(roster, node, this::unfencedBrokers);
         standIn = new StandIn(cluster, node, roster, timekeeper::awaitTime);
         transport = new NettyTransport(cluster, 1);
         toServers = new NettyTransport(cluster, 1);
@@ -452,6 +453,14 @@ public final class BrokerNode implements RunningNode {
 
     private Optional<Long> copiesOutOfSync() {
         return serving().flatMap(EmbeddedKafka::placement).map(Placement::copiesOutOfSync);
+    }
+
+    /** Only a node that is ready has fresh metadata. */
+    private Optional<Set<Integer>> unfencedBrokers() {
+        return kafka().filter(_ -> ready())
+                .flatMap(EmbeddedKafka::image)
+                .map(image -> Maps.filterValues(image.cluster().brokers(), broker -> !broker.fenced())
+                        .keySet());
     }
 
     private Optional<EmbeddedKafka> serving() {

@@ -3,16 +3,21 @@ package dev.tarn.broker;
 import dev.tarn.broker.Timekeeping.Heard;
 import dev.tarn.log.ClockReading;
 import dev.tarn.proto.ClockError;
+import dev.tarn.proto.ClockReport;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Since this node started, how far its time can have been behind the wall clock of any log node that agreed with it. While a
- * majority of regions does, one of those clocks is right. A cut by time need lie no further early. Thread-safe.
+ * How far any log node's stamps can have been behind the wall clocks that agreed with it. While a majority of regions does, one of
+ * those clocks is right. A cut by time need lie no further early. Each node keeps this for all, so that none need be up to speak for
+ * what it stamped. Thread-safe.
  */
 final class ClockErrors {
     /** Of a span in which nothing is known. A cut never lies further early. */
@@ -24,20 +29,54 @@ final class ClockErrors {
     /** More than a round takes while a node is silent. Until the next, the time stays as right as it was. */
     private static final long ROUND_MS = 1_500;
 
+    /** What a node knew of its own time at one moment. It may have been slewing back since. */
+    private record Bound(long atMs, int behindMs) {
+        static final Bound NONE = new Bound(0, UNKNOWN_MS);
+
+        int at(long nowMs) {
+            return Math.clamp(behindMs + (nowMs - atMs) / SteeredTime.SLEW, behindMs, UNKNOWN_MS);
+        }
+    }
+
     /** Without gaps, oldest first. */
     private final List<ClockError> spans = new ArrayList<>();
 
+    private final Map<Integer, Bound> byBroker = new HashMap<>();
+    private Bound own = Bound.NONE;
     private int lastMs = UNKNOWN_MS;
-    private Set<String> members = Set.of();
 
-    /** @param nodes all log nodes. One that has left can no longer speak for what it stamped, so the record starts over */
-    synchronized void note(SteeredTime time, List<Heard> heard, int majority, Set<String> nodes) {
-        if (!nodes.containsAll(members)) {
+    /** @param saved this node's last report before it started */
+    ClockErrors(ClockReport saved) {
+        if (saved.hasBehindMs()) {
+            spans.addAll(saved.getErrorsList());
+        }
+    }
+
+    /** Of this node's own time. */
+    synchronized int behindMs(long nowMs) {
+        return own.at(nowMs);
+    }
+
+    synchronized void noteOwn(SteeredTime time, List<Heard> heard, int majority) {
+        own = new Bound(time.milliseconds(), behindMs(new ClockReading(time.offsetMs(), 0), heard, majority));
+    }
+
+    /**
+     * @param reports by broker id, this node's included
+     * @param leaders the brokers that may lead, if this node can tell. What another stamps is not saved
+     */
+    synchronized void noteAll(long nowMs, Map<Integer, ClockReport> reports, Optional<Set<Integer>> leaders) {
+        reports.forEach((id, report) ->
+                byBroker.put(id, report.hasBehindMs() ? new Bound(nowMs, report.getBehindMs()) : Bound.NONE));
+        int mostMs = leaders.orElse(Set.of()).stream()
+                .mapToInt(id -> byBroker.getOrDefault(id, Bound.NONE).at(nowMs))
+                .max()
+                .orElse(UNKNOWN_MS);
+        int behindMs = Math.ceilDiv(mostMs, STEP_MS) * STEP_MS;
+        if (!spans.isEmpty() && spans.getLast().getUntilMs() > nowMs) {
+            // The log has restarted at an earlier time.
             spans.clear();
         }
-        members = nodes;
-        long nowMs = time.milliseconds();
-        int behindMs = behindMs(new ClockReading(time.offsetMs(), 0), heard, majority);
         long fromMs = spans.isEmpty() ? nowMs : spans.getLast().getUntilMs();
         add(ClockError.newBuilder()
                 .setFromMs(fromMs)
@@ -68,7 +107,7 @@ final class ClockErrors {
                 .max()
                 .orElseThrow();
         // Two more for the clocks' rounding.
-        return Math.clamp(Math.ceilDiv(mostMs + 2, STEP_MS) * STEP_MS, STEP_MS, UNKNOWN_MS);
+        return Math.clamp(mostMs + 2, 2, UNKNOWN_MS);
     }
 
     private void add(ClockError span) {

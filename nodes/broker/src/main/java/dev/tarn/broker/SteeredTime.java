@@ -17,6 +17,9 @@ final class SteeredTime implements Time {
         }
     }
 
+    /** While it slews, its offset moves by a millisecond in this many. */
+    static final int SLEW = 10;
+
     private static final int HALF_SPEED = 2;
     private static final ScopedValue<Long> STILL_MS = ScopedValue.newInstance();
 
@@ -39,7 +42,7 @@ final class SteeredTime implements Time {
 
     /** Runs a tenth faster or slower until it has that offset. */
     void slewTo(long targetMs) {
-        steer(offsetMs(), targetMs, 10);
+        steer(offsetMs(), targetMs, SLEW);
     }
 
     /** Steps forward to that offset, or runs at half speed until it is back at it. */

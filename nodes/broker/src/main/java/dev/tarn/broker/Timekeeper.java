@@ -3,10 +3,13 @@ package dev.tarn.broker;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.tarn.broker.Timekeeping.Heard;
 import dev.tarn.log.ClockReading;
 import dev.tarn.log.ClockSteps;
+import dev.tarn.log.KafkaLayout;
 import dev.tarn.net.ElapsedClock;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClockReport;
@@ -24,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +39,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.utils.Time;
@@ -58,7 +63,8 @@ final class Timekeeper implements AutoCloseable {
     private final Roster roster;
     private final Path file;
     private final Timekeeping keeping;
-    private final ClockErrors errors = new ClockErrors();
+    private final ClockErrors errors;
+    private final Supplier<Optional<Set<Integer>>> leaders;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-clock").daemon().factory());
     private final CompletableFuture<SteeredTime> time = new CompletableFuture<>();
@@ -70,11 +76,15 @@ final class Timekeeper implements AutoCloseable {
     private long savedMs = monotonicMs();
     private String lastProblem = "";
 
-    Timekeeper(Roster roster, NodeConfig self) {
+    /** @param leaders the ids of the brokers that may lead, if this node can tell */
+    Timekeeper(Roster roster, NodeConfig self, Supplier<Optional<Set<Integer>>> leaders) {
+        this.leaders = leaders;
         this.self = self;
         this.roster = roster;
         file = Path.of(self.dir(), "clock.gz");
-        keeping = new Timekeeping(roster::majority, Timekeeper::monotonicMs, resumed(read(file)));
+        ClockReport saved = resumed(read(file));
+        keeping = new Timekeeping(roster::majority, Timekeeper::monotonicMs, saved);
+        errors = new ClockErrors(saved);
         standing = keeping.report();
         keptOffsetMs = keeping.keptOffsetMs();
     }
@@ -101,7 +111,8 @@ final class Timekeeper implements AutoCloseable {
         ClockReport.Builder report = standing.toBuilder().setWallMs(System.currentTimeMillis());
         keptOffsetMs.ifPresent(offsetMs -> report.setKeptMs(monotonicMs() + offsetMs));
         if (set) {
-            report.setLogMs(time.join().milliseconds()).addAllErrors(errors.until(report.getLogMs()));
+            long nowMs = time.join().milliseconds();
+            report.setLogMs(nowMs).setBehindMs(errors.behindMs(nowMs)).addAllErrors(errors.until(nowMs));
         }
         return report.build();
     }
@@ -122,11 +133,16 @@ final class Timekeeper implements AutoCloseable {
 
     private void round(Transport transport, KnownWitnesses servers) {
         try {
-            List<Heard> heard = hear(transport);
+            Set<NodeConfig> sources = sources();
+            // The few that all nodes ask also ask all, and so can vouch for the whole log's stamps.
+            Map<NodeConfig, Heard> all = hear(transport, sources.contains(self) ? roster.nodes() : sources);
+            List<Heard> heard = List.copyOf(Maps.filterKeys(all, node -> sources.contains(node) || node.equals(self))
+                    .values());
             Long sinceMs = wantedSinceMs;
             if (time.isDone()) {
                 // First, since a correction would hide how far off the time has been.
-                errors.note(time.join(), heard, roster.majority(), memberNames());
+                errors.noteOwn(time.join(), heard, roster.majority());
+                errors.noteAll(time.join().milliseconds(), byBroker(all), leaders.get());
                 keeping.steer(heard);
             } else if (sinceMs != null) {
                 keeping.tryToStart(heard, () -> keptBy(servers), monotonicMs() - sinceMs);
@@ -144,24 +160,26 @@ final class Timekeeper implements AutoCloseable {
         }
     }
 
-    private Set<String> memberNames() {
-        return roster.nodes().stream().map(NodeConfig::name).collect(toSet());
+    private static Map<Integer, ClockReport> byBroker(Map<NodeConfig, Heard> heard) {
+        Map<Integer, ClockReport> reports = new HashMap<>();
+        heard.forEach((node, answer) -> reports.put(KafkaLayout.brokerId(node), answer.report()));
+        return reports;
     }
 
-    private List<NodeConfig> asked() {
+    /** The nodes whose clocks steer the time. */
+    private Set<NodeConfig> sources() {
         return roster.nodes().stream()
                 .filter(node -> !node.region().isEmpty())
                 .collect(groupingBy(NodeConfig::region))
                 .values()
                 .stream()
                 .flatMap(nodes -> nodes.stream().limit(NODES_ASKED_IN_A_REGION))
-                .filter(node -> !node.equals(self))
-                .toList();
+                .collect(toSet());
     }
 
-    private List<Heard> hear(Transport transport) {
+    private Map<NodeConfig, Heard> hear(Transport transport, Collection<NodeConfig> asked) {
         Map<NodeConfig, CompletableFuture<Optional<Heard>>> answers = new HashMap<>();
-        for (NodeConfig node : asked()) {
+        for (NodeConfig node : Collections2.filter(asked, other -> !other.equals(self))) {
             long sentMs = monotonicMs();
             answers.put(
                     node,
@@ -178,7 +196,7 @@ final class Timekeeper implements AutoCloseable {
         // Its own time is no witness to itself.
         heard.put(self, heard(self, nowMs, report().toBuilder().clearLogMs().build()));
         earlier.putAll(heard);
-        return List.copyOf(heard.values());
+        return heard;
     }
 
     private static List<ClockReading> keptBy(KnownWitnesses servers) {

@@ -20,7 +20,7 @@ public interface ClockDoubts {
 
     long TIMEOUT_MS = 1_500;
 
-    /** A report for each log node. That of one which didn't answer is empty. */
+    /** The reports of the log nodes that answer. */
     CompletableFuture<List<ClockReport>> ask();
 
     /** Log nodes pass their doubts on to each other, so those that are down needn't answer. */
@@ -35,9 +35,7 @@ public interface ClockDoubts {
                     if (answers.stream().allMatch(Optional::isEmpty)) {
                         throw new TarnException(ErrorCode.UNAVAILABLE, "No log node says how its clock stands");
                     }
-                    return answers.stream()
-                            .map(answer -> answer.orElse(ClockReport.getDefaultInstance()))
-                            .toList();
+                    return answers.stream().flatMap(Optional::stream).toList();
                 });
     }
 

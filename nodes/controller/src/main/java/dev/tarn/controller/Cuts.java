@@ -289,8 +289,9 @@ final class Cuts {
         // A rewind counts from a reading of the log's time, which has an error of its own.
         long earlyMs = begin.hasTimeMs()
                 ? reports.stream()
+                        .filter(ClockReport::hasBehindMs)
                         .mapToLong(report -> behindMs(report, timeMs))
-                        .max()
+                        .min()
                         .orElse(SLACK_MS)
                 : SLACK_MS;
         DoubtfulSpan doubtful = new DoubtfulSpan(world, survey.dataset, timeMs, earlyMs, begin);
@@ -303,7 +304,7 @@ final class Cuts {
                 .thenComposeAsync(span -> doubtful.cut(span.getKey(), span.getValue()), loop);
     }
 
-    /** How much earlier than the time a log node can have stamped a write that was sent after it. */
+    /** By this report, how much earlier than the time the log can have stamped a write that was sent after it. */
     private static long behindMs(ClockReport report, long timeMs) {
         long fromMs = timeMs - SLACK_MS;
         long untilMs = Math.min(timeMs, report.getLogMs());

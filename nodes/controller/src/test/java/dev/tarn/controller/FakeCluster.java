@@ -196,6 +196,7 @@ final class FakeCluster implements Transport {
                         .setLogMs(wallMs())
                         .addAllDoubts(doubts)
                         .addAllSteps(steps)
+                        .setBehindMs(0)
                         .addAllErrors(clockErrors)
                         .build())),
                 Reflection.newProxy(Transport.class, (_, _, _) -> new CompletableFuture<>()),

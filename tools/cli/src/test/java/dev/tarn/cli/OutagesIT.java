@@ -159,7 +159,6 @@ class OutagesIT {
     }
 
     @Test
-    @KnownBug(value = "W664", failsWith = "the pushed row", racy = true)
     void aCutByTimeIsNoEarlierForAFrozenLogNode(@TempDir Path dir) throws IOException {
         RecordDataset rows = create("early-cut", 1);
         Path pushed = Files.writeString(dir.resolve("pushed.jsonl"), "{\"id\": 1, \"text\": \"pushed\"}");
@@ -172,16 +171,11 @@ class OutagesIT {
                             .saved());
             Instant asOf = Instant.now().plusMillis(300);
             Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
-            // A refusal would be right too.
-            if (cluster.run("push", "early-cut", pushed.toString(), "--as-of=" + asOf)
-                            .exitCode()
-                    == 0) {
-                assertThat(cluster.tarn("get", "early-cut", "1")
-                                .at("/values/0/text")
-                                .asText())
-                        .as("the pushed row")
-                        .isEqualTo("pushed");
-            }
+            cluster.tarn("push", "early-cut", pushed.toString(), "--as-of=" + asOf);
+            assertThat(cluster.tarn("get", "early-cut", "1")
+                            .at("/values/0/text")
+                            .asText())
+                    .isEqualTo("pushed");
         });
     }
 
