@@ -30,7 +30,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -180,8 +180,14 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     }
 
     @Override
-    public void peekAtLatest(int partition, BiConsumer<ConsumerRecord<byte[], byte[]>, List<Change>> reader) {
-        topic.forEachLatest(partition, message -> reader.accept(message, screen.peek(message)));
+    public List<Long> peek(
+            List<Long> from, List<Long> to, BiPredicate<ConsumerRecord<byte[], byte[]>, List<Change>> reader) {
+        return topic.readAll(from, to, message -> reader.test(message, screen.peek(message)));
+    }
+
+    @Override
+    public List<Long> offsetsAt(long timeMs, int partitions) {
+        return topic.offsetsAt(timeMs, partitions);
     }
 
     @Override

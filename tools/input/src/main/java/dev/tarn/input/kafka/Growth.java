@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +48,15 @@ final class Growth {
     /** For how many partitions all that the group has yet to read was produced. */
     private int settled;
 
-    private @Nullable Partitioners partitioners;
+    /** Where the partitions ended when the feed began. */
+    private Map<TopicPartition, Long> ends = Map.of();
+
+    private Map<TopicPartition, Group.Start> starts = Map.of();
+    private List<Long> lastSwitch = List.of();
+    private @Nullable Backlog backlog;
     private boolean doubted;
     private int partitions;
-    private int passed;
+
     /** How far the group may have written when this member got its partitions. */
     private final Map<TopicPartition, Long> written = new HashMap<>();
 
@@ -63,6 +69,7 @@ final class Growth {
 
     /** Throws if a feed would wait for ever to reach the given offsets, or they are in the wrong order. */
     void requireWithin(Map<TopicPartition, Long> ends) {
+        this.ends = Map.copyOf(ends);
         List<Long> before = List.of();
         for (List<Long> offsets : switches) {
             for (int partition = 0; partition < Math.max(offsets.size(), before.size()); partition++) {
@@ -96,12 +103,13 @@ final class Growth {
                 .filter(count -> count > 0)
                 .min()
                 .orElse(withOffsets);
-        settled = Math.max(noted, passed);
+        settled = Math.max(noted, lastSwitch.size());
         doubted = settled < partitions
                 && committed.values().stream()
                         .map(start -> start.note().origin())
                         .anyMatch(origin -> origin != null && origin.moved());
-        partitioners = partitions == this.partitions ? partitioners : null;
+        backlog = partitions == this.partitions ? backlog : null;
+        starts = Map.copyOf(committed);
         this.partitions = partitions;
         committed.forEach((source, start) -> written.put(
                 source, Math.max(start.position().offset(), start.note().sentTo())));
@@ -137,8 +145,9 @@ final class Growth {
 
     /** The group has saved everything below {@link #next}. */
     void pass() {
-        passed = switches.remove().size();
-        settled = Math.max(settled, passed);
+        lastSwitch = switches.remove();
+        settled = Math.max(settled, lastSwitch.size());
+        backlog = null;
         doubted = false;
         sample.clear();
     }
@@ -168,38 +177,54 @@ final class Growth {
      * Kafka keeps no record of a growth from before the group began, but a key in two partitions shows it. That matters
      * if any of its messages needs order, whichever is read first.
      */
-    void requireOnePartition(Partitioners.Keyed message, int partition, Partitioners.Tails tails) {
+    void requireOnePartition(Backlog.Keyed keyed, Backlog.Reader reader) {
         if (confirmed.has(Check.MOVED_KEYS)) {
             return;
         }
-        long hash = KeyHash.of(message.rowKey());
+        int partition = keyed.message().partition();
+        long hash = KeyHash.of(keyed.rowKey());
         Seen seen = sample.merge(
-                Math.floorMod(hash, SAMPLED_KEYS),
-                new Seen(hash, partition, partition, message.needsOrder()),
-                Seen::and);
+                Math.floorMod(hash, SAMPLED_KEYS), new Seen(hash, partition, partition, keyed.needsOrder()), Seen::and);
         if (seen.hash == hash && seen.needsOrder && seen.first != seen.other) {
-            throw moved("is also in partition " + (seen.first == partition ? seen.other : seen.first));
+            throw moved("its key is also in partition " + (seen.first == partition ? seen.other : seen.first));
         }
         // A growth that is known has its own checks.
-        if (switches.isEmpty() && settled >= partitions) {
-            partitioners = partitioners != null ? partitioners : new Partitioners(partitions, tails);
-            partitioners.movedTo(message, partition).ifPresent(other -> {
-                throw moved("now goes to partition " + other);
+        if (Math.max(settled, told) >= partitions) {
+            if (backlog == null) {
+                backlog = new Backlog(
+                        IntStream.range(0, partitions).mapToObj(this::stretch).toList(),
+                        reader,
+                        Runtime.getRuntime().maxMemory() / 4);
+            }
+            backlog.findMoved(keyed.message()).map(Backlog.Keyed::message).ifPresent(found -> {
+                throw moved("the key at offset " + found.offset() + " of partition " + found.partition()
+                        + " is also in another partition");
             });
         }
     }
 
+    private Backlog.Stretch stretch(int partition) {
+        TopicPartition source = new TopicPartition(topic, partition);
+        Group.Start start = starts.get(source);
+        long unread = start == null ? 0 : start.position().offset();
+        Note.Round round = start == null ? null : start.note().round();
+        long first = Math.max(
+                round == null ? unread : round.start(), partition < lastSwitch.size() ? lastSwitch.get(partition) : 0);
+        return new Backlog.Stretch(first, unread, ends.getOrDefault(source, 0L), waitsFrom(source));
+    }
+
     void endBatch() {
-        if (partitioners != null) {
-            partitioners.forgetTails();
+        if (backlog != null) {
+            backlog.endBatch();
         }
     }
 
     private MovedKey moved(String sign) {
-        return new MovedKey("its key " + sign
+        return new MovedKey(sign
                 + ", as after a topic has gained partitions, so older messages can overwrite"
                 + " newer ones. With Kafka's tools, move the group back to before that growth, and add " + OFFSETS
-                + ". If the order doesn't matter, add " + Check.MOVED_KEYS.flag() + " --grown-at "
+                + ". If rows that add or append were saved from after the growth, push a new batch instead, and move the group on to where that ends. If the order doesn't matter, add "
+                + Check.MOVED_KEYS.flag() + " --grown-at "
                 + String.join(",", Collections.nCopies(partitions, "0")));
     }
 

@@ -110,7 +110,17 @@ final class MessageDecoder {
         return new EmptyRows(parse(message), known.unknown(), codec().schemas(), orderBy);
     }
 
-    List<Change> decodeKnown(ConsumerRecord<byte[], byte[]> message) {
+    /** As far as the dataset knows the message's fields. It learns nothing from the message, whose turn may be far off. */
+    List<Change> peek(ConsumerRecord<byte[], byte[]> message) {
+        KnownFields known = knownFields(message);
+        if (known == null) {
+            return decode(message);
+        }
+        byte[] key = writes.hasKey(known.row()) ? known.row().key(codec()) : messageKey(message);
+        return writes.of(key, known.row());
+    }
+
+    private List<Change> decodeKnown(ConsumerRecord<byte[], byte[]> message) {
         KnownFields known = knownFields(message);
         return known == null ? decode(message) : decode(message, known);
     }

@@ -152,7 +152,7 @@ final class Screen {
     /** For a message whose turn hasn't come. Empty if it doesn't fit, which is reported when that comes. */
     List<Change> peek(ConsumerRecord<byte[], byte[]> message) {
         try {
-            return decoder.decodeKnown(message);
+            return decoder.peek(message);
         } catch (TarnException misfit) {
             return List.of();
         }

@@ -10,12 +10,16 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
@@ -25,6 +29,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.common.KafkaException;
@@ -162,35 +167,85 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
                 action);
     }
 
-    void forEachLatest(int partition, java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
-        long end = end(partition);
-        forEach(new TopicPartition(topic, partition), Math.max(0, end - NEIGHBOURS), end, action);
-    }
-
     /** The same for those in {@code [from, to)}. */
     void forEach(
             TopicPartition source,
             long from,
             long to,
             java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
+        var _ = read(List.of(source), List.of(from), List.of(to), message -> {
+            action.accept(message);
+            return true;
+        });
+    }
+
+    /** See {@link Backlog.Reader#read}. */
+    List<Long> readAll(List<Long> from, List<Long> to, Predicate<ConsumerRecord<byte[], byte[]>> reader) {
+        return read(first(from.size()), from, to, reader);
+    }
+
+    /** See {@link Backlog.Reader#offsetsAt}. */
+    List<Long> offsetsAt(long timeMs, int partitions) {
+        var found = ask(admin.listOffsets(Maps.toMap(first(partitions), _ -> OffsetSpec.forTimestamp(timeMs)))
+                .all());
+        return first(partitions).stream()
+                .map(source -> requireNonNull(found.get(source)).offset())
+                .map(offset -> offset < 0 ? Long.MAX_VALUE : offset)
+                .toList();
+    }
+
+    private List<TopicPartition> first(int partitions) {
+        return IntStream.range(0, partitions)
+                .mapToObj(partition -> new TopicPartition(topic, partition))
+                .toList();
+    }
+
+    private List<Long> read(
+            List<TopicPartition> sources,
+            List<Long> from,
+            List<Long> to,
+            Predicate<ConsumerRecord<byte[], byte[]>> reader) {
         Map<String, Object> alone = new HashMap<>(settings);
         alone.keySet().removeAll(List.of(ConsumerConfig.GROUP_ID_CONFIG, ConsumerConfig.GROUP_INSTANCE_ID_CONFIG));
         alone.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
         try (Consumer<byte[], byte[]> consumer = newConsumer(alone)) {
-            consumer.assign(List.of(source));
-            long end = Math.min(to, consumer.endOffsets(List.of(source)).getOrDefault(source, 0L));
-            long start =
-                    Math.max(from, consumer.beginningOffsets(List.of(source)).getOrDefault(source, 0L));
-            consumer.seek(source, start);
-            for (long position = start < end ? -1 : end; position < end; ) {
-                consumer.poll(PATIENCE).records(source).stream()
-                        .filter(message -> message.offset() < to)
-                        .forEach(action);
-                long before = position;
-                position = consumer.position(source);
-                if (position == before) {
-                    throw new KafkaException("The messages from offset " + position + " did not arrive");
+            consumer.assign(sources);
+            Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(sources);
+            Map<TopicPartition, Long> ends = new HashMap<>(consumer.endOffsets(sources));
+            for (int i = 0; i < sources.size(); i++) {
+                TopicPartition source = sources.get(i);
+                ends.merge(source, to.get(i), Math::min);
+                consumer.seek(source, Math.max(from.get(i), beginnings.getOrDefault(source, 0L)));
+            }
+            readTo(consumer, ends, reader);
+            return sources.stream().map(source -> ends.getOrDefault(source, 0L)).toList();
+        }
+    }
+
+    private static void readTo(
+            Consumer<byte[], byte[]> consumer,
+            Map<TopicPartition, Long> ends,
+            Predicate<ConsumerRecord<byte[], byte[]>> reader) {
+        Set<TopicPartition> open = new HashSet<>(ends.keySet());
+        for (Set<TopicPartition> moved = ends.keySet(); ; ) {
+            List<TopicPartition> done = moved.stream()
+                    .filter(source -> consumer.position(source) >= ends.getOrDefault(source, 0L))
+                    .toList();
+            consumer.pause(done);
+            done.forEach(open::remove);
+            if (open.isEmpty()) {
+                return;
+            }
+            ConsumerRecords<byte[], byte[]> messages = consumer.poll(PATIENCE);
+            for (ConsumerRecord<byte[], byte[]> message : messages) {
+                if (message.offset() < ends.getOrDefault(new TopicPartition(message.topic(), message.partition()), 0L)
+                        && !reader.test(message)) {
+                    return;
                 }
+            }
+            moved = messages.nextOffsets().keySet();
+            if (moved.isEmpty()) {
+                throw new KafkaException("The messages of " + open + " did not arrive");
             }
         }
     }

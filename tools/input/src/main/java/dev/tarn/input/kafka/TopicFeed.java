@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -70,8 +70,12 @@ final class TopicFeed {
                 long to,
                 java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> reader);
 
-        /** Shows a partition's latest messages with their writes, or with none if they don't fit. */
-        void peekAtLatest(int partition, BiConsumer<ConsumerRecord<byte[], byte[]>, List<Change>> reader);
+        /** As {@link Backlog.Reader#read}. A message that doesn't fit has no writes. */
+        List<Long> peek(
+                List<Long> from, List<Long> to, BiPredicate<ConsumerRecord<byte[], byte[]>, List<Change>> reader);
+
+        /** See {@link Backlog.Reader#offsetsAt}. */
+        List<Long> offsetsAt(long timeMs, int partitions);
 
         /** Waits until no more writes of an {@link OldBatch} can count, and tells which did. */
         Predicate<Change> counted(List<Change> changes, Intent batch);
@@ -110,6 +114,7 @@ final class TopicFeed {
     private final Group group;
     private final Growth growth;
     private final Sink sink;
+    private final Backlog.Reader ahead = new Ahead();
     private final Settings settings;
     private final List<Change> batch = new ArrayList<>();
     private final Map<TopicPartition, PartitionProgress> assigned = new HashMap<>();
@@ -283,25 +288,15 @@ final class TopicFeed {
         Screen.locating(message, () -> {
             changes.replaceAll(ids::scoped);
             if (!changes.isEmpty() && message.key() != null) {
-                growth.requireOnePartition(keyed(message, changes), message.partition(), this::readTail);
+                growth.requireOnePartition(keyed(message, changes), ahead);
             }
         });
         return changes;
     }
 
-    private void readTail(int partition, java.util.function.Consumer<Partitioners.Keyed> reader) {
-        sink.peekAtLatest(partition, (message, changes) -> {
-            if (!changes.isEmpty() && message.key() != null) {
-                reader.accept(keyed(message, changes));
-            }
-        });
-    }
-
-    private Partitioners.Keyed keyed(ConsumerRecord<byte[], byte[]> message, List<Change> changes) {
-        return new Partitioners.Keyed(
-                message.key(),
-                changes.getFirst().key(),
-                changes.stream().anyMatch(change -> needsOrder(change, message)));
+    private Backlog.Keyed keyed(ConsumerRecord<byte[], byte[]> message, List<Change> changes) {
+        return new Backlog.Keyed(
+                message, changes.getFirst().key(), changes.stream().anyMatch(change -> needsOrder(change, message)));
     }
 
     /** Additions commute, and an order column decides between whole rows. It drops a late set, and doesn't merge it. */
@@ -484,6 +479,27 @@ final class TopicFeed {
 
     private long position(TopicPartition source) {
         return progress(source).read().offset();
+    }
+
+    private final class Ahead implements Backlog.Reader {
+        @Override
+        public List<Long> offsetsAt(long timeMs, int partitions) {
+            return sink.offsetsAt(timeMs, partitions);
+        }
+
+        @Override
+        public List<Long> read(List<Long> from, List<Long> to, Predicate<Backlog.Keyed> reader) {
+            return sink.peek(
+                    from,
+                    to,
+                    (message, changes) ->
+                            changes.isEmpty() || message.key() == null || reader.test(keyed(message, changes)));
+        }
+
+        @Override
+        public long nowMs() {
+            return sink.nowMs();
+        }
     }
 
     private final class Rebalances implements ConsumerRebalanceListener {

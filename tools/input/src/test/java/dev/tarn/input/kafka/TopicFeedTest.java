@@ -31,13 +31,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -48,7 +49,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -324,15 +324,15 @@ class TopicFeedTest {
     void aNewGroupStopsAtAKeyThatHasMovedToAPartitionWhichItHasNotRead() {
         World world = new World(1, true, true) {
             @Override
-            public void peekAtLatest(int partition, BiConsumer<ConsumerRecord<byte[], byte[]>, List<Change>> reader) {
-                read(PARTITIONS.get(1 - partition), 0, MESSAGES, message -> {
-                    if (BuiltInPartitioner.partitionForKey(message.key(), 2) == partition) {
-                        reader.accept(message, decode(message));
-                    }
+            public List<Long> peek(
+                    List<Long> from, List<Long> to, BiPredicate<ConsumerRecord<byte[], byte[]>, List<Change>> reader) {
+                PARTITIONS.forEach(source -> {
+                    var _ = reader.test(message(source, 7), decode(message(PARTITIONS.getFirst(), 0)));
                 });
+                return to;
             }
         };
-        assertThatThrownBy(world::run).hasMessageContaining("--grown-at");
+        assertThatThrownBy(world::run).hasMessageContainingAll("offset 7 of partition 1", "--grown-at");
     }
 
     @Test
@@ -614,6 +614,7 @@ class TopicFeedTest {
         Group group(Member member) {
             growth = new Growth(
                     "t", grownAt, confirmed ? Confirmed.of(Check.MOVED_KEYS, Check.PASSED_GROWTH) : Confirmed.NONE);
+            growth.requireWithin(ENDS);
             Restore none = new Restore(SavedWrites.getDefaultInstance(), false);
             return new Group(
                     member,
@@ -684,7 +685,15 @@ class TopicFeedTest {
         }
 
         @Override
-        public void peekAtLatest(int partition, BiConsumer<ConsumerRecord<byte[], byte[]>, List<Change>> reader) {}
+        public List<Long> peek(
+                List<Long> from, List<Long> to, BiPredicate<ConsumerRecord<byte[], byte[]>, List<Change>> reader) {
+            return to;
+        }
+
+        @Override
+        public List<Long> offsetsAt(long timeMs, int count) {
+            return Collections.nCopies(count, 0L);
+        }
 
         ConsumerRecord<byte[], byte[]> message(TopicPartition source, long offset) {
             return new ConsumerRecord<>(
