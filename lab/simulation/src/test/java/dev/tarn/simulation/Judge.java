@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -108,9 +107,8 @@ final class Judge {
     private int[] explain(Seen seen, Version version, Floor floor) {
         return IntStream.range(0, Oracle.KEYS)
                 .map(key -> counts(seen, version, floor, key)
-                        .filter(count -> Objects.equals(
-                                oracle.read(version, key, count),
-                                seen.answer().rows().get(key)))
+                        .filter(count -> oracle.mayRead(
+                                version, key, count, seen.answer().rows().get(key)))
                         .findFirst()
                         .orElse(-1))
                 .toArray();

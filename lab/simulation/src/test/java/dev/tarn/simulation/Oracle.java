@@ -1,10 +1,14 @@
 package dev.tarn.simulation;
 
+import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,6 +26,8 @@ final class Oracle {
     static final int KEYS = 6;
     static final int KEEP_LAST = 3;
 
+    static final long NO_EVENT = Long.MAX_VALUE;
+
     private static final long NEVER = Long.MIN_VALUE;
     private static final Map<String, Object> DEFAULTS = Map.of("order", 0L, "sum", 0L, "list", List.of());
 
@@ -32,25 +38,43 @@ final class Oracle {
         ADD,
         APPEND,
         /** It counts whatever the cut is, and no later write does. */
-        ERASE
+        ERASE,
+        /** No write, but a pause that is longer than the time to live. It is for all keys. */
+        EXPIRE
     }
 
     /** A put, set or delete has an order among its fields. An addition has a sum, and an append a list. */
-    record Write(int key, Change change, Map<String, Object> fields, String label) {
+    record Write(int key, Change change, Map<String, Object> fields, String label, long eventMs) {
+        Write(int key, Change change, Map<String, Object> fields, String label) {
+            this(key, change, fields, label, NO_EVENT);
+        }
+
         Write(int key, Change change, Map<String, Object> fields) {
             this(key, change, fields, "");
         }
     }
 
-    /** @param rank rises with each cut that is taken */
-    record Cut(int writes, int rank) {}
+    /**
+     * @param rank rises with each cut that is taken
+     * @param eventsFromMs the as-of time, if the push gives one
+     */
+    record Cut(int writes, int rank, long eventsFromMs) {
+        Cut(int writes, int rank) {
+            this(writes, rank, NEVER);
+        }
+    }
 
     /**
      * A version after so many writes.
      *
      * @param pushed whether it comes back by a push, which takes over ordered deletes, and not by a restore
+     * @param file what the user has saved. It only tells whether two backups are the same
      */
-    record Backup(Version of, int writes, boolean pushed) {}
+    record Backup(Version of, int writes, boolean pushed, Set<Object> file) {
+        Backup(Version of, int writes, boolean pushed) {
+            this(of, writes, pushed, new HashSet<>());
+        }
+    }
 
     /** A patch's row deletes its key if it has nothing but an order. */
     record Push(
@@ -96,9 +120,16 @@ final class Oracle {
 
         boolean hasFullPushOf(Version other) {
             Push full = pushes.getFirst();
-            return !full.rows.isEmpty()
-                    && full.rows.equals(other.pushes.getFirst().rows)
-                    && label().equals(other.label());
+            Push others = other.pushes.getFirst();
+            boolean sameRows = (full.restores != null && others.restores != null)
+                    ? full.restores.file.equals(others.restores.file)
+                    : !full.rows.isEmpty() && full.rows.equals(others.rows);
+            return sameRows && label().equals(other.label());
+        }
+
+        /** Whether it stays beside a repeat, as it does if that is a restore or has dropped patches. */
+        boolean outlives(Version repeat) {
+            return repeat.pushes.getFirst().restores != null || repeat.pushes.size() < pushes.size();
         }
 
         Version withPatchesOf(Version other) {
@@ -129,6 +160,11 @@ final class Oracle {
                     .orElseThrow();
         }
 
+        long eventsFromMs(int key) {
+            Push owner = owner(key);
+            return owner.restores == null ? owner.cut.eventsFromMs : owner.restores.of.eventsFromMs(key);
+        }
+
         String label() {
             return pushes.getFirst().label;
         }
@@ -141,8 +177,20 @@ final class Oracle {
         }
     }
 
-    /** A key's fields or null, the order that a write must reach, and that of a delete which no put has replaced. */
-    private record State(Map<String, Object> fields, long order, long deleted) {}
+    /**
+     * A key's fields or null, the order that a write must reach, and that of a delete which no lasting put has replaced.
+     *
+     * @param beneath what is left once the streamed writes have expired, or null if there are none
+     */
+    private record State(Map<String, Object> fields, long order, long deleted, State beneath) {
+        State(Map<String, Object> fields, long order, long deleted) {
+            this(fields, order, deleted, null);
+        }
+
+        State expired() {
+            return beneath == null ? this : beneath;
+        }
+    }
 
     private final boolean ordered;
     private final List<Write> writes = new ArrayList<>();
@@ -151,7 +199,16 @@ final class Oracle {
 
     private final BitSet lost = new BitSet();
 
+    private final boolean expires;
+    /** The lost writes that a checkpoint may still hold. */
+    private Range<Integer> doubtful = Range.closedOpen(0, 0);
+
     Oracle(boolean ordered) {
+        this(ordered, false);
+    }
+
+    Oracle(boolean ordered, boolean expires) {
+        this.expires = expires;
         this.ordered = ordered;
     }
 
@@ -174,6 +231,12 @@ final class Oracle {
     /** The log has lost the writes from this one on. */
     void lose(int from) {
         lost.set(from, writes.size());
+    }
+
+    /** The same, but a checkpoint may hold them up to any one. */
+    void loseUnlessCheckpointed(int from) {
+        lose(from);
+        doubtful = Range.closedOpen(from, writes.size());
     }
 
     private int original(int index) {
@@ -201,11 +264,24 @@ final class Oracle {
         return fields != null && fields.containsKey("required") ? fields : null;
     }
 
+    boolean mayRead(Version version, int key, int upTo, Map<String, Object> answer) {
+        boolean explained = Objects.equals(read(version, key, upTo), answer);
+        for (int held = doubtful.lowerEndpoint(); !explained && doubtful.contains(held); held++) {
+            lost.clear(held);
+            explained = Objects.equals(read(version, key, upTo), answer);
+        }
+        lost.set(doubtful.lowerEndpoint(), doubtful.upperEndpoint());
+        return explained;
+    }
+
     private State state(Version version, int key, int upTo) {
         State state = pushed(version, key);
         for (int next = version.owner(key).cut.writes; next < upTo; next++) {
             Write write = writes.get(next);
-            if (write.key == key
+            if (write.change == Change.EXPIRE) {
+                state = state.expired();
+            } else if (write.key == key
+                    && write.eventMs >= version.eventsFromMs(key)
                     && counts(version, next)
                     && (write.label.isEmpty() || write.label.equals(version.label()))) {
                 state = apply(state, write);
@@ -219,9 +295,14 @@ final class Oracle {
         Push owner = version.owner(key);
         if (owner.restores != null) {
             State saved = state(owner.restores.of, key, owner.restores.writes);
-            if (!owner.restores.pushed || saved.fields != null || saved.deleted != NEVER) {
-                return saved;
+            if (owner.restores.pushed && saved.fields == null) {
+                long deleted = Math.max(saved.deleted, state(version.replaced, key, owner.cut.writes).deleted);
+                return new State(null, deleted, deleted);
             }
+            return writes.subList(owner.restores.writes, owner.cut.writes).stream()
+                            .anyMatch(write -> write.change == Change.EXPIRE)
+                    ? saved.expired()
+                    : saved;
         }
         Map<String, Object> row = owner.rows.get(key);
         if (row != null) {
@@ -239,20 +320,23 @@ final class Oracle {
         }
         Map<String, Object> had = state.fields() == null ? DEFAULTS : state.fields();
         Map<String, Object> given = write.fields();
+        long deleted = switch (write.change()) {
+            case PUT -> expires ? state.deleted() : NEVER;
+            case DELETE -> order;
+            case SET, ADD, APPEND, ERASE, EXPIRE -> state.deleted();
+        };
+        boolean hidesPush = write.change() == Change.PUT || write.change() == Change.DELETE;
         return new State(
                 switch (write.change()) {
                     case PUT -> with(DEFAULTS, given);
-                    case DELETE, ERASE -> null;
+                    case DELETE, ERASE, EXPIRE -> null;
                     case SET -> with(had, given);
                     case ADD -> with(had, Map.of("sum", (long) had.get("sum") + (long) given.get("sum")));
                     case APPEND -> with(had, Map.of("list", lastOf(had.get("list"), given.get("list"))));
                 },
                 order,
-                switch (write.change()) {
-                    case PUT -> NEVER;
-                    case DELETE -> order;
-                    case SET, ADD, APPEND, ERASE -> state.deleted();
-                });
+                deleted,
+                hidesPush ? new State(null, deleted, deleted) : state.expired());
     }
 
     private static List<?> lastOf(Object older, Object newer) {

@@ -6,6 +6,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.ScanRows;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.control.Discards;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
@@ -31,6 +32,9 @@ final class SimBackup {
     CompletableFuture<Boolean> take(World world, SimClient client, Dataset dataset, long version, Session writes) {
         mark.getWritesBuilder().setDatasetId(dataset.getId());
         States.version(dataset, version).ifPresent(kept -> mark.addAllDiscards(Discards.of(dataset, kept)));
+        States.version(dataset, version)
+                .ifPresent(kept -> mark.mergeFrom(AsOf.eventsOf(client.admin().state(), dataset, kept.getPushId())
+                        .build()));
         CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
         for (int partition = 0; partition < Partitions.count(dataset); partition++) {
             ScanRows.Builder scan = ScanRows.newBuilder()
@@ -53,6 +57,7 @@ final class SimBackup {
                 .call(server, Call.newBuilder().setScanRows(scan).build(), 10_000)
                 .thenCompose(reply -> {
                     keys.addAll(reply.getRowPage().getKeptList());
+                    keys.stream().filter(key -> key.hasRow() || key.hasDelta()).forEach(meaning.file()::add);
                     if (reply.getRowPage().getLast()) {
                         mark.addEnds(reply.getRowPage().getRowsEnd());
                     }
@@ -64,6 +69,10 @@ final class SimBackup {
 
     AsOf restoring() {
         return AsOf.restoring(mark.setAsOfMs(0).build());
+    }
+
+    AsOf pushing() {
+        return AsOf.NOW.withEventsOf(mark.setAsOfMs(0).build());
     }
 
     boolean hasDeltas() {
@@ -81,7 +90,13 @@ final class SimBackup {
                             task::putStored);
                     keys.stream().filter(KeptKey::hasDelta).forEach(deltas::add);
                     deltas.finish();
-                    return task.finish().thenCompose(written -> layer.seal(List.of(written), PushJob.Option.CONFIRM));
+                    long checksum = keys.stream()
+                            .filter(KeptKey::hasDelta)
+                            .mapToLong(key -> KeyHash.of(key.toByteArray()))
+                            .sum();
+                    return task.finish()
+                            .thenCompose(written ->
+                                    layer.seal(List.of(written.withRowsChecksum(checksum)), PushJob.Option.CONFIRM));
                 })
                 .thenCompose(_ -> {
                     TaskWriter rows = push.newTask(1 << 20);

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * What only a simulation knows: all that the log ever saved, and when, whether or not anyone was told. From that
@@ -35,6 +36,7 @@ final class Truth {
     private final List<List<Saved>> streams = new ArrayList<>();
     private final List<Version> versions = new ArrayList<>();
     private final Set<ByteString> malformed = new HashSet<>();
+    private final List<Consumer<ClusterState>> listeners = new ArrayList<>();
     private ClusterState state = ControlFold.EMPTY;
     /** The highest version that all regions serve. A canary is seen again when it becomes that. */
     private long lastServed = -1;
@@ -98,9 +100,14 @@ final class Truth {
         stream.add(new Saved(scheduler.nowMs(), appendTimeMs, key, record));
     }
 
+    void onChange(Consumer<ClusterState> listener) {
+        listeners.add(listener);
+    }
+
     private void fold(ControlRecord record) {
         ControlFold.Outcome outcome = ControlFold.apply(state, state.getNextOffset(), record);
         state = outcome.state();
+        listeners.forEach(listener -> listener.accept(state));
         if (outcome.notable()) {
 
             scheduler.note(() -> "control: "

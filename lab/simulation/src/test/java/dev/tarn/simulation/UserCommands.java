@@ -43,8 +43,11 @@ final class UserCommands {
     }
 
     CompletableFuture<TaskResult> write(PushJob push, Oracle.Push data, Oracle oracle) {
+        return write(push, DatasetCodec.of(push.dataset()), data, oracle);
+    }
+
+    CompletableFuture<TaskResult> write(PushJob push, DatasetCodec codec, Oracle.Push data, Oracle oracle) {
         world.scheduler.note(() -> "user: writes " + data);
-        DatasetCodec codec = DatasetCodec.of(push.dataset());
         TaskWriter writer = push.newTask(1 << 20);
         data.rows().forEach((number, row) -> {
             byte[] key = number.toString().getBytes(UTF_8);

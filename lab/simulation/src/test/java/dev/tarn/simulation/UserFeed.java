@@ -115,7 +115,7 @@ final class UserFeed {
         byte[] key = codec.keys().fromJava(write.key());
         Map<String, Object> fields = write.fields();
         Write plain = switch (write.change()) {
-            case ERASE -> throw new AssertionError("An erasure is no message");
+            case ERASE, EXPIRE -> throw new AssertionError("An erasure is no message");
             case PUT -> Write.put(key, codec.values().putFromJava(fields));
             case DELETE ->
                 oracle.ordered() ? Write.delete(key, codec.orderColumn().of(fields.get("order"))) : Write.delete(key);

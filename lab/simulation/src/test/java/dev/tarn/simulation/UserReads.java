@@ -2,7 +2,6 @@ package dev.tarn.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Maps;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -15,7 +14,6 @@ import dev.tarn.protocol.get.Priority;
 import dev.tarn.records.DatasetCodec;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.avro.generic.GenericRecord;
@@ -64,7 +62,7 @@ final class UserReads {
     }
 
     static Judge.Answer answer(String reader, ReadResult<GenericRecord> result, long startMs) {
-        var rows = result.values().stream().map(UserReads::fields).toList();
+        var rows = result.values().stream().map(UserColumns::fields).toList();
         return new Judge.Answer(reader, true, result.version(), result.label(), rows, startMs - result.lagMs());
     }
 
@@ -109,7 +107,7 @@ final class UserReads {
                             .containsAll(List.of(reply.outcomes()))) {
                         var rows = Arrays.stream(reply.values())
                                 .map(this::decode)
-                                .map(UserReads::fields)
+                                .map(UserColumns::fields)
                                 .toList();
                         judge.add(
                                 new Judge.Answer(
@@ -126,13 +124,5 @@ final class UserReads {
 
     private GenericRecord decode(byte[] stored) {
         return stored == null ? null : DatasetCodec.of(dataset()).values().toRecord(PackedValues.unpack(stored));
-    }
-
-    private static Map<String, Object> fields(GenericRecord row) {
-        return row == null
-                ? null
-                : Maps.toMap(
-                        Oracle.FIELDS,
-                        name -> row.get(name) instanceof List<?> list ? List.copyOf(list) : row.get(name));
     }
 }

@@ -15,11 +15,9 @@ import dev.tarn.simulation.Oracle.Version;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -50,6 +48,7 @@ final class UserVersions {
     private final Judge judge;
     private final UserWrites writes;
     private final UserCommands commands;
+    private final ListedVersions listed;
     private final List<Moment> cuts = new ArrayList<>();
     private final List<Job> jobs = new ArrayList<>();
     private final TreeMap<Long, Version> told = new TreeMap<>(Map.of(0L, Version.EMPTY));
@@ -68,8 +67,7 @@ final class UserVersions {
     private boolean inDoubt;
     private SimBackup backup;
     private boolean repeats;
-    /** Those that another restore has replaced. If the two had the same bytes, a plain rollback passes over the first. */
-    private final Set<Oracle.Push> replacedRestores = new HashSet<>();
+    private boolean streamedBeforeFirstPush;
 
     UserVersions(World world, DatasetSpec spec, Oracle oracle, Judge judge, UserWrites writes, Multiset<String> done) {
         this.world = world;
@@ -79,6 +77,7 @@ final class UserVersions {
         this.writes = writes;
         commands = new UserCommands(world, done);
         patches = !world.oneIn(3);
+        listed = new ListedVersions(world, RandomUser.DATASET);
         purgeMs = spec.getPurgeMs();
         keepsPrevious = spec.getKeep() > 1 && spec.getRetireMs() == 0 && spec.getCheckpointMs() == 0;
     }
@@ -243,15 +242,29 @@ final class UserVersions {
                 : job.push.commit(List.of(job.written), PushJob.Option.CONFIRM);
         serve("activate", job, served.thenApply(PushResult::version)).ifPresent(number -> {
             Version next = versionOf(job);
-            if (job.data.restores() != null && current.pushes().getFirst().restores() != null) {
-                replacedRestores.add(current.pushes().getFirst());
-            }
-            // A repeat's rollback goes back past the push that it repeats.
-            while (!job.data.patch() && wayBack.lastEntry().getValue().hasFullPushOf(next)) {
+            boolean keptEarlierPush = keptEarlierPush(number);
+            // A repeat's rollback goes back past the push that it repeats, unless that leaves no way back.
+            boolean passes = !job.data.patch() && (keptEarlierPush || !current.outlives(next));
+            while (passes && wayBack.lastEntry().getValue().hasFullPushOf(next)) {
                 wayBack.pollLastEntry();
             }
+            streamedBeforeFirstPush =
+                    current.equals(Version.EMPTY) ? job.push.dataset().getStreamed() : streamedBeforeFirstPush;
             becomes(number, next);
         });
+    }
+
+    /** Whether `tarn versions` listed the full push before the served one, just before that version came. */
+    private boolean keptEarlierPush(long number) {
+        Version earlier = earlierPush();
+        return (!earlier.equals(Version.EMPTY) || streamedBeforeFirstPush)
+                && listed.before(number).stream()
+                        .anyMatch(kept -> told.floorEntry(kept).getValue().equals(earlier));
+    }
+
+    private Version earlierPush() {
+        return Iterables.getLast(
+                Iterables.filter(wayBack.values(), earlier -> !current.hasFullPushOf(earlier)), Version.EMPTY);
     }
 
     private Optional<Long> serve(String what, Job job, CompletableFuture<Long> command) {
@@ -300,14 +313,7 @@ final class UserVersions {
 
     private void rollBack() {
         var before = wayBack.lowerEntry(firstNumberOf(current));
-        if (before != null
-                && replacedRestores.contains(before.getValue().pushes().getFirst())) {
-            long number = Maps.filterValues(told, before.getValue()::equals).lastKey();
-            rollBack(client.admin().rollBack(RandomUser.DATASET, number), before.getValue(), false);
-            return;
-        }
-        // With no earlier push, the manual lets the rollback of a repeat bring back the patches that it dropped.
-        if (before != null && !(repeats && before.getKey() == 0)) {
+        if (before != null) {
             boolean valid =
                     keepsPrevious && canary == null && before.getKey() > 0 && firstNumberOf(current) == told.lastKey();
             rollBack(client.admin().rollBack(RandomUser.DATASET), before.getValue(), valid);
@@ -321,8 +327,7 @@ final class UserVersions {
                 left--) {
             pushAtOnce();
         }
-        Version target = Iterables.getLast(
-                Iterables.filter(wayBack.values(), earlier -> !current.hasFullPushOf(earlier)), Version.EMPTY);
+        Version target = earlierPush();
         if (inDoubt || target.equals(Version.EMPTY)) {
             return;
         }

@@ -4,6 +4,7 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.simulation.Oracle.Change;
 import dev.tarn.simulation.Oracle.Write;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,8 @@ import java.util.TreeMap;
 
 /** Streams to a simulated user's dataset. Each write is sent until it is saved, so their order needs no look at the log. */
 final class UserWrites {
+    private static final int ORDERS = 6;
+
     /** Has made every write. */
     final Session session = new Session();
 
@@ -25,6 +28,8 @@ final class UserWrites {
 
     /** Null unless the writes have marks in place of ids. */
     UserFeed feed;
+    /** Whether most additions and appends have an event time. */
+    boolean timed;
 
     UserWrites(Simulation simulation, String name, Oracle oracle, Judge judge) {
         this.name = name;
@@ -41,7 +46,15 @@ final class UserWrites {
     void write(boolean calm) {
         Write write = draw(ids || calm || feed != null);
         boolean mayBeLabelled = !oracle.ordered() || !write.fields().containsKey("order");
-        send(new Write(write.key(), write.change(), write.fields(), mayBeLabelled ? someLabel() : ""));
+        boolean ofEvent = timed && !write.fields().containsKey("order") && !world.oneIn(4);
+        long eventMs =
+                ofEvent ? World.EPOCH_MS + world.scheduler.nowMs() - world.random.nextLong(30_000) : Oracle.NO_EVENT;
+        send(new Write(write.key(), write.change(), write.fields(), mayBeLabelled ? someLabel() : "", eventMs));
+    }
+
+    /** With an order that no earlier write or push has beaten, so that nothing before it matters any more. */
+    void deleteForSure(int key) {
+        send(new Write(key, Change.DELETE, Map.of("order", lowestOrder() + ORDERS - 1)));
     }
 
     /** At most half of the keys are erased, so that the others still test the rest. */
@@ -110,7 +123,11 @@ final class UserWrites {
 
     /** Orders rise slowly, so that many writes are late and some tie. */
     long someOrder() {
-        return 1 + oracle.writes().size() / 8 + world.random.nextLong(6);
+        return lowestOrder() + world.random.nextLong(ORDERS);
+    }
+
+    private long lowestOrder() {
+        return 1 + oracle.writes().size() / 8L;
     }
 
     private Write draw(boolean mayMerge) {
@@ -145,7 +162,7 @@ final class UserWrites {
         }
         Map<String, Object> fields = write.fields();
         RecordWrite plain = switch (write.change()) {
-            case ERASE -> throw new AssertionError();
+            case ERASE, EXPIRE -> throw new AssertionError();
             case PUT -> RecordWrite.put(write.key(), fields);
             case DELETE ->
                 oracle.ordered()
@@ -156,7 +173,9 @@ final class UserWrites {
             case APPEND ->
                 RecordWrite.append(write.key(), Map.of("list", (List<?>) fields.get("list")), Oracle.KEEP_LAST);
         };
-        RecordWrite labelled = write.label().isEmpty() ? plain : plain.withLabel(write.label());
+        RecordWrite dated =
+                write.eventMs() == Oracle.NO_EVENT ? plain : plain.at(Instant.ofEpochMilli(write.eventMs()));
+        RecordWrite labelled = write.label().isEmpty() ? dated : dated.withLabel(write.label());
         List<RecordWrite> batch = List.of(ids ? labelled.withId("write " + index) : labelled);
         world.scheduler.await(RandomUser.PATIENCE_MS, () -> {
             var sent = world.pick(clients).tarn().records(name).writeAsync(batch, session);
