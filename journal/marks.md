@@ -43,8 +43,7 @@ A record that replicas skip as unsound still moves its mark. Otherwise all later
 ## Losses
 
 After an accepted loss the marks have gone back, and a running sender's `previous` names a lost write, so nothing more of it counts. Senders therefore compare the dataset's generation. `ingest` goes back to the lowest mark, which a record without a write
-keeps under a minute old. Spark and `write --feed` check after each batch or input. If the loss took a note, a rebuilt replica has no marks for the trimmed stretch. It then takes each source's next write whatever its `previous`.
-The alternative was a feed that never counts again. A repeat would count twice there, so a sender asks before it repeats anything, and stops if the marks are unknown. See [S620](bugs/S620-loss-replays-old-puts.md).
+keeps under a minute old. Spark and `write --feed` check after each batch or input. If the loss took a note or passed a cut, a halted replica [hands the marks over](origins.md). Where none can, a sender stops before it repeats anything. See [S620](bugs/S620-loss-replays-old-puts.md).
 
 ## Rows' own ids
 

@@ -6,6 +6,6 @@
 
 **Options.** Checking the generation before each resend leaves the writes that are under way, and frozen senders. Asking the servers for marks at each start would make every start depend on them.
 
-**Choice.** The marks of `ingest` name the generation that it knows, and don't count at a position of a later one. That number also counts losses that an earlier release accepted, which began no generation. So a dataset that has had one of those lacks this guard.
+**Choice.** The marks of `ingest` name the generation that it knows, and don't count at a position of a later one. That number also counts losses that an earlier release accepted, which began no generation. So did an acceptance that was sent twice, and either disarmed the guard for good. From format 5 on, each generation records that number.
 
 **Test.** `MarksTest.aSenderThatHasMissedALoss...`.

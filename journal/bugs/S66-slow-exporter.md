@@ -6,7 +6,7 @@
 
 **Cause.** [S28](S28-push-after-restore.md) dated an export by its machine's clock, even while the log's answered.
 
-**Fix.** It takes the latest of that clock and the log nodes'. If no log node answers, the machine's is all there is.
+**Fix.** It takes the latest of that clock and the log nodes'. It also takes the time of the last record that a replica has read, for when no log node answers.
 
 **Options.** The log's clock alone would spare a fast machine's backup the refusal of later pushes. But that refusal loses nothing, and the log's clock can be behind too.
 

@@ -1,14 +1,14 @@
-# W551: after an accepted loss, `ingest` counted its last batch twice (open for senders of 0.4.0)
+# W551: after an accepted loss, a feed counted its last batch twice
 
 **Found.** The [independent check](../independent-check.md) found it, with `trials/check/features.py --loss`. In 100 of 1,190 keys, the last messages before the lost period counted twice.
 
-**Cause.** The served checkpoint probably had writes past the log's surviving end, while the marks went back to that end. That comes from reading the code and the record, and is not proved.
+**Cause.** A loss can take the note of the trimmed marks, and a checkpoint can have writes past the log's surviving end. Which of these the record shows was not proved.
 
-**Fix.** The fix of [S620](S620-loss-replays-old-puts.md) stops the feed there. `MarkTable.admit` still lets a source without a mark go on in a partial table. Without that, a running feed whose log lacks early records would be acknowledged and never count.
+**Fix.** A halted replica renews the note and [hands over](../origins.md) the checkpoint's marks. That needs nothing of the sender, so it covers those of release 0.4.0.
 
-**Test.** `MarksTest.marksAreUnknownOnceALossHasTakenTheirNoteAndALateRepeatDoesNotCount`.
+Where no replica can, the marks count as lost. `tarn write --feed` and Spark of 0.4.0 name no generation and resume without a command, so two rules stop them.
+Their writes in that epoch no longer count (`Generations.outdates`). And the state that they get has the feed under another name (`OldPrograms.forLastRelease`), so they try to create it, which is refused by name.
 
-**What remains.** `tarn write --feed` and Spark of release 0.4.0 name no generation and ask for no marks, so their repeats can still count after such a loss.
-`AcceptedLossTest.aFeedsRepeatDoesNotCountOnceTheNoteOfItsMarksIsLost` is therefore still expected to fail.
+**Test.** `OriginsTest`, `MarksTest.marksAreUnknownOnceTheirNoteAndAllReplicasAreLostAndALateRepeatDoesNotCount`, and `OldSendersTest`.
 
-**Cost.** As for S620.
+**Cost.** See [origins](../origins.md#cost).

@@ -4,8 +4,8 @@
 
 **Cause.** A restore appends the backup's marks to the stream. The loss probably took that record and left the restored rows.
 
-**Fix.** The fix of [S620](S620-loss-replays-old-puts.md) covers it, since that record lies below the restore's cut. The look-up also answers unknown for a restored epoch that lacks the mark with which a restore begins it.
+**Fix.** A halted replica [hands over](../origins.md) the marks at the restore's cut, which include that record's. The look-up also answers unknown for a restored epoch that lacks the mark with which a restore begins it.
 
-**Test.** `MarksTest.marksAreUnknownIfAPushHasMessagesThatTheLogHasLost`, and `RestoredFeedTest.aRestoreWhoseMarksAreGoneGivesNoStart`.
+**Test.** `OriginsTest`, and `RestoredFeedTest.aRestoreWhoseMarksAreGoneGivesNoStart`.
 
 **Cost.** As for S620.

@@ -21,6 +21,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
  */
 final class CursorMetadata extends Metadata {
     private final MetadataPace pace;
+    private final FallenEpochs epochs = new FallenEpochs();
     private Set<TopicPartition> read = Set.of();
     private Set<String> topics = Set.of();
     private boolean connectionsBusy;
@@ -96,7 +97,7 @@ final class CursorMetadata extends Metadata {
         }
         super.update(
                 requestVersion,
-                new MetadataResponse(response.data(), ApiKeys.METADATA.latestVersion()),
+                epochs.screen(new MetadataResponse(response.data(), ApiKeys.METADATA.latestVersion()), this, nowMs),
                 isPartialUpdate,
                 nowMs);
     }

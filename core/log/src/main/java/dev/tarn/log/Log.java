@@ -78,6 +78,11 @@ public interface Log extends AutoCloseable {
      */
     default void tellTime(long logMs, long withinMs) {}
 
+    /** The same log, with streams going by offsets even if this one goes by positions. */
+    default Log byOffsets() {
+        return this;
+    }
+
     record Saved(long offset, long appendTimeMs) {}
 
     /**

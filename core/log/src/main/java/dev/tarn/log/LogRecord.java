@@ -38,4 +38,12 @@ public record LogRecord(long offset, int epoch, long appendTimeMs, byte[] array,
             Recycler.ARRAYS.giveBack(array, array.length);
         }
     }
+
+    /**
+     * Whether the log took it after a loss, given the last epoch and the highest time that a replica read before that. Epochs go back with
+     * the log's disks, and a clock can too, so either may show it.
+     */
+    public boolean followsLoss(int lastEpoch, long highestMs) {
+        return epoch > lastEpoch || appendTimeMs > highestMs;
+    }
 }

@@ -1,6 +1,7 @@
 package dev.tarn.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tarn.proto.CarriedId;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
@@ -11,9 +12,10 @@ import dev.tarn.protocol.control.FeedRules;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The records of a stream that have feeds' marks and no write. */
+/** The records of a stream that have feeds' marks or carried ids, and no write. */
 public final class MarkRecords {
     private static final int FORMAT = 4;
+    private static final int CARRYING_FORMAT = 5;
 
     private MarkRecords() {}
 
@@ -31,6 +33,28 @@ public final class MarkRecords {
         return StreamMarks.mark(dataset)
                 .setFormat(FORMAT)
                 .setNotedMarks(marks)
+                .build()
+                .toByteArray();
+    }
+
+    /**
+     * Renews the note after a loss, and moves the marks up to those that every layer has.
+     *
+     * @param lost see {@link Marks#getLostList}
+     */
+    public static StreamRecord handingOver(Dataset dataset, Marks note, Marks common, List<Marks> lost) {
+        return StreamMarks.mark(dataset)
+                .setFormat(lost.isEmpty() ? FORMAT : CARRYING_FORMAT)
+                .setNotedMarks(note)
+                .addAllMarks(common.getMarksList())
+                .addAllLostMarks(lost)
+                .build();
+    }
+
+    public static byte[] carrying(Dataset dataset, List<CarriedId> ids) {
+        return StreamMarks.mark(dataset)
+                .setFormat(CARRYING_FORMAT)
+                .addAllCarriedIds(ids)
                 .build()
                 .toByteArray();
     }

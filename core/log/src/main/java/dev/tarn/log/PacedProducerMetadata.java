@@ -11,6 +11,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
 /** A producer's metadata, asked for at the {@link MetadataPace}. */
 final class PacedProducerMetadata extends ProducerMetadata {
     private final MetadataPace pace = new MetadataPace(false);
+    private final FallenEpochs epochs = new FallenEpochs();
 
     private PacedProducerMetadata(ProducerConfig settings, ClusterResourceListeners listeners) {
         super(
@@ -47,6 +48,6 @@ final class PacedProducerMetadata extends ProducerMetadata {
     public synchronized void update(
             int requestVersion, MetadataResponse response, boolean isPartialUpdate, long nowMs) {
         pace.answered(response, nowMs);
-        super.update(requestVersion, response, isPartialUpdate, nowMs);
+        super.update(requestVersion, epochs.screen(response, this, nowMs), isPartialUpdate, nowMs);
     }
 }

@@ -134,6 +134,11 @@ public final class PositionedLog implements Log {
     }
 
     @Override
+    public Log byOffsets() {
+        return log;
+    }
+
+    @Override
     public Log haltingOnFailure() {
         return new PositionedLog(log.haltingOnFailure(), streams);
     }

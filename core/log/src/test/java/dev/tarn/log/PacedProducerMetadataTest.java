@@ -2,7 +2,6 @@ package dev.tarn.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.internals.ProducerMetadata;
@@ -27,7 +26,6 @@ class PacedProducerMetadataTest {
 
     /** A log that loses its end also goes back to earlier epochs. */
     @Test
-    @KnownBug(value = "H684", failsWith = "the leader after five minutes")
     void aProducerFindsTheLeaderOfALogThatWentBack() {
         hear(1, 7, 0);
         assertThat(leader()).isEqualTo(1);
@@ -35,6 +33,16 @@ class PacedProducerMetadataTest {
             hear(2, 3, nowMs);
         }
         assertThat(leader()).as("the leader after five minutes").isEqualTo(2);
+    }
+
+    @Test
+    void oneBrokerThatLagsDoesNotTakeItBack() {
+        for (long nowMs = 0; nowMs < 300_000; nowMs += 20_000) {
+            hear(1, 7, nowMs);
+            hear(2, 3, nowMs + 1_000);
+            hear(2, 3, nowMs + 19_000);
+            assertThat(leader()).isEqualTo(1);
+        }
     }
 
     private int leader() {

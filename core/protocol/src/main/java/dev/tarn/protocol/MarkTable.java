@@ -1,12 +1,14 @@
 package dev.tarn.protocol;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.control.Generations;
+import dev.tarn.protocol.control.Origins;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +28,14 @@ public final class MarkTable {
     private static final int MOST_MARKS = 100_000;
 
     private static final int MOST_MARK_BYTES = 128;
+    private static final int MOST_LOST_BYTES = 2 << 20;
 
     private record Epoch(long number, Map<Integer, Mark> sources) {}
 
     private final Map<Integer, Epoch> feeds = new TreeMap<>();
+    /** By the position below which they were the marks. */
+    private final Map<Long, MarkTable> lost = new TreeMap<>();
+
     private boolean partial;
     private int size;
 
@@ -41,6 +47,15 @@ public final class MarkTable {
         }
         Limits.check(
                 "The size in bytes of noted marks", record.getNotedMarks().getSerializedSize(), Limits.VALUE_BYTES);
+        Limits.check(
+                "The size in bytes of lost marks",
+                record.getLostMarksCount() == 0
+                        ? 0
+                        : Marks.newBuilder()
+                                .addAllLost(record.getLostMarksList())
+                                .build()
+                                .getSerializedSize(),
+                MOST_LOST_BYTES);
     }
 
     /**
@@ -57,9 +72,30 @@ public final class MarkTable {
         return follows && raise(write);
     }
 
-    /** The same for the record at a position of the stream. */
-    public boolean admit(Mark write, long position) {
-        return (!write.hasGeneration() || write.getGeneration() >= Generations.of(position)) && admit(write);
+    /** The {@link Origins} of the copies of this write that the log has lost. Each generation can have one. */
+    public List<Long> lostCopies(Mark write) {
+        if (lost.isEmpty()) {
+            return List.of();
+        }
+        Map<Integer, Long> byGeneration = new TreeMap<>();
+        lost.forEach((below, then) -> {
+            if (ORDER.compare(
+                            write.getPositionList(),
+                            then.position(write.getFeed(), write.getEpoch(), write.getSource()))
+                    <= 0) {
+                byGeneration.putIfAbsent(Generations.of(below - 1), below - 1);
+            }
+        });
+        return List.copyOf(byGeneration.values());
+    }
+
+    /** The marks of a layer that has these origins, given the stream's. */
+    public static Marks ofLayer(Marks stream, RangeSet<Long> origins) {
+        MarkTable table = new MarkTable().add(stream.toBuilder().clearLost().build());
+        stream.getLostList().stream()
+                .filter(then -> origins.contains(then.getBelow() - 1))
+                .forEach(table::add);
+        return table.toMarks(stream.getBelow());
     }
 
     /**
@@ -94,6 +130,9 @@ public final class MarkTable {
     public MarkTable add(Marks counted) {
         counted.getMarksList().forEach(this::raise);
         partial |= counted.getPartial();
+        for (Marks then : counted.getLostList()) {
+            then.getMarksList().forEach(lost.computeIfAbsent(then.getBelow(), unused -> new MarkTable())::raise);
+        }
         return this;
     }
 
@@ -108,7 +147,22 @@ public final class MarkTable {
                         .values()
                         .forEach(mark ->
                                 all.addMarks(mark.toBuilder().clearPrevious().clearGeneration())));
+        lost.forEach((end, then) -> {
+            List<Mark> ahead = then.toMarks(end).getMarksList().stream()
+                    .filter(this::isAhead)
+                    .toList();
+            if (!ahead.isEmpty()) {
+                all.addLostBuilder().setBelow(end).addAllMarks(ahead);
+            }
+        });
         return all.build();
+    }
+
+    private boolean isAhead(Mark mark) {
+        Epoch epoch = feeds.get(mark.getFeed());
+        return (epoch == null || epoch.number <= mark.getEpoch())
+                && ORDER.compare(mark.getPositionList(), position(mark.getFeed(), mark.getEpoch(), mark.getSource()))
+                        > 0;
     }
 
     private boolean raise(Mark mark) {

@@ -19,7 +19,7 @@ import java.util.OptionalLong;
 /** What makes a record of the stream log sound. A writer refuses all that a replica would skip. */
 public final class StreamRecords {
     /** The newest. */
-    public static final int FORMAT = 4;
+    public static final int FORMAT = 5;
 
     /** Changes no key. */
     public static final StreamRecord HEARTBEAT =
@@ -29,6 +29,9 @@ public final class StreamRecords {
 
     /** The lowest that can say what the record does, which is the one that it must state. */
     public static int formatOf(StreamRecordOrBuilder record) {
+        if (record.getLostMarksCount() > 0 || record.getCarriedIdsCount() > 0) {
+            return 5;
+        }
         if (record.hasDeletesUpTo() || !record.getLabelBytes().isEmpty()) {
             return 4;
         }

@@ -7,7 +7,7 @@ import dev.tarn.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which repeats count in one version, because a restore has discarded each earlier copy. It indexes the
+ * Tells which repeats count in one version, because each earlier copy was discarded by a restore, or is of an origin that it lacks. It indexes the
  * ids that survived only once a repeat of a discarded write comes. For one thread at a time. See journal/bugs/S419-ids-after-a-restore.md.
  */
 public final class DiscardedIds implements AutoCloseable {
@@ -15,17 +15,27 @@ public final class DiscardedIds implements AutoCloseable {
 
     private final StreamStore store;
     private final RangeSet<Long> discarded;
+    private final RangeSet<Long> origins;
     private @Nullable RecentIds survivors;
 
     private long indexedAtMs;
 
-    /** The positions must lie below the version's cut, and include all that a replica may have trimmed. */
-    public DiscardedIds(StreamStore store, RangeSet<Long> discarded) {
+    /** The discarded positions must lie below the version's cut, and include all that a replica may have trimmed. */
+    public DiscardedIds(StreamStore store, RangeSet<Long> discarded, RangeSet<Long> origins) {
         this.store = store;
+        this.origins = origins;
         this.discarded = discarded;
     }
 
     public boolean counts(StreamEntry entry, Repeat repeat) {
+        if (repeat.getMarkOriginsList().stream().anyMatch(origins::contains)
+                || repeat.getIdOriginsList().stream()
+                        .anyMatch(origin -> origins.contains(origin) && !discarded.contains(origin))) {
+            return false;
+        }
+        if (repeat.getPrevious() < 0) {
+            return true;
+        }
         if (!discarded.contains(repeat.getPrevious())) {
             return false;
         }

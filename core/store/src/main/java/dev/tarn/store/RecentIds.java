@@ -6,7 +6,11 @@ import com.google.protobuf.ByteString;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.store.StreamEntry.Kind;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a repeated write by its key and id. It indexes, off the heap, the {@link Kind#ID} entries that a store has from
@@ -20,6 +24,9 @@ public final class RecentIds implements AutoCloseable {
     private final IndexHasher hasher = new IndexHasher();
     /** A slot's location is its write's append time. */
     private final StreamIndex index = new StreamIndex(0);
+
+    /** The last carried id of each origin. */
+    private final Map<Long, StoredId> origins = new TreeMap<>();
 
     private long position;
     private long purgedAtMs;
@@ -40,6 +47,29 @@ public final class RecentIds implements AutoCloseable {
         return find(key.toByteArray(), id, clock);
     }
 
+    /** The origins of the write's copies that the stream lacks. Ask after {@link #lastCopy}. */
+    public List<Long> carriedCopies(ByteString key, ByteString id, LogClock clock) {
+        return origins.isEmpty()
+                ? List.of()
+                : origins.keySet().stream()
+                        .filter(origin -> find(key.toByteArray(), under(origin, id), clock) >= 0)
+                        .toList();
+    }
+
+    /** No text begins with this byte. */
+    private static ByteString under(long origin, ByteString id) {
+        return ByteString.fromHex("fd").concat(StoredWrites.numbered(origin, id));
+    }
+
+    /** The next chunk from a position on that may have ids which the clock remembers. Null at the store's end. */
+    public static @Nullable FeedChunk nextChunk(StreamStore store, long from, LogClock clock) {
+        int mask = StreamLayout.mask(Set.of(Kind.ID));
+        return store.readFeed(
+                store.nextWhere(
+                        segment -> (segment.summary.kinds() & mask) != 0 && mayBeInWindow(segment, clock), from),
+                STEP_BYTES);
+    }
+
     /** The same among the ids that it has read. */
     long find(byte[] key, ByteString id, LogClock clock) {
         KeyIndex.Slot slot = index.get(hash(key, id), (int) KeyHash.of(key));
@@ -50,6 +80,7 @@ public final class RecentIds implements AutoCloseable {
     public void expire() {
         if (index.keys() > 0 && Math.abs(store.state().clock().latestMs() - purgedAtMs) > Limits.ID_WINDOW_MS) {
             index.tables().forEach(table -> purge(table, store.state().clock()));
+            origins.values().removeIf(last -> !last.isInWindow(store.state().clock()));
             purgedAtMs = store.state().clock().latestMs();
         }
     }
@@ -66,17 +97,15 @@ public final class RecentIds implements AutoCloseable {
     /** Adds the ids in {@code [from, to)} that this clock may still remember. They must follow those that it has. */
     void read(long from, long to, LogClock clock) {
         position = from;
-        int mask = StreamLayout.mask(Set.of(Kind.ID));
         while (position < to) {
-            position = store.nextWhere(
-                    segment -> (segment.summary.kinds() & mask) != 0 && mayBeInWindow(segment, clock), position);
-            FeedChunk chunk = store.readFeed(position, STEP_BYTES);
+            FeedChunk chunk = nextChunk(store, position, clock);
             if (chunk == null) {
+                position = to;
                 return;
             }
-            for (StreamEntry entry : chunk.entries(Set.of(Kind.ID))) {
-                if (entry.offset() < to && !StoredMarks.isOne(entry)) {
-                    add(entry, clock);
+            for (StoredId stored : StoredId.in(chunk)) {
+                if (stored.offset() < to) {
+                    add(stored, clock);
                 }
             }
             position = chunk.to();
@@ -88,10 +117,16 @@ public final class RecentIds implements AutoCloseable {
         return isInWindow(end.position() - 1, end.clock().highestMsSince(segment.from), now);
     }
 
-    private void add(StreamEntry entry, LogClock clock) {
-        long hash = hash(entry.key(), StoredWrites.afterNumber(entry));
-        int check = (int) KeyHash.of(entry.key());
-        long timeMs = Math.clamp(StoredWrites.number(entry), 0, MAX_MS);
+    private void add(StoredId entry, LogClock clock) {
+        byte[] key = entry.key().toByteArray();
+        ByteString id = entry.id();
+        if (entry.origin().isPresent()) {
+            origins.put(entry.origin().getAsLong(), entry);
+            id = under(entry.origin().getAsLong(), id);
+        }
+        long hash = hash(key, id);
+        int check = (int) KeyHash.of(key);
+        long timeMs = Math.clamp(entry.timeMs(), 0, MAX_MS);
         if (!index.tableOf(hash).hasRoomFor(1)) {
             purge(index.tableOf(hash), clock);
         }

@@ -24,10 +24,6 @@ public enum StoredMarks {
         this.number = number;
     }
 
-    static boolean isOne(StreamEntry id) {
-        return StoredWrites.number(id) < 0;
-    }
-
     public void add(FeedChunkBuilder chunk, long offset, Marks marks) {
         chunk.add(ByteString.EMPTY, offset, Kind.ID, StoredWrites.numbered(number, marks.toByteString()));
     }

@@ -9,14 +9,10 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
-import dev.tarn.known.KnownBug;
-import dev.tarn.log.MarkRecords;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Mark;
 import dev.tarn.proto.SetSettings;
-import dev.tarn.protocol.MarkTable;
 import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Keys;
 import java.time.Duration;
@@ -136,7 +132,6 @@ class AcceptedLossTest {
     }
 
     @Test
-    @KnownBug(value = "W669", failsWith = "a retried write that the push has")
     void aWriteThatAPushHasStaysARepeatThoughTheLogHasLostIt() {
         Quiet.play(quiet -> {
             Runnable write = () -> quiet.await(quiet.client
@@ -157,17 +152,6 @@ class AcceptedLossTest {
                     .as("a retried write that the push has")
                     .isEqualTo(1_000);
         });
-    }
-
-    /** The mark names no generation, like those of `tarn write --feed` and Spark in release 0.4.0. */
-    @Test
-    @KnownBug(value = "W551", failsWith = "a repeat from before the trim")
-    void aFeedsRepeatDoesNotCountOnceTheNoteOfItsMarksIsLost() {
-        Mark write = Mark.newBuilder().addPrevious(6).addPosition(7).build();
-
-        assertThat(new MarkTable().add(MarkRecords.lost(100)).admit(write))
-                .as("a repeat from before the trim")
-                .isFalse();
     }
 
     @Test

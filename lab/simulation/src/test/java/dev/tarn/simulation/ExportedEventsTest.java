@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.Version;
@@ -122,16 +121,16 @@ class ExportedEventsTest {
     }
 
     @Test
-    @KnownBug(value = "W520", failsWith = "a write that the backup has")
     void aBackupsWriteStaysARepeatHoweverLongItIsRetried() {
         Quiet.play(quiet -> {
             putWithId(quiet, 1);
-            Exported.Builder backup = Exported.newBuilder().setAsOfMs(0).addEnds(quiet.logEnd());
-            backup.getWritesBuilder().setDatasetId(quiet.dataset().getId());
+            quiet.put(1, 5);
+            quiet.runFor(2_000);
+            SimBackup backup = quiet.backUp();
             quiet.runFor(400_000);
             putWithId(quiet, 1);
             quiet.runFor(400_000);
-            quiet.push(AsOf.restoring(backup.build()), 5);
+            quiet.restore(backup);
             putWithId(quiet, 1);
             quiet.runFor(2_000);
 

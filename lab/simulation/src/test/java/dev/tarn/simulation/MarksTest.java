@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.Write;
 import dev.tarn.proto.Call;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptMarks;
+import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.MarkTable;
@@ -15,6 +17,7 @@ import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Keys;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -34,7 +37,7 @@ class MarksTest {
             send(quiet, messages.subList(0, 3));
             finish(quiet, push);
 
-            rebuildAll(quiet);
+            quiet.rebuildAll();
             assertAllRead(quiet, PUSHED);
             send(quiet, messages.subList(3, 4));
             assertAllRead(quiet, 3);
@@ -47,8 +50,8 @@ class MarksTest {
             send(quiet, messages.subList(0, 2_500));
             finish(quiet, quiet.write(AsOf.NOW, PUSHED));
             send(quiet, messages.subList(2_500, 4_000));
-            servers(quiet).forEach(SimNode::crash);
-            servers(quiet).forEach(SimNode::start);
+            quiet.servers().forEach(SimNode::crash);
+            quiet.servers().forEach(SimNode::start);
             send(quiet, messages.subList(0, 3));
             assertAllRead(quiet, 3_999);
             send(quiet, messages.subList(4_000, 4_001));
@@ -87,6 +90,29 @@ class MarksTest {
         });
     }
 
+    @Test
+    void norOnceAnAcceptanceHasBeenSentTwice() {
+        play((quiet, messages) -> {
+            send(quiet, messages.subList(0, 3));
+            var _ = quiet.admin()
+                    .submit(Command.newBuilder()
+                            .setDataset(Rows.DATASET)
+                            .setAcceptLoss(Nothing.getDefaultInstance())
+                            .build());
+            quiet.runFor(1_000);
+            quiet.acceptLoss();
+            quiet.runFor(10_000);
+            assertThat(quiet.dataset().getLossesAccepted()).isEqualTo(2);
+            assertThat(quiet.dataset().getGenerationsCount()).isEqualTo(1);
+            long kept = quiet.logEnd();
+            send(quiet, messages.subList(3, 200));
+            lose(quiet, kept);
+
+            send(quiet, List.of(firstOfARun(quiet, 2, 200)));
+            assertAllRead(quiet, 2);
+        });
+    }
+
     private static Write firstOfARun(Quiet quiet, long generation, long message) {
         byte[] value = DatasetCodec.of(quiet.dataset()).values().fromJava(Rows.fields(message));
         return new Marker(quiet.dataset().getSpec(), 0, 1, 0)
@@ -101,43 +127,27 @@ class MarksTest {
             send(quiet, messages.subList(0, 3));
             finish(quiet, quiet.write(AsOf.NOW, PUSHED));
             lose(quiet, quiet.dataset().getMarkNotes(0));
-            rebuildAll(quiet);
+            quiet.rebuildAll();
             send(quiet, messages.subList(3, 4));
             assertAllRead(quiet, 3);
         });
     }
 
     @Test
-    void marksAreUnknownOnceALossHasTakenTheirNoteAndALateRepeatDoesNotCount() {
+    void marksAreUnknownOnceTheirNoteAndAllReplicasAreLostAndALateRepeatDoesNotCount() {
         play((quiet, messages) -> {
             send(quiet, messages.subList(0, 3));
-            finish(quiet, quiet.write(AsOf.NOW, PUSHED));
-            lose(quiet, quiet.dataset().getMarkNotes(0));
+            Quiet.Written push = quiet.write(AsOf.NOW, PUSHED);
+            send(quiet, Collections.nCopies(200, messages.getFirst()));
+            finish(quiet, push);
+            loseWithAllReplicas(quiet, quiet.dataset().getTrim(0));
 
             assertThat(lookUp(quiet)).isEmpty();
             assertThat(quiet.dataset().getFeeds(0).getTrust()).isEqualTo(Feed.Trust.LOST);
             send(quiet, List.of(firstOfARun(quiet, 0, 2)));
+            // These name no generation, like those of `tarn write --feed` and Spark in release 0.4.0.
+            send(quiet, messages.subList(0, 3));
             assertAllRead(quiet, PUSHED);
-        });
-    }
-
-    @Test
-    void marksAreUnknownIfAPushHasMessagesThatTheLogHasLost() {
-        Quiet.play(quiet -> {
-            quiet.await(quiet.admin().submit(UserFeed.creation(Rows.DATASET)));
-            quiet.push(AsOf.NOW, 1_000);
-            send(quiet, List.of(firstOfARun(quiet, 0, 1)));
-            long kept = quiet.logEnd();
-            send(
-                    quiet,
-                    LongStream.range(2, 200)
-                            .mapToObj(n -> firstOfARun(quiet, 0, n))
-                            .toList());
-            quiet.push(AsOf.NOW, PUSHED);
-            lose(quiet, kept);
-
-            assertAllRead(quiet, PUSHED);
-            assertThat(lookUp(quiet)).isEmpty();
         });
     }
 
@@ -165,7 +175,7 @@ class MarksTest {
                     .network
                     .transport(quiet.client.process())
                     .call(
-                            servers(quiet).getFirst().config.address(),
+                            quiet.servers().getFirst().config.address(),
                             Call.newBuilder().setScanRows(scan).build(),
                             10_000));
 
@@ -222,23 +232,18 @@ class MarksTest {
         quiet.runFor(10_000);
     }
 
-    private static void rebuildAll(Quiet quiet) {
-        servers(quiet).forEach(SimNode::crash);
-        servers(quiet).forEach(server -> server.disk.suffer(SimDisk.Fate.EMPTY));
-        servers(quiet).forEach(SimNode::start);
+    private static void loseWithAllReplicas(Quiet quiet, long from) {
+        quiet.lose(quiet.stream(), from);
+        quiet.rebuildAll();
+        quiet.runFor(8_000);
+        quiet.acceptLoss();
+        quiet.runFor(10_000);
     }
 
     private static void assertAllRead(Quiet quiet, long stamp) {
         quiet.runFor(10_000);
-        assertThat(servers(quiet))
+        assertThat(quiet.servers())
                 .extracting(server -> quiet.ask(server, 1).stamp())
                 .containsOnly(stamp);
-    }
-
-    private static List<SimServer> servers(Quiet quiet) {
-        return quiet.world.nodes().stream()
-                .filter(SimServer.class::isInstance)
-                .map(SimServer.class::cast)
-                .toList();
     }
 }

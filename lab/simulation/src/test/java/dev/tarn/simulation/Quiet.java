@@ -5,10 +5,12 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Reply;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
@@ -168,5 +170,39 @@ final class Quiet {
                 .setDatasetId(dataset().getId())
                 .setAcceptLoss(Nothing.getDefaultInstance())
                 .build()));
+    }
+
+    SimBackup backUp() {
+        SimBackup backup = new SimBackup(new Oracle.Backup(null, 0, false));
+        await(backup.take(
+                world, client, dataset(), States.currentVersion(dataset()).getNumber(), new Session()));
+        return backup;
+    }
+
+    void restore(SimBackup backup) {
+        await(backup.carryIds(client, dataset()));
+        PushJob job = begin(backup.restoring());
+        await(job.seal(List.of(await(backup.writeTo(job))), PushJob.Option.CONFIRM));
+        await(job.awaitDone());
+    }
+
+    List<SimServer> servers() {
+        return world.nodes().stream()
+                .filter(SimServer.class::isInstance)
+                .map(SimServer.class::cast)
+                .toList();
+    }
+
+    /** From the log alone. */
+    void rebuildAll() {
+        servers().forEach(SimNode::crash);
+        servers().forEach(server -> server.disk.suffer(SimDisk.Fate.EMPTY));
+        servers().forEach(SimNode::start);
+    }
+
+    Reply callServer(Call.Builder call) {
+        return await(world.network
+                .transport(client.process())
+                .call(servers().getFirst().config.address(), call.build(), 10_000));
     }
 }

@@ -5,12 +5,15 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.KeptMarks;
 import dev.tarn.proto.ScanRows;
+import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.control.Discards;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.BackupIds;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
@@ -59,7 +62,10 @@ final class SimBackup {
                     keys.addAll(reply.getRowPage().getKeptList());
                     keys.stream().filter(key -> key.hasRow() || key.hasDelta()).forEach(meaning.file()::add);
                     if (reply.getRowPage().getLast()) {
-                        mark.addEnds(reply.getRowPage().getRowsEnd());
+                        mark.addEnds(
+                                reply.getRowPage().hasRowsEnd()
+                                        ? reply.getRowPage().getRowsEnd()
+                                        : -1);
                     }
                     return reply.getRowPage().getLast()
                             ? CompletableFuture.completedFuture(true)
@@ -73,6 +79,21 @@ final class SimBackup {
 
     AsOf pushing() {
         return AsOf.NOW.withEventsOf(mark.setAsOfMs(0).build());
+    }
+
+    /** Call it before {@link #restoring}. */
+    CompletableFuture<?> carryIds(SimClient client, Dataset dataset) {
+        BackupIds ids = new BackupIds(client.tarn(), dataset, ErasedKeys.NONE);
+        CompletableFuture<?> added = CompletableFuture.completedFuture(null);
+        for (KeptKey key : keys) {
+            added = added.thenCompose(_ -> ids.add(key));
+        }
+        return added.thenCompose(_ -> ids.finish(mark.build()))
+                .thenApply(export -> mark.setIdsOrigin(export.getIdsOrigin()));
+    }
+
+    KeptMarks marks() {
+        return keys.getFirst().getMarks();
     }
 
     boolean hasDeltas() {

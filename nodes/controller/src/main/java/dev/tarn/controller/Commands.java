@@ -47,7 +47,6 @@ final class Commands {
     private final StreamMarker marker;
     private final LastCopies lastCopies;
     private final Erasures erasures;
-    private final LostMarks lostMarks;
     private final ControlLog log;
     private final LogAdmin admin;
     private final Executor schemaChecks;
@@ -61,7 +60,6 @@ final class Commands {
             StreamMarker marker,
             LastCopies lastCopies,
             Erasures erasures,
-            LostMarks lostMarks,
             ControlLog log,
             LogAdmin admin,
             Executor schemaChecks) {
@@ -70,7 +68,6 @@ final class Commands {
         this.marker = marker;
         this.lastCopies = lastCopies;
         this.erasures = erasures;
-        this.lostMarks = lostMarks;
         this.log = log;
         this.admin = admin;
         this.schemaChecks = schemaChecks;
@@ -194,15 +191,7 @@ final class Commands {
                     States.requireFormat(log.state(), 4, "Accepting a loss");
                     return erasures.recover(dataset(command));
                 })
-                .thenComposeAsync(
-                        _ -> {
-                            Dataset after = States.requireDataset(
-                                    rehearse(command), command.getDataset(), command.getDatasetId());
-                            return lostMarks.find(log.state(), after);
-                        },
-                        loop)
-                .thenComposeAsync(
-                        lost -> append(command.toBuilder().setMarksLost(lost).build()), loop)
+                .thenComposeAsync(_ -> append(command), loop)
                 .thenCompose(_ -> marker.markLoss(log, dataset(command)));
     }
 
@@ -351,6 +340,10 @@ final class Commands {
         BeginPush begin = asked.getBeginPush();
         if (States.push(dataset, begin.getPushId()).isPresent()) {
             return CompletableFuture.completedFuture(asked);
+        }
+        if (dataset.getLossUnmarked()) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE, "A loss of the log of " + asked.getDataset() + " is being accepted");
         }
         if (States.lossReported(log.state(), dataset.getId())) {
             throw new TarnException(

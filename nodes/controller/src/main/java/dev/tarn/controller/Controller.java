@@ -122,7 +122,7 @@ public final class Controller implements CallHandler, AutoCloseable {
                 admin,
                 new Founding(environment.log(), admin, witnesses, Memberships.of(cluster), new CompletableFuture<>()));
         wallClock = environment.wallClock();
-        marker = new StreamMarker(loop, environment.log());
+        marker = new StreamMarker(loop, environment.log(), environment.transport());
         erasures = new Erasures(environment, log);
         purges = new Purges(cluster, erasures);
         commands = new Commands(
@@ -131,7 +131,6 @@ public final class Controller implements CallHandler, AutoCloseable {
                 marker,
                 new LastCopies(loop, environment.log()),
                 erasures,
-                new LostMarks(loop, environment.transport(), environment.log()),
                 log,
                 admin,
                 environment.schemaChecks());

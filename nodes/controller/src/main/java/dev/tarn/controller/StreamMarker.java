@@ -2,16 +2,18 @@ package dev.tarn.controller;
 
 import dev.tarn.log.Log;
 import dev.tarn.log.StreamMarks;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Generation;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Transport;
 import java.util.concurrent.CompletableFuture;
 
 /** Appends the heartbeats that open a stream, and those that start its {@linkplain Generations generation} after an accepted loss. */
-record StreamMarker(Loop loop, Log log) {
+record StreamMarker(Loop loop, Log log, Transport transport) {
     /** Its heartbeats let a log go on that holds the stream back, so they wait until writers have heard of the loss. Call it on the loop. */
     CompletableFuture<Long> markLoss(ControlLog control, Dataset dataset) {
         CompletableFuture<Void> heard = new CompletableFuture<>();
@@ -19,13 +21,26 @@ record StreamMarker(Loop loop, Log log) {
         return heard.thenCompose(
                         _ -> StreamMarks.all(StreamMarks.acceptLoss(log, dataset, dataset.getLossesAccepted())))
                 .thenComposeAsync(
-                        marks -> control.append(ControlFold.record(Pushes.about(dataset)
-                                .setLossMarked(dataset.getLossesAccepted())
-                                .setGeneration(Generation.newBuilder()
-                                        .addAllStarts(marks.stream()
-                                                .map(mark -> Generations.ownOffset(mark.offset()))
-                                                .toList()))
-                                .build())),
+                        marks -> {
+                            Command.Builder marked = Pushes.about(dataset).setLossMarked(dataset.getLossesAccepted());
+                            marks.forEach(mark ->
+                                    marked.getGenerationBuilder().addStarts(Generations.ownOffset(mark.offset())));
+                            return new HandOvers(loop, transport, dataset, marked)
+                                    .run(control.state())
+                                    .thenComposeAsync(_ -> control.append(ControlFold.record(marked.build())), loop);
+                        },
+                        loop)
+                .exceptionallyComposeAsync(
+                        failure -> control.catchUp().thenApply(_ -> {
+                            // The controller on duty may have been quicker, and the replicas have then given up their
+                            // records.
+                            if (States.dataset(control.state(), dataset.getId())
+                                    .filter(now -> !now.getLossUnmarked())
+                                    .isEmpty()) {
+                                throw TarnException.from(failure);
+                            }
+                            return control.state().getNextOffset();
+                        }),
                         loop);
     }
 

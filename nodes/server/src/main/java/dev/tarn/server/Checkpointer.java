@@ -20,6 +20,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Checkpoints;
 import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.KeptVersions;
+import dev.tarn.protocol.control.Origins;
 import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.Pins;
 import dev.tarn.protocol.control.States;
@@ -96,7 +97,8 @@ final class Checkpointer {
     private static boolean isMergeDue(Dataset dataset) {
         return Checkpoints.mergeable(dataset, States.currentVersion(dataset)).size() > 1
                 && !dataset.hasCanary()
-                && Checkpoints.mayBegin(dataset);
+                && Checkpoints.mayBegin(dataset)
+                && Origins.mayMerge(dataset);
     }
 
     private static Optional<Version> dueByAge(ClusterState state, Dataset dataset) {
@@ -231,7 +233,8 @@ final class Checkpointer {
                 seal.getManifestBuilder()
                         .addAttempts(task.attempt())
                         .addPartitions(task.part().getManifest());
-                seal.addMinPosition(task.part().getPosition());
+                seal.addMinPosition(task.part().getPosition())
+                        .addRowsEnds(task.part().getRowsEnd());
                 seal.setAddedKeys(seal.getAddedKeys() + task.part().getAddedKeys());
             }
             if (!merges.isEmpty()) {

@@ -442,6 +442,7 @@ public final class ServerCore implements CallHandler {
             case FETCH_CODING -> feeds.answer(call.getFetchCoding());
             case SCAN_ROWS -> feeds.answer(call.getScanRows());
             case ASK_MARKS -> feeds.answer(call.getAskMarks());
+            case HAND_OVER -> feeds.answer(call.getHandOver());
             case DIGEST -> feeds.answer(call.getDigest());
             case WRITE_CHECKPOINT -> feeds.answer(call.getWriteCheckpoint());
             case WRITE_REWRITE -> feeds.rewrite(call.getWriteRewrite());

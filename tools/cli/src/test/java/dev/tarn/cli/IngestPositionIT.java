@@ -91,6 +91,35 @@ class IngestPositionIT {
     }
 
     @Test
+    void eventTimesDoNotLetAFeedStartOverAPushedBackup() throws Exception {
+        create("position-timed");
+        cluster.tarn(
+                "push",
+                name,
+                file("night.jsonl", "{\"id\":\"ann\",\"n\":2,\"s\":null}"),
+                "--as-of=2024-01-01T00:00:00Z");
+        send(0, "{'n':1,'at':'2024-01-02T00:00:00Z'}");
+        cluster.tarn(ingest("--add=n", "--at=at", "--once"));
+        String backup = dir.resolve("timed.backup").toString();
+        cluster.tarn("export", name, backup);
+        createDataset("position-timed-copy");
+        cluster.tarn("push", "position-timed-copy", backup);
+
+        assertStops(
+                cluster.run(
+                        "ingest",
+                        "position-timed-copy",
+                        "--brokers",
+                        brokers,
+                        "--topic",
+                        name,
+                        "--add=n",
+                        "--at=at",
+                        "--once"),
+                "may already hold its messages");
+    }
+
+    @Test
     void stopsWhenItsTopicIsMadeAgain() throws Exception {
         create("position-remade");
         send(0, "{'n':1}");

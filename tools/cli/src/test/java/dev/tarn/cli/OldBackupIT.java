@@ -2,7 +2,6 @@ package dev.tarn.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.testing.TestCluster;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +12,6 @@ class OldBackupIT {
     private final TestCluster cluster = TestCluster.sharedOneRegion();
 
     @Test
-    @KnownBug(value = "W667", failsWith = "the rows after an event that the patch has")
     void anEventThatAnOldBackupsPatchHasDoesNotCountAgain() throws Exception {
         cluster.tarn("dataset", "restore", BACKUP);
         cluster.tarn("push", "patched", BACKUP);
@@ -22,5 +20,10 @@ class OldBackupIT {
         assertThat(Exports.rows(cluster, "patched"))
                 .as("the rows after an event that the patch has, whose write gave %s", write)
                 .containsExactly("{'id':'k0','n':6}", "{'id':'k1','n':5}");
+        assertThat(write.stderr()).contains("export of release 0.3.0", "leave the event time out");
+
+        cluster.runWithInput("{\"id\": \"k1\", \"n\": 1}", "write", "patched", "-", "--add=n");
+        cluster.runWithInput(event.replace("2024", "2124"), "write", "patched", "-", "--add=n", "--at=at");
+        assertThat(Exports.rows(cluster, "patched")).containsExactly("{'id':'k0','n':7}", "{'id':'k1','n':6}");
     }
 }

@@ -27,8 +27,36 @@ final class ExportMarks {
 
     private static Optional<Exported> readAvro(InputFile file) throws IOException {
         try (DataFileReader<?> reader = new AvroFile<>(file.path())) {
-            return ExportMark.inAvro(reader).map(mark -> mark.getDatasetName().isEmpty() ? named(mark, file) : mark);
+            return ExportMark.inAvro(reader)
+                    .map(mark -> mark.getDatasetName().isEmpty() ? named(mark, file) : mark)
+                    .map(mark -> mayHidePatches(mark, file) ? withUnknownEvents(mark) : mark);
         }
+    }
+
+    /**
+     * The command of release 0.3.0, which gave no ends, knew nothing of patches and their event times. It met those only in a later cluster. Such a
+     * cluster's backup begins with marks, while nothing in an Avro export tells.
+     */
+    private static boolean mayHidePatches(Exported mark, InputFile file) {
+        if (!mark.hasWrites() || mark.getEndsCount() > 0) {
+            return false;
+        }
+        boolean[] ofLaterCluster = {true};
+        BackupFile.of(file)
+                .ifPresent(backup -> backup.readWhile(first -> {
+                    ofLaterCluster[0] = first.hasMarks();
+                    return false;
+                }));
+        return ofLaterCluster[0];
+    }
+
+    /** A patch has no event from after the export. */
+    private static Exported withUnknownEvents(Exported mark) {
+        long beforeMs = mark.getWrites().getBeforeMs();
+        long exportedMs = Math.max(mark.getAsOfMs(), beforeMs > 0 ? beforeMs : System.currentTimeMillis());
+        return mark.toBuilder()
+                .setEventsUnknownBeforeMs(Math.max(mark.getEventsUnknownBeforeMs(), exportedMs))
+                .build();
     }
 
     /** A backup of release 0.4.0 names its dataset only in its definition. */

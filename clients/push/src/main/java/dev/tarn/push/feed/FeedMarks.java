@@ -5,9 +5,11 @@ import static dev.tarn.client.TarnClient.await;
 import dev.tarn.client.Admin;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FeedRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +28,11 @@ public record FeedMarks(FeedEpoch epoch, List<MarkTable> partitions) {
             room.acquireUninterruptibly();
             tables.add(ask(admin, dataset, partition).whenComplete((table, failure) -> room.release()));
         }
-        return new FeedMarks(epoch, await(StreamMarks.all(tables)));
+        List<MarkTable> answers = await(StreamMarks.all(tables));
+        // Marks are found to be lost only at the end of an acceptance, which may have come since the feed was opened.
+        Feed now = FeedRules.at(FeedEpoch.current(admin, known), epoch.index());
+        boolean lost = now.getEpoch() == epoch.epoch() && now.getTrust() == Feed.Trust.LOST;
+        return new FeedMarks(lost ? new FeedEpoch(epoch.index(), now, epoch.generation()) : epoch, answers);
     }
 
     private static CompletableFuture<MarkTable> ask(Admin admin, Dataset dataset, int partition) {

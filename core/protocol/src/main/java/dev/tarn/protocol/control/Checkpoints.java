@@ -124,6 +124,7 @@ public final class Checkpoints {
                 .min()
                 .ifPresent(merge::setOmitsThrough);
         States.push(dataset, current.getPushId()).ifPresent(base -> merge.addAllKeptIdsFrom(base.getKeptIdsFromList()));
+        Origins.beginMerge(dataset, merge, current);
         dataset.addPushes(merge);
     }
 

@@ -229,7 +229,7 @@ public final class ControlFold {
                             dataset.getGenerationsCount() + 1L,
                             Generations.MOST);
                     dataset.setLossUnmarked(true);
-                    FeedRules.noteLoss(state, dataset, command.getMarksLost());
+                    FeedRules.noteAcceptance(state, dataset);
                 }
             }
             case LOSS_MARKED -> Generations.begin(state, dataset, command);

@@ -81,28 +81,41 @@ public final class FeedRules {
                 .reduce(note == 0 ? 0 : note + 1, Math::max);
     }
 
-    /** As a loss is accepted. A running restore may have lost its marks in any case. */
-    static void noteLoss(ClusterStateOrBuilder state, Dataset.Builder dataset, boolean marksLost) {
+    /** As a loss is accepted. A running restore may have lost its marks. */
+    static void noteAcceptance(ClusterStateOrBuilder state, Dataset.Builder dataset) {
         dataset.getFeedsBuilderList().stream()
-                .filter(feed -> States.inFormat(state, 5) && (marksLost || feed.getPaused()))
+                .filter(feed -> States.inFormat(state, 5) && feed.getPaused())
                 .forEach(feed -> feed.setTrust(Feed.Trust.LOST));
     }
 
-    /** Before the stream goes on at these offsets after a loss. */
-    static void noteLoss(ClusterStateOrBuilder state, Dataset.Builder dataset, List<Long> starts) {
-        noteLoss(
-                state,
-                dataset,
-                IntStream.range(0, starts.size())
-                        .anyMatch(partition -> Generations.offset(dataset, partition, neededBelow(dataset, partition))
-                                > starts.get(partition)));
+    /** Before the loss's generation is added. Where no replica has handed its marks over, the surviving stream must have them. */
+    static void noteLoss(Dataset.Builder dataset, Command marked, boolean layersAgree) {
+        boolean lost = marked.getMarksLost() || !layersAgree;
+        for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+            if (!marked.getGeneration().containsMarkNotes(partition)) {
+                lost |= Generations.offset(dataset, partition, neededBelow(dataset, partition))
+                        > marked.getGeneration().getStarts(partition);
+            } else if (noteOffset(dataset, partition) != 0) {
+                dataset.setMarkNotes(
+                        partition,
+                        Generations.first(dataset.getGenerationsCount() + 1)
+                                + marked.getGeneration().getMarkNotesOrThrow(partition));
+            }
+        }
+        if (lost) {
+            dataset.getFeedsBuilderList().forEach(feed -> feed.setTrust(Feed.Trust.LOST));
+        }
+    }
+
+    static boolean hasLostMarks(Feed feed) {
+        return feed.getTrust() == Feed.Trust.LOST && !feed.getName().isEmpty();
     }
 
     /** Whether a sender of release 0.4.0 would take the feed's lack of marks to mean that the rows have none of its messages. */
     public static boolean misleadsLastRelease(DatasetOrBuilder dataset, Feed feed) {
         String topic = feed.getName().substring(0, feed.getName().indexOf('@') + 1);
         boolean isNew = feed.getRestored() ? feed.getUnclaimed() && feed.getBackupEpoch() == 0 : feed.getRounds() == 0;
-        return (feed.getTrust() == Feed.Trust.LOST && !feed.getName().isEmpty())
+        return hasLostMarks(feed)
                 || (isNew
                         && !topic.isEmpty()
                         && dataset.getFeedsList().stream()
@@ -118,7 +131,10 @@ public final class FeedRules {
         if (States.inFormat(state, 5) && after.getPaused()) {
             OldPrograms.refuseLastRelease(command, "take feeds back to a backup");
         }
-        if (States.inFormat(state, 5) && misleadsLastRelease(dataset, after)) {
+        int namesake = after.getName().isEmpty() ? -1 : indexOf(dataset, after.getName());
+        if (States.inFormat(state, 5)
+                && (misleadsLastRelease(dataset, after)
+                        || (namesake >= 0 && hasLostMarks(dataset.getFeeds(namesake))))) {
             OldPrograms.refuseLastRelease(command, "continue a feed after this loss or restore");
         }
         Limits.check("The size in bytes of a feed's name and offsets", after.getSerializedSize(), MOST_FEED_BYTES);
@@ -134,7 +150,6 @@ public final class FeedRules {
         if (now.equals(stored)) {
             return;
         }
-        int namesake = after.getName().isEmpty() ? -1 : indexOf(dataset, after.getName());
         if (!now.equals(put.getBefore()) || (namesake >= 0 && namesake != index)) {
             throw Rejections.conflict("Another command has changed the dataset's feeds");
         }

@@ -4,6 +4,9 @@ import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.Feed;
+import dev.tarn.proto.Generation;
+import dev.tarn.proto.Mark;
 
 /**
  * A log that has lost its end gives those offsets out again. So each accepted loss starts a generation, and a record's
@@ -22,7 +25,35 @@ public final class Generations {
         while (generation > 0 && dataset.getGenerations(generation - 1).getStarts(partition) > offset) {
             generation--;
         }
-        return ((long) generation << OFFSET_BITS) + offset;
+        return first(generation) + offset;
+    }
+
+    /** No position of the generation is lower. */
+    public static long first(int generation) {
+        return (long) generation << OFFSET_BITS;
+    }
+
+    /** How many losses had been accepted when it began. A repeated acceptance counts too, as does one of release 0.3.0. */
+    public static int lossesBefore(DatasetOrBuilder dataset, int generation) {
+        return generation == 0 || generation > dataset.getGenerationsCount()
+                ? generation
+                : Math.max(generation, dataset.getGenerations(generation - 1).getLossesAccepted());
+    }
+
+    /**
+     * Whether the sender of the mark at this position has missed a loss, so that its write must not count. A sender of release 0.4.0 may name no
+     * generation. It is judged by the marks, unless those are lost.
+     */
+    public static boolean outdates(DatasetOrBuilder dataset, Mark write, long position) {
+        if (write.hasGeneration()) {
+            return write.getGeneration() < lossesBefore(dataset, of(position));
+        }
+        int generation = Math.min(of(position), dataset.getGenerationsCount());
+        if (generation == 0 || write.getFeed() < 0) {
+            return false;
+        }
+        Generation own = dataset.getGenerations(generation - 1);
+        return write.getFeed() < own.getLostEpochsCount() && write.getEpoch() <= own.getLostEpochs(write.getFeed());
     }
 
     /** That of the first record at or after the position, which may have been lost. */
@@ -53,8 +84,14 @@ public final class Generations {
             if (marked.getGeneration().getStartsCount() != dataset.getSpec().getPartitions()) {
                 throw Rejections.invalid("A generation needs a start in each partition");
             }
-            FeedRules.noteLoss(state, dataset, marked.getGeneration().getStartsList());
-            dataset.setLossUnmarked(false).addGenerations(marked.getGeneration());
+            Generation.Builder next = marked.getGeneration().toBuilder();
+            if (States.inFormat(state, 5)) {
+                next.setLossesAccepted(dataset.getLossesAccepted());
+                FeedRules.noteLoss(dataset, marked, Origins.noteLoss(dataset, next.build()));
+                dataset.getFeedsList()
+                        .forEach(feed -> next.addLostEpochs(feed.getTrust() == Feed.Trust.LOST ? feed.getEpoch() : 0));
+            }
+            dataset.setLossUnmarked(false).addGenerations(next);
         }
     }
 }

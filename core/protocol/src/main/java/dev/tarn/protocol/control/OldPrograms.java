@@ -1,6 +1,8 @@
 package dev.tarn.protocol.control;
 
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
@@ -29,6 +31,24 @@ public final class OldPrograms {
         if (command.hasSeen() && command.getSeen().getKnownFormat() < ControlFold.FORMAT) {
             throw Rejections.invalid("A program of release 0.4.0 can no longer " + deed + ". Upgrade it");
         }
+    }
+
+    /**
+     * The state as a program of release 0.4.0 gets it. Its senders would resume a feed whose marks are lost without a word to the cluster. They find
+     * that feed under another name, so they try to create it, and that is refused.
+     */
+    static ClusterState forLastRelease(ClusterState state) {
+        ClusterState.Builder shown = state.toBuilder();
+        state.getDatasetsMap().forEach((name, dataset) -> {
+            if (dataset.getFeedsList().stream().anyMatch(FeedRules::hasLostMarks)) {
+                Dataset.Builder renamed = dataset.toBuilder();
+                renamed.getFeedsBuilderList().stream()
+                        .filter(feed -> FeedRules.hasLostMarks(feed.build()))
+                        .forEach(feed -> feed.setName(feed.getName() + " (needs a release after 0.4.0)"));
+                shown.putDatasets(name, renamed.build());
+            }
+        });
+        return shown.build();
     }
 
     /** Whether the holder of that position is from before 0.4.0. */

@@ -104,6 +104,9 @@ final class PushRules {
             }
             push.setPatch(begin.getPatch()).setOverStream(States.upgraded(state) && dataset.getStreamed());
         }
+        if (States.inFormat(state, 5) && begin.getExported().getIdsOrigin() != 0) {
+            dataset.setTakesIds(true);
+        }
         if (States.upgraded(state)) {
             describeStream(push, dataset, before, begin, cut);
         }
@@ -131,6 +134,7 @@ final class PushRules {
         }
         if (States.inFormat(state, 5)) {
             Restores.noteOrigin(dataset, push, begin);
+            Origins.begin(dataset, push, before, begin, cut);
         }
         dataset.addPushes(push.setId(begin.getPushId())
                 .setRun(begin.getRun())
@@ -309,6 +313,8 @@ final class PushRules {
                 .setKeySketch(KeySketch.isOne(seal.getKeySketch()) ? seal.getKeySketch() : push.getKeySketch())
                 .clearMinPosition()
                 .addAllMinPosition(minPosition)
+                .addAllRowsEnds(
+                        push.hasCheckpointOf() && States.inFormat(state, 5) ? seal.getRowsEndsList() : List.of())
                 .setAddedKeys(
                         push.hasOver() || push.getRestoredDeltas() != 0 || push.hasEventsNotedBeforeMs()
                                 ? seal.getAddedKeys()

@@ -24,6 +24,14 @@ public final class Restores {
                 .isPresent();
     }
 
+    /** The same for any full push. One that release 0.4.0 began shows it only by its time. */
+    public static boolean holdsStreamedWrites(Push push) {
+        return push.getHoldsStreamedWrites()
+                || (push.hasRestoredWrites()
+                        && push.getAsOfMs()
+                                >= Math.max(1, push.getRestoredWrites().getBeforeMs()));
+    }
+
     /** Keeps what the guards of later pushes need to know of an export. */
     static void noteOrigin(Dataset.Builder dataset, Push.Builder push, BeginPush begin) {
         Exported export = begin.getExported();

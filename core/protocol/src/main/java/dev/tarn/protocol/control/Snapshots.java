@@ -122,7 +122,7 @@ public final class Snapshots {
         }
     }
 
-    static ClusterState decode(ByteString snapshot) throws IOException {
+    public static ClusterState decode(ByteString snapshot) throws IOException {
         if (!snapshot.startsWith(GZIP_MAGIC)) {
             return ClusterState.parseFrom(snapshot);
         }

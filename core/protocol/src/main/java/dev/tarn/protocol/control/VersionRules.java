@@ -232,6 +232,8 @@ public final class VersionRules {
                         .clearCut()
                         .clearMinPosition()
                         .clearKeepFrom()
+                        .clearKeptLosses()
+                        .clearRowsEnds()
                         .clearManifest()
                         .clearKeySketch()
                         .clearRows()

@@ -61,7 +61,7 @@ public final class OldPushes {
                         "Dataset " + name
                                 + " has a push that doesn't record which keys have the events before "
                                 + Instant.ofEpochMilli(ms)
-                                + ". That is so for exported JSON Lines, for a push of release 0.1.0, and for a patched version that was exported as Avro or by release 0.4.0"
+                                + ". That is so for exported JSON Lines, for a push of release 0.1.0, for an export of release 0.3.0, and for a patched version that was exported as Avro or by release 0.4.0"
                                 + ". Push it again until no such version is kept, or"
                                 + " leave the event time out of a write that should count"));
     }

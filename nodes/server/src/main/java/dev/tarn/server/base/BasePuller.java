@@ -13,6 +13,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
+import dev.tarn.records.StreamRecords;
 import dev.tarn.server.feed.PeerReader;
 import dev.tarn.server.feed.Timing;
 import dev.tarn.server.host.Count;
@@ -358,6 +359,7 @@ final class BasePuller {
 
     private FetchBase.Builder fetch() {
         return FetchBase.newBuilder()
+                .setRecordFormat(StreamRecords.FORMAT)
                 .setDatasetId(replica.id().datasetId())
                 .setPartition(replica.id().partition())
                 .setPushId(hosted.push().getId())

@@ -7,6 +7,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.ErasureRules;
+import dev.tarn.protocol.control.Origins;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.PushKind;
@@ -129,8 +130,15 @@ public final class Bases {
                     id,
                     id == patch.getId()
                             ? own
-                            : bottom.flatMap(covering -> own.map(
-                                    rows -> rows.under(covering.checkpoint(), covering.cut(), rows.eventsFromMs()))));
+                            : bottom.flatMap(covering -> own.map(rows -> rows.under(
+                                    covering.checkpoint(),
+                                    covering.cut(),
+                                    rows.eventsFromMs(),
+                                    Origins.of(
+                                            replica.dataset(),
+                                            version,
+                                            patch,
+                                            replica.id().partition())))));
         }
         return layers;
     }
@@ -244,7 +252,12 @@ public final class Bases {
         }
         long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
         Checkpoint checkpoint = new Checkpoint(base, push.getId());
-        return beneath(push.getOver(), cut).map(pushed -> pushed.under(checkpoint, cut, eventsFromMs));
+        return beneath(push.getOver(), cut)
+                .map(pushed -> pushed.under(
+                        checkpoint,
+                        cut,
+                        eventsFromMs,
+                        Origins.of(push, replica.id().partition())));
     }
 
     /** The kept versions whose bases are whole here, and whose deltas are ready. */

@@ -31,6 +31,7 @@ public final class KeptKeys {
     private final Layers snapshot;
     private final RowReader reader;
     private final DatasetCodec codec;
+    private final KeptIds ids;
     private final Supplier<@Nullable StreamEntry> entries;
     /** What is left of the key's changes, with one set, total or part of a list in each. */
     private final Queue<FieldChange> rest = new ArrayDeque<>();
@@ -39,7 +40,13 @@ public final class KeptKeys {
     private long erasuresFrom;
     private byte[] key = new byte[0];
 
-    KeptKeys(Layers snapshot, RowReader reader, DatasetCodec codec, Supplier<@Nullable StreamEntry> entries) {
+    KeptKeys(
+            Layers snapshot,
+            RowReader reader,
+            DatasetCodec codec,
+            Supplier<@Nullable StreamEntry> entries,
+            KeptIds ids) {
+        this.ids = ids;
         this.snapshot = snapshot;
         this.reader = reader;
         this.codec = codec;
@@ -58,7 +65,8 @@ public final class KeptKeys {
                 return first;
             }
         }
-        return nextErasure();
+        KeptKey erasure = nextErasure();
+        return erasure == null ? ids.next() : erasure;
     }
 
     private @Nullable KeptKey nextErasure() {

@@ -8,6 +8,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.control.Discards;
+import dev.tarn.protocol.control.Origins;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
 import dev.tarn.store.Base;
@@ -45,6 +46,7 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
      * @param label writes with another label don't count
      * @param discarded see {@link Discards#forgotten}
      * @param notedBeforeMs none of the base's {@link EventNotes} has a later time; the lowest time if it has none, or is a patch
+     * @param origins see {@link Origins}
      */
     public record Beneath(
             @Nullable Base base,
@@ -57,7 +59,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
             boolean patch,
             String label,
             ImmutableRangeSet<Long> discarded,
-            long notedBeforeMs) {
+            long notedBeforeMs,
+            ImmutableRangeSet<Long> origins) {
         public Beneath(
                 @Nullable Base base,
                 @Nullable Checkpoint checkpoint,
@@ -77,7 +80,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                     false,
                     "",
                     ImmutableRangeSet.of(),
-                    Long.MIN_VALUE);
+                    Long.MIN_VALUE,
+                    ImmutableRangeSet.of());
         }
 
         public Beneath(@Nullable Base base, @Nullable Checkpoint checkpoint, long cut, long eventsFromMs) {
@@ -101,11 +105,20 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                     push.getPatch(),
                     push.getLabel(),
                     Discards.forgotten(push, partition),
-                    push.hasEventsNotedBeforeMs() ? push.getEventsNotedBeforeMs() : Long.MIN_VALUE);
+                    push.hasEventsNotedBeforeMs() ? push.getEventsNotedBeforeMs() : Long.MIN_VALUE,
+                    Origins.of(push, partition));
         }
 
         /** The same push, under another checkpoint or cut. */
         public Beneath under(@Nullable Checkpoint over, long laterCut, long laterEventsFromMs) {
+            return under(over, laterCut, laterEventsFromMs, origins);
+        }
+
+        public Beneath under(
+                @Nullable Checkpoint over,
+                long laterCut,
+                long laterEventsFromMs,
+                ImmutableRangeSet<Long> laterOrigins) {
             return new Beneath(
                     base,
                     over,
@@ -117,7 +130,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                     patch,
                     label,
                     discarded,
-                    notedBeforeMs);
+                    notedBeforeMs,
+                    laterOrigins);
         }
 
         /** Whether the other differs at most in which files hold the push's rows, as after a rewrite. */
@@ -133,7 +147,8 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                     other.patch,
                     other.label,
                     other.discarded,
-                    other.notedBeforeMs));
+                    other.notedBeforeMs,
+                    other.origins));
         }
 
         public static Beneath of(@Nullable Base base, long cut) {
@@ -219,7 +234,7 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
     }
 
     DiscardedIds discardedIds() {
-        return new DiscardedIds(stream, beneath.discarded());
+        return new DiscardedIds(stream, beneath.discarded(), beneath.origins());
     }
 
     public boolean hasDeltas() {

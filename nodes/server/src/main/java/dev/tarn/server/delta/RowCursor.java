@@ -17,12 +17,15 @@ import dev.tarn.store.BaseScan;
 import dev.tarn.store.DiscardedIds;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.Lookup.ColdPagePolicy;
+import dev.tarn.store.StoredId;
 import dev.tarn.store.StoredMarks;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,7 @@ public final class RowCursor implements AutoCloseable {
     private final Queue<StreamEntry> next = new ArrayDeque<>();
     private final MarkTable laterMarks = new MarkTable();
     private Map<ByteString, StreamEntry> later = Map.of();
+    private List<StoredId> laterIds = List.of();
     private @Nullable BaseScan pushed;
     private KeyShare share = KeyShare.ALL;
     /** Whether each key with an event time of its own also gives an {@link Kind#ID} entry, with a note of that. */
@@ -99,14 +103,21 @@ public final class RowCursor implements AutoCloseable {
                 }
             }
             later = draft.entries();
+            laterIds = StoredId.in(chunk);
             StoredMarks.COUNTED.read(chunk, chunk.to(), laterMarks::add);
         }
         later.values().stream().filter(entry -> !reader.isErased(entry.key())).forEach(next::add);
     }
 
-    /** The marks that explain its rows, given those below its position. */
-    public Marks marks(Marks below) {
-        return laterMarks.add(below).toMarks(position());
+    /** The marks that explain its rows, given the stream's below its position. Empty if its layers have different ones. */
+    public Optional<Marks> marks(Marks below) {
+        Marks stream = laterMarks.add(below).toMarks(position());
+        Marks ofBase = MarkTable.ofLayer(stream, snapshot.beneath().origins());
+        return Optional.of(ofBase)
+                .filter(_ -> snapshot.patches().stream()
+                        .allMatch(patch -> MarkTable.ofLayer(
+                                        stream, patch.beneath().origins())
+                                .equals(ofBase)));
     }
 
     /** Call it before the first row. */
@@ -134,7 +145,8 @@ public final class RowCursor implements AutoCloseable {
     /** In place of {@link #next}: all that the version has of each key, for a backup. */
     public KeptKeys keptKeys() {
         givesEventTimes = !codec.isBytes();
-        return new KeptKeys(snapshot, reader, codec, this::nextEntry);
+        return new KeptKeys(
+                snapshot, reader, codec, this::nextEntry, new KeptIds(snapshot.stream(), reader, share, laterIds));
     }
 
     /** In place of {@link #next}: the ordered deletes, for a push to carry. It passes over the pushed rows. */

@@ -8,6 +8,7 @@ import dev.tarn.proto.Digest;
 import dev.tarn.proto.FetchBase;
 import dev.tarn.proto.FetchCoding;
 import dev.tarn.proto.FetchStream;
+import dev.tarn.proto.HandOver;
 import dev.tarn.proto.PollStreams;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.ScanRows;
@@ -95,6 +96,12 @@ public final class FeedServer {
                 : news.thenCompose(_ -> step.get());
     }
 
+    public CompletableFuture<Reply> answer(HandOver ask) {
+        return new LostWrites(find(ask.getDatasetId(), ask.getPartition()), ask)
+                .handOver()
+                .thenApply(handed -> Reply.newBuilder().setHandedOver(handed).build());
+    }
+
     public CompletableFuture<Reply> answer(AskMarks ask) {
         return MarkAnswers.answer(require(ask.getDatasetId(), ask.getPartition()), ask);
     }
@@ -106,6 +113,7 @@ public final class FeedServer {
         }
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
 
+        OldReaders.check(fetch, replica.dataset());
         StreamFeed.Builder feed = fetch.getLossesAccepted() == replica.lossesAccepted()
                 ? standing(replica, arrivedMs)
                 : StreamFeed.newBuilder().setIncomplete(true);
@@ -118,6 +126,7 @@ public final class FeedServer {
     HostedReplica feeder(FetchStream fetch) {
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
 
+        OldReaders.check(fetch, replica.dataset());
         checkOffset(fetch.getFrom());
         if (fetch.getLossesAccepted() != replica.lossesAccepted()) {
             throw lacks("the stream as it is after the same accepted losses");
@@ -143,7 +152,11 @@ public final class FeedServer {
             return CompletableFuture.completedFuture(feed(replica, null, arrivedMs));
         }
         return replica.jobs()
-                .use(replica.activity(), executor, () -> replica.stream().readFeed(fetch.getFrom(), maxBytes))
+                .use(
+                        replica.activity(),
+                        executor,
+                        () -> OldReaders.checked(
+                                fetch, replica.dataset(), replica.stream().readFeed(fetch.getFrom(), maxBytes)))
                 .thenApply(chunk -> feed(replica, chunk, arrivedMs));
     }
 
@@ -166,6 +179,7 @@ public final class FeedServer {
 
     public CompletableFuture<Reply> answer(FetchBase fetch) {
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
+        OldReaders.check(fetch, replica.dataset());
         long from = checkOffset(fetch.getFrom());
         HostedBase hosted = replica.base(fetch.getPushId()).orElseThrow(() -> lacks("that base"));
         Base base = hosted.store().orElseThrow(() -> lacks("that base"));

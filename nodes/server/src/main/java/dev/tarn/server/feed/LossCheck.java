@@ -28,6 +28,9 @@ public record LossCheck(HostedReplica replica) {
 
     /** Completes with whether the log still has the store's last record. If so, that is noted. Nothing may feed it meanwhile. */
     CompletableFuture<Boolean> run() {
+        if (replica.dataset().getLossUnmarked()) {
+            return failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "A loss of the log is being accepted"));
+        }
         int losses = replica.dataset().getLossesAccepted();
         Executor work = replica.host().resources().live().work();
         return replica.activity()

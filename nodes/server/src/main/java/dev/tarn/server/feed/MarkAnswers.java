@@ -21,7 +21,10 @@ final class MarkAnswers {
 
     static CompletableFuture<Reply> answer(HostedReplica replica, AskMarks ask) {
         Dataset dataset = replica.dataset();
-        if (replica.halted() || replica.predatesLoss() || FeedRules.generation(dataset) != ask.getGeneration()) {
+        if (replica.halted()
+                || replica.predatesLoss()
+                || dataset.getLossUnmarked()
+                || FeedRules.generation(dataset) != ask.getGeneration()) {
             throw lacksMarks();
         }
         if (!ask.hasNoteBelow()

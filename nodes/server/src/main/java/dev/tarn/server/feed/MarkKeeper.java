@@ -9,6 +9,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.control.Generations;
 import dev.tarn.store.FeedChunkBuilder;
 import dev.tarn.store.StoredMarks;
 import dev.tarn.store.StreamState;
@@ -97,7 +98,7 @@ final class MarkKeeper {
         }
 
         boolean canJudge(StreamRecord record) {
-            if (!loaded && record.getMarksCount() > 0) {
+            if (!loaded && record.getMarksCount() + record.getLostMarksCount() > 0) {
                 below(store.state().position(), screen.dataset(), screen.partition())
                         .ifPresent(found -> {
                             table = found;
@@ -114,19 +115,23 @@ final class MarkKeeper {
             if (record.hasNotedMarks()) {
                 StoredMarks.NOTED.add(chunk, offset, record.getNotedMarks());
             }
-            if (record.getMarksCount() == 0) {
+            if (record.getMarksCount() + record.getLostMarksCount() == 0) {
                 return true;
             }
             if (!canJudge(record)) {
                 throw new TarnException(ErrorCode.UNAVAILABLE, "The replica lacks its feeds' marks");
             }
             Marks.Builder moved = Marks.newBuilder();
+            if (record.getLostMarksCount() > 0) {
+                table.add(moved.addAllLost(record.getLostMarksList()).build());
+            }
+
             for (Mark mark : record.getMarksList()) {
-                if (table.admit(mark, offset)) {
+                if (!Generations.outdates(screen.dataset(), mark, offset) && table.admit(mark)) {
                     moved.addMarks(mark.toBuilder().clearPrevious());
                 }
             }
-            if (moved.getMarksCount() == 0) {
+            if (moved.getMarksCount() + moved.getLostCount() == 0) {
                 return false;
             }
             boolean sums =
@@ -134,6 +139,11 @@ final class MarkKeeper {
             summedBelow = sums ? offset + 1 : summedBelow;
             StoredMarks.COUNTED.add(chunk, offset, sums ? table.toMarks(offset + 1) : moved.build());
             return true;
+        }
+
+        /** For a write that it has admitted. */
+        List<Long> lostCopies(StreamRecord write) {
+            return write.getMarksCount() == 0 ? List.of() : table.lostCopies(write.getMarks(0));
         }
 
         void stored(long position) {

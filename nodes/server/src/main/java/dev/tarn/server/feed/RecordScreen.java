@@ -3,11 +3,13 @@ package dev.tarn.server.feed;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.log.StreamMarks;
+import dev.tarn.proto.CarriedId;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
@@ -45,10 +47,16 @@ public final class RecordScreen {
 
     /** What is left of a record that is skipped. Its feed's later writes would never count if its mark didn't move. */
     static StreamRecord skipped(byte[] bytes) {
+        return StreamRecord.newBuilder()
+                .addAllMarks(parsedOrEmpty(bytes).getMarksList())
+                .build();
+    }
+
+    static StreamRecord parsedOrEmpty(byte[] bytes) {
         try {
             StreamRecord record = parse(bytes);
             MarkTable.validate(record);
-            return StreamRecord.newBuilder().addAllMarks(record.getMarksList()).build();
+            return record;
         } catch (TarnException malformed) {
             return StreamRecord.getDefaultInstance();
         }
@@ -69,7 +77,15 @@ public final class RecordScreen {
         require(record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET, "has no change");
         require(StreamMarks.isTrueStep(record, bytes) || record.getSkippedMs() == 0, "is no log node's step");
         MarkTable.validate(record);
+        require(
+                record.hasHeartbeat() || record.getLostMarksCount() + record.getCarriedIdsCount() == 0,
+                "carries what only a heartbeat may");
         if (record.hasHeartbeat()) {
+            for (CarriedId carried : record.getCarriedIdsList()) {
+                Limits.checkKeyLength(carried.getKey().size());
+                Limits.check("A carried id's size in bytes", carried.getId().size(), 2L * Limits.WRITE_ID_BYTES);
+                require(placement.partition(carried.getKey().toByteArray()) == partition, "is misplaced");
+            }
             // What follows an accepted loss must be read under the version that came with it.
             boolean unheard = record.getLossesAccepted() > dataset.getLossesAccepted() && !schemasCurrent;
             return unheard ? Optional.empty() : Optional.of(record);

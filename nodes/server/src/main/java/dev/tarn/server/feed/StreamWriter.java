@@ -1,7 +1,9 @@
 package dev.tarn.server.feed;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
+import dev.tarn.proto.CarriedId;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.Marks;
@@ -13,6 +15,7 @@ import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Crc;
+import dev.tarn.protocol.control.Generations;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.delta.CheckpointRows;
@@ -26,6 +29,7 @@ import dev.tarn.store.FeedChunk;
 import dev.tarn.store.FeedChunkBuilder;
 import dev.tarn.store.LogClock;
 import dev.tarn.store.RecentIds;
+import dev.tarn.store.StoredId;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry.Kind;
 import dev.tarn.store.StreamErasures;
@@ -199,6 +203,11 @@ public final class StreamWriter {
                 : marks.below(offset, dataset.get(), partition).map(table -> table.toMarks(offset));
     }
 
+    /** Whether a write with that id would be a repeat now. */
+    synchronized boolean remembers(StoredId id) {
+        return ids.lastCopy(id.key(), id.id(), store.state().clock()) >= 0;
+    }
+
     void useNote(Marks note) {
         marks.useNote(note);
     }
@@ -233,8 +242,11 @@ public final class StreamWriter {
             if (logged.offset() < store.state().position()) {
                 continue;
             }
-            Optional<StreamRecord> record =
-                    logged.offset() < limit ? check(logged, screen, schemasCurrent, skipped) : Optional.empty();
+            Optional<StreamRecord> record = logged.offset() < limit
+                            && Generations.of(logged.offset())
+                                    <= screen.dataset().getGenerationsCount()
+                    ? check(logged, screen, schemasCurrent, skipped)
+                    : Optional.empty();
             if (record.isEmpty()) {
                 obstacle = logged.offset() < limit ? Obstacle.UNKNOWN_SCHEMA : Obstacle.HELD;
                 break;
@@ -244,7 +256,8 @@ public final class StreamWriter {
                 break;
             }
             draft.add(record.get(), logged);
-            if (draft.chunk.size() >= chunkBytes) {
+            // Carried ids are looked up only in the store.
+            if (draft.chunk.size() >= chunkBytes || record.get().getCarriedIdsCount() > 0) {
                 draft.apply(chunks);
                 draft = new Draft(encoder, screen, bytesLeft);
             }
@@ -324,6 +337,9 @@ public final class StreamWriter {
                     && record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET;
             // The log has the bytes even of a write that doesn't count.
             boolean isErased = isWrite && erased.keepsOut(record.getKey(), logged.offset());
+            if (record.getCarriedIdsCount() > 0) {
+                carry(record.getCarriedIdsList(), logged.offset());
+            }
             if (!judge.admit(record, logged.offset())) {
                 return;
             }
@@ -341,8 +357,22 @@ public final class StreamWriter {
                     && !isErased
                     && AppendWindows.admit(record, logged.appendTimeMs())) {
                 Repeat repeat = record.getIdBytes().isEmpty() ? null : addId(record, logged);
+                List<Long> lost = judge.lostCopies(record);
+                if (!lost.isEmpty()) {
+                    repeat = (repeat == null ? Repeat.newBuilder().setPrevious(-1) : repeat.toBuilder())
+                            .addAllMarkOrigins(lost)
+                            .build();
+                }
                 encoder.add(chunk, record, logged.offset(), clock, run.start(), repeat);
             }
+        }
+
+        private void carry(List<CarriedId> all, long offset) {
+            List<CarriedId> own = all.stream()
+                    .filter(id -> !erased.keepsOut(id.getKey(), offset)
+                            && kept.has(id.getKey().toByteArray()))
+                    .toList();
+            StoredId.addCarried(chunk, own, offset, clock.latestMs());
         }
 
         /** Null unless it is a repeat, which still starts the id's window anew. */
@@ -354,9 +384,25 @@ public final class StreamWriter {
             long previous = earlier == null
                     ? ids.lastCopy(key, id, clock)
                     : RecentIds.isInWindow(earlier.offset(), earlier.appendTimeMs(), clock) ? earlier.offset() : -1;
-            return previous < 0
+            List<Long> origins = ids.carriedCopies(key, id, clock);
+            if (!origins.isEmpty()) {
+                carry(
+                        Lists.transform(
+                                origins,
+                                origin -> CarriedId.newBuilder()
+                                        .setKey(key)
+                                        .setId(id)
+                                        .setOrigin(origin)
+                                        .build()),
+                        logged.offset());
+            }
+            return previous < 0 && origins.isEmpty()
                     ? null
-                    : Repeat.newBuilder().setPrevious(previous).setId(id).build();
+                    : Repeat.newBuilder()
+                            .setPrevious(previous)
+                            .setId(id)
+                            .addAllIdOrigins(origins)
+                            .build();
         }
 
         Optional<FeedChunk> finish() {

@@ -40,4 +40,9 @@ public record Halt(String cause, int loss, boolean refuses) {
     public boolean acceptedIn(Dataset dataset) {
         return logLost() && loss <= dataset.getLossesAccepted();
     }
+
+    /** Until the next generation begins, the replica may still be asked to hand over its marks and ids. */
+    public boolean isOverIn(Dataset dataset) {
+        return acceptedIn(dataset) && !dataset.getLossUnmarked();
+    }
 }

@@ -1,7 +1,10 @@
 package dev.tarn.server.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.ImmutableMap;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.runtime.LiveSteps;
 import dev.tarn.server.delta.DeltaStore;
 import dev.tarn.server.delta.Layers;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * A replica's deltas: one store for each push that it serves or may soon. A store is opened once the push's bases are
@@ -172,7 +176,13 @@ public final class HostedDeltas {
     private void build(long pushId, Beneath beneath, Dataset dataset) {
         DeltaStore deltas = open.get(pushId);
         if (deltas == null) {
-            deltas = DeltaStore.open(ownDirectory().resolve(name(pushId)), stream, beneath, resources.sizes());
+            // What was folded before the replica heard of a loss may count writes that the layer has.
+            String name = name(pushId)
+                    + (beneath.origins().isEmpty()
+                            ? ""
+                            : "-" + name(KeyHash.of(beneath.origins().toString().getBytes(UTF_8))));
+            discard(other -> other.startsWith(name(pushId)) && !other.equals(name));
+            deltas = DeltaStore.open(ownDirectory().resolve(name), stream, beneath, resources.sizes());
             open = with(open, pushId, deltas);
         } else {
             // A first step is free, so that a store which is up to date opens on a full disk too.
@@ -200,11 +210,15 @@ public final class HostedDeltas {
         }
         if (!sweptFor.equals(Optional.of(kept))) {
             List<String> names = kept.stream().map(HostedDeltas::name).toList();
-            String[] found = ownDirectory().toFile().list((_, name) -> !names.contains(name));
-            for (String name : found == null ? new String[0] : found) {
-                disk.discard(ownDirectory().resolve(name));
-            }
+            discard(name -> names.stream().noneMatch(name::startsWith));
             sweptFor = Optional.of(kept);
+        }
+    }
+
+    private void discard(Predicate<String> names) {
+        String[] found = ownDirectory().toFile().list((_, name) -> names.test(name));
+        for (String name : found == null ? new String[0] : found) {
+            replica.host().disk().discard(ownDirectory().resolve(name));
         }
     }
 

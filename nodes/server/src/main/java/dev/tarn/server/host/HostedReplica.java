@@ -167,6 +167,9 @@ public final class HostedReplica {
                     halt(Halt.logLost(
                             latest.getLossesAccepted(), latest.getLogFault().getMessage()));
                 }
+                if (state instanceof Halted(Halt halt) && halt.acceptedIn(latest)) {
+                    stream.view.stop();
+                }
                 stream.view.setPredatesLoss(predatesLoss());
                 if (isFromAGrowthCalledOff()) {
                     rebuildStream(stream);
@@ -243,7 +246,7 @@ public final class HostedReplica {
         HostedStream stream = open;
         if (stream != null) {
             stream.feeding.stop();
-            if (halt.refuses()) {
+            if (halt.refuses() || halt.acceptedIn(dataset)) {
                 stream.view.stop();
             } else if (halt.logLost() && !blank()) {
                 // There is nothing left to catch up with.

@@ -33,6 +33,7 @@ final class ReplicaReports {
                 .addAllReadyPushes(replica.bases().readyPushes())
                 .setHalted(replica.halted())
                 .setLogLost(replica.state() instanceof Halted(Halt halt) && halt.logLost())
+                .setHoldsLost(replica.state() instanceof Halted(Halt halt) && halt.logLost() && !halt.refuses())
                 .setLossesAccepted(replica.lossesPerhapsSeen())
                 .setTrouble(trouble(replica))
                 .setOutOfRoom(room.streamsStalled() || (loading && room.basesStalled()))

@@ -212,7 +212,7 @@ public final class Replicas {
 
     /** A halt lasts as long as its replica, so a new one takes its place. That finds the note, and acts on it. */
     void restartIfAccepted(HostedReplica replica) {
-        if (replica.state() instanceof ReplicaState.Halted(Halt halt) && halt.acceptedIn(replica.dataset())) {
+        if (replica.state() instanceof ReplicaState.Halted(Halt halt) && halt.isOverIn(replica.dataset())) {
             LOG.warn("{} gives up what the log has lost, as an operator has asked", replica);
             drop(replica);
         }

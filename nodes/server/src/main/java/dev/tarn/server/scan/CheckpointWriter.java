@@ -138,7 +138,9 @@ public final class CheckpointWriter {
                                 result.completeExceptionally(new TarnException(
                                         ErrorCode.UNAVAILABLE, "The log has lost records that " + replica + " holds"));
                             } else {
-                                result.complete(part.setPosition(mark + 1).build());
+                                result.complete(part.setPosition(mark + 1)
+                                        .setRowsEnd(snapshotPosition)
+                                        .build());
                             }
                         },
                         resources.loop());

@@ -140,6 +140,8 @@ public final class RowScans {
                 .setPosition(replica.position())
                 .setLagMs(mayLackLost ? GetReply.UNKNOWN_LAG_MS : replica.lagMs())
                 .setEpoch(replica.stream().state().epoch())
+                .setLatestMs(replica.stream().state().clock().latestMs())
+                .setHighestMs(replica.stream().state().clock().highestMsSince(0))
                 .setBeforeLoss(loss != null && !mayLackLost)
                 .setMayLackLost(mayLackLost)
                 .setSchemas(replica.dataset().getSchemasCount());
@@ -231,7 +233,7 @@ public final class RowScans {
                 kept.setMarks(Marks.getDefaultInstance());
             } else if (fit) {
                 LiveSteps.call(() -> replica.writer().marksBelow(cursor.position(), replica.streamPartition()))
-                        .map(cursor::marks)
+                        .flatMap(cursor::marks)
                         .ifPresent(kept::setMarks);
             }
             return KeptKey.newBuilder().setContinues(true).setMarks(kept).build();

@@ -23,6 +23,7 @@ public record LossWitnesses(HostedReplica replica, PeerSurvey survey) {
                 .map(stream -> stream.store().state());
         return LostRecords.newBuilder()
                 .setLoss(halt.loss())
+                .setHighestMs(held.map(state -> state.clock().highestMsSince(0)).orElse(0L))
                 .setPosition(held.map(StreamState::position).orElse(-1L))
                 .setEpoch(held.map(StreamState::epoch).orElse(StreamState.NO_EPOCH))
                 .build();
@@ -46,12 +47,13 @@ public record LossWitnesses(HostedReplica replica, PeerSurvey survey) {
         return peer.feed().getLost().getLoss() > replica.dataset().getLossesAccepted();
     }
 
-    /** The log goes on in a later epoch after a loss. A replica that has nothing of one is only stale, and may answer. */
+    /** The log goes on in a later epoch or at a later time after a loss. A replica that has no such record is only stale, and may answer. */
     private boolean vouches(Answer peer) {
         LostRecords lost = peer.feed().getLost();
         return isWitness(peer)
                 && lost.getPosition() > 0
                 && replica.stream().state().epoch() <= lost.getEpoch()
+                && (!lost.hasHighestMs() || replica.stream().state().clock().latestMs() <= lost.getHighestMs())
                 && (replica.view().caughtUp() || replica.position() >= lost.getPosition());
     }
 }

@@ -322,7 +322,7 @@ public final class ServerDisk implements AutoCloseable {
                         new String(Files.readAllBytes(file), UTF_8).strip(),
                         Integer.parseInt(name.substring(name.indexOf('-') + 1)),
                         name.startsWith("refusing"));
-                if (!halt.acceptedIn(dataset)) {
+                if (!halt.isOverIn(dataset)) {
                     return Optional.of(halt);
                 }
                 discard(streamDir(id));

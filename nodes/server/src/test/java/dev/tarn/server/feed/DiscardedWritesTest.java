@@ -130,7 +130,8 @@ class DiscardedWritesTest {
                 false,
                 "",
                 ImmutableRangeSet.of(Range.closedOpen(backup, rows.cut())),
-                Long.MIN_VALUE);
+                Long.MIN_VALUE,
+                ImmutableRangeSet.of());
     }
 
     private static long n(BareReplica of, Layers version) {

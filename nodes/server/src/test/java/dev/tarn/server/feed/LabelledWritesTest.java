@@ -39,7 +39,18 @@ class LabelledWritesTest {
 
     private static String read(BareReplica replica, String label) {
         Beneath nothing = new Beneath(
-                null, null, 0, Long.MIN_VALUE, 0, 0, -1, false, label, ImmutableRangeSet.of(), Long.MIN_VALUE);
+                null,
+                null,
+                0,
+                Long.MIN_VALUE,
+                0,
+                0,
+                -1,
+                false,
+                label,
+                ImmutableRangeSet.of(),
+                Long.MIN_VALUE,
+                ImmutableRangeSet.of());
         byte[] value = replica.reader(replica.serve(nothing))
                 .read("key".getBytes(UTF_8))
                 .value();

@@ -4,6 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import dev.tarn.cli.ConfirmFlag;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.StateAge;
@@ -183,7 +184,7 @@ public final class ExportCommand extends Subcommand {
                         .getDatasetsOrDefault(name, dataset)
                         .getStreamed();
                 // The latest clock is the safe one: a push of older data is then refused.
-                long endMs = Math.max(now.getMax(), System.currentTimeMillis());
+                long endMs = Longs.max(now.getMax(), System.currentTimeMillis(), scan.lastRecordMs());
                 age.setAsOfMs(Math.max(version.getAsOfMs(), streamed ? endMs : 0))
                         .setStreamed(streamed || age.getStreamed())
                         .clearEnds()

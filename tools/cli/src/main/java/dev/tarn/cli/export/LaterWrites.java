@@ -32,7 +32,11 @@ final class LaterWrites {
             throw new TarnException(ErrorCode.UNAVAILABLE, "The halted replica doesn't know the newest schema");
         }
         LogRange stream = new LogRange(log, Topic.stream(dataset.getId()), partition);
-        long from = stream.firstAfter(held.getEpoch(), dataset.getTrim(partition), Math.min(held.getPosition(), end));
+        long highestMs = held.hasHighestMs() ? held.getHighestMs() : Long.MAX_VALUE;
+        long from = stream.first(
+                record -> record.followsLoss(held.getEpoch(), highestMs),
+                dataset.getTrim(partition),
+                Math.min(held.getPosition(), end));
         List<LaterRecord> records = new ArrayList<>();
         AtomicLong bytes = new AtomicLong();
         stream.read(from, end, logged -> {

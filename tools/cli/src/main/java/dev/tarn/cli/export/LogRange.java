@@ -10,6 +10,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Reads saved records of one partition. It blocks. */
 record LogRange(Log log, Topic topic, int partition) {
@@ -28,14 +29,14 @@ record LogRange(Log log, Topic topic, int partition) {
         }
     }
 
-    /** The first offset in [from, to) whose record is of a later epoch, or {@code to}. */
-    long firstAfter(int epoch, long from, long to) {
+    /** The first offset in [from, to) whose record passes a test that all later ones pass too, or {@code to}. */
+    long first(Predicate<LogRecord> test, long from, long to) {
         long low = from;
         long high = to;
         while (low < high) {
             long middle = (low + high) >>> 1;
             try (Log.Cursor cursor = open(middle)) {
-                if (next(cursor).getFirst().epoch() > epoch) {
+                if (test.test(next(cursor).getFirst())) {
                     high = middle;
                 } else {
                     low = middle + 1;

@@ -68,6 +68,7 @@ public final class ServerScan {
     private final ExportFile out;
     private final BackupGaps gaps;
     private final LongAccumulator freshAsOfNanos = new LongAccumulator(Math::min, Long.MAX_VALUE);
+    private final LongAccumulator highestMs = new LongAccumulator(Math::max, 0);
     private final Map<Integer, Long> rowsEnds = new ConcurrentHashMap<>();
     private final List<JsonNode> oversizedKeys = new CopyOnWriteArrayList<>();
     private final Set<Integer> partitionsBeforeLoss = new ConcurrentSkipListSet<>();
@@ -105,6 +106,11 @@ public final class ServerScan {
     /** Whether it is proven to have every write that was saved before it began. */
     public boolean isCurrent() {
         return ends != null && freshAsOfNanos.get() - ends.askedNanos() >= 0;
+    }
+
+    /** The log's time at the last record that a replica had read. */
+    long lastRecordMs() {
+        return highestMs.get();
     }
 
     /** Per partition: the rows have exactly the streamed writes below this. */
@@ -146,6 +152,7 @@ public final class ServerScan {
             try {
                 long provenNanos = fetch(partition, spool);
                 copy(spool.file);
+                highestMs.accumulate(spool.last.getLatestMs());
                 if (spool.last.hasRowsEnd()) {
                     rowsEnds.put(partition, spool.last.getRowsEnd());
                 }

@@ -3,22 +3,27 @@ package dev.tarn.cli.load;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.cli.erase.LedgerCopy;
+import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.Input;
+import dev.tarn.log.Ledger;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SavedLedger;
+import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbandonedSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.DurationKeys;
+import dev.tarn.push.BackupIds;
 import dev.tarn.push.FilledColumns;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.Sample;
@@ -86,6 +91,25 @@ final class BackupRows {
                 "history of schemas");
     }
 
+    /** Appends the backup's write ids to the stream, and returns what its push must say of it. */
+    static Exported carryIds(TarnClient client, Dataset dataset, BackupFile file, Exported export) {
+        if (!States.inFormat(client.admin().state(), 5)) {
+            return export;
+        }
+        ErasedKeys erased = dataset.hasLedger()
+                ? await(client.admin()
+                        .erasures(dataset.getSpec().getName())
+                        .ledgerEnd(dataset.getId())
+                        .thenCompose(Ledger.of(client.log(), dataset)::keys))
+                : ErasedKeys.NONE;
+        BackupIds ids = new BackupIds(client, dataset, erased);
+        file.readWhile(item -> {
+            await(ids.add(item));
+            return true;
+        });
+        return await(ids.finish(export));
+    }
+
     boolean replacesNothing() {
         return !job.dataset().getStreamed()
                 && States.currentVersion(job.dataset()).getPushId() == 0;
@@ -103,7 +127,10 @@ final class BackupRows {
         TaskWriter task = job.newTask(Runtime.getRuntime().maxMemory() / 8);
         file.readInParallel(Input.threads(), run -> write(run, task, columns));
         if (deltas != null
-                || (exact && (job.dataset().getStreamed() || job.dataset().getFeedsCount() > 0))) {
+                || (exact
+                        && (job.dataset().getStreamed()
+                                || job.dataset().getFeedsCount() > 0
+                                || job.dataset().getTakesIds()))) {
             Deltas layer = deltas();
 
             await(layer.job()

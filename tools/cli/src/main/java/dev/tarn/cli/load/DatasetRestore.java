@@ -92,7 +92,8 @@ final class DatasetRestore {
     PushJob begin() {
 
         paused = feeds.map(rewind -> rewind.pause(client, dataset)).orElse(PausedFeeds.NONE);
-        PushJob job = await(PushJob.begin(client, name, AsOf.restoring(export), files.listedBytes()));
+        Exported withIds = BackupRows.carryIds(client, dataset, backup, export);
+        PushJob job = await(PushJob.begin(client, name, AsOf.restoring(withIds), files.listedBytes()));
         try {
             if (feeds.isPresent()) {
                 paused.requireAllOf(job.dataset());

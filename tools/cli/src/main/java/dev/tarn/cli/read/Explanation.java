@@ -6,12 +6,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.MarkRecords;
+import dev.tarn.proto.CarriedId;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.KeyOrigin;
 import dev.tarn.proto.Mark;
+import dev.tarn.proto.Marks;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.StreamRecord;
@@ -21,6 +24,7 @@ import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Discards;
 import dev.tarn.protocol.control.Generations;
+import dev.tarn.protocol.control.Origins;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.States;
@@ -92,6 +96,9 @@ public final class Explanation {
         MarkTable marks = new MarkTable()
                 .add(await(
                         MarkRecords.readNote(client.log(), dataset, partition).orTimeout(1, TimeUnit.MINUTES)));
+        RangeSet<Long> discarded = Discards.forgotten(owner, ofRows);
+        RangeSet<Long> origins =
+                owner.getPatch() ? Origins.of(dataset, version, owner, ofRows) : Origins.of(base, ofRows);
         KeyHistory history = new KeyHistory(
                 new KeyHistory.Rules(
                         codec,
@@ -102,7 +109,7 @@ public final class Explanation {
                                 ? page.getOrigin().getEventsFromMs()
                                 : owner.hasEventsFromMs() ? owner.getEventsFromMs() : Long.MIN_VALUE,
                         version.getLabel(),
-                        Discards.forgotten(owner, ofRows)),
+                        discarded),
                 page.getOrigin(),
                 listed);
         noteOfLongRead(dataset, partition, from, page.getPosition()).ifPresent(progress);
@@ -113,7 +120,20 @@ public final class Explanation {
             history.ageIds(write, logged);
             boolean passedOver = false;
             for (Mark mark : write.getMarksList()) {
-                passedOver = !marks.admit(mark, logged.offset());
+                passedOver = Generations.outdates(dataset, mark, logged.offset())
+                        || !marks.admit(mark)
+                        || marks.lostCopies(mark).stream().anyMatch(origins::contains);
+            }
+            if (write.getLostMarksCount() > 0) {
+                marks.add(
+                        Marks.newBuilder().addAllLost(write.getLostMarksList()).build());
+            }
+            for (CarriedId carried : write.getCarriedIdsList()) {
+                if (carried.getKey().equals(key)
+                        && origins.contains(carried.getOrigin())
+                        && !discarded.contains(carried.getOrigin())) {
+                    history.carry(carried.getId(), logged.offset(), logged.appendTimeMs());
+                }
             }
             boolean ofOtherPush = write.hasRestored() && write.getRestored().getPushId() != owner.getId();
             if (write.getKey().equals(key) && !write.hasHeartbeat() && !ofOtherPush && isSound(write)) {

@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,6 +86,9 @@ final class KeyHistory {
 
     /** Those that the last restore has kept. */
     private final Set<ByteString> keptIds = new HashSet<>();
+
+    /** Those of writes that the rows have, though the stream lacks them. */
+    private final Map<ByteString, Sent> carriedIds = new HashMap<>();
 
     private LogClock idClock = LogClock.at(0);
 
@@ -192,6 +196,10 @@ final class KeyHistory {
         }
     }
 
+    void carry(ByteString id, long offset, long savedMs) {
+        carriedIds.put(id, new Sent(offset, savedMs));
+    }
+
     /** Oldest first. The last put or delete is among them, however many came after it. */
     List<Entry> entries() {
         List<Entry> entries = new ArrayList<>(last);
@@ -222,6 +230,11 @@ final class KeyHistory {
         Sent earlier = write.getId().isEmpty() ? null : ids.putLast(StreamRecords.identity(write), now);
         if (!rules.discarded.contains(now.offset) && rules.discarded.intersects(Range.atLeast(now.offset))) {
             keptIds.add(StreamRecords.identity(write));
+        }
+        if (carriedIds.computeIfPresent(
+                        StreamRecords.identity(write), (_, last) -> last.isRemembered(idClock) ? now : null)
+                != null) {
+            return true;
         }
         return earlier != null
                 && earlier.isRemembered(idClock)

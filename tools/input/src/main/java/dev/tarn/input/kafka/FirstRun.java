@@ -11,6 +11,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Restores;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.feed.Resender;
 import java.time.Instant;
@@ -120,8 +121,9 @@ final class FirstRun {
         }
         // A restored dataset has a new id, and all that it was fed is in its push.
         List<String> earlier = topic.groups(Pattern.compile(Pattern.quote("tarn-" + name() + "-") + "[0-9a-f]{8,16}"));
-        boolean goesByEventTime =
-                options.rules().at() != null && pushes.stream().allMatch(Push::hasEventsFromMs);
+        // An export has its push's time, and the streamed events from after that.
+        boolean goesByEventTime = options.rules().at() != null
+                && pushes.stream().allMatch(push -> push.hasEventsFromMs() && !Restores.holdsStreamedWrites(push));
         if (!earlier.isEmpty() || (options.rules().merges() && !goesByEventTime)) {
             throw new TarnException(
                     ErrorCode.CONFLICT,

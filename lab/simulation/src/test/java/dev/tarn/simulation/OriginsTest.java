@@ -1,0 +1,269 @@
+package dev.tarn.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.Write;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Feed;
+import dev.tarn.proto.FetchStream;
+import dev.tarn.proto.Nothing;
+import dev.tarn.protocol.MarkTable;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.feed.Marker;
+import dev.tarn.push.write.Change;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.store.FeedChunk;
+import dev.tarn.verify.history.Keys;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A write that is sent again counts once in every version, though only some have the copy that the stream has lost. Each adds 1 to one key. */
+class OriginsTest {
+    private static final long KEY = 1;
+
+    enum Sender {
+        IDS,
+        FEED
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void overAPushAndTheVersionBeforeIt(Sender sender) {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, sender);
+            send(quiet, sender, 10, 200);
+            quiet.push(AsOf.NOW, 5_200);
+            send(quiet, sender, 200, 300);
+            lose(quiet, kept);
+
+            send(quiet, sender, 0, 310);
+            send(quiet, sender, 0, 310);
+            assertAllRead(quiet, 5_310);
+            quiet.rebuildAll();
+            assertAllRead(quiet, 5_310);
+            quiet.await(quiet.admin()
+                    .submit(Command.newBuilder()
+                            .setDataset(Rows.DATASET)
+                            .setRollBackFrom(
+                                    States.currentVersion(quiet.dataset()).getNumber())
+                            .build()));
+            assertAllRead(quiet, 1_310);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void overCheckpointsOfAGrownDatasetWhoseTrimIsLost(Sender sender) {
+        play(DatasetSpec.newBuilder().setRetireMs(1_000).setCheckpointMs(5_000), quiet -> {
+            quiet.await(quiet.admin().grow(Rows.DATASET, 4, Duration.ofMinutes(1)));
+            long kept = sendWhatSurvives(quiet, sender);
+            for (int from = 10; from < 300; from += 10) {
+                send(quiet, sender, from, from + 10);
+            }
+            lose(quiet, kept);
+            assertThat(quiet.read(KEY, ReadOptions.DEFAULT))
+                    .as("what the checkpoint has kept")
+                    .isBetween(1_011L, 1_299L);
+            quiet.runFor(30_000);
+
+            send(quiet, sender, 0, 310);
+            assertThat(quiet.read(KEY, ReadOptions.DEFAULT)).isEqualTo(1_310);
+            assertThat(quiet.dataset().getFeeds(0).getTrust()).isNotEqualTo(Feed.Trust.LOST);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void afterASecondLossHasTakenWhatTheFirstHandedOver(Sender sender) {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, sender);
+            send(quiet, sender, 10, 200);
+            quiet.push(AsOf.NOW, 5_200);
+            lose(quiet, kept + 50);
+            send(quiet, sender, 0, 300);
+            lose(quiet, kept);
+
+            send(quiet, sender, 0, 310);
+            assertAllRead(quiet, 5_310);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void thoughAllServersRestartDuringTheAcceptance(Sender sender) {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, sender);
+            send(quiet, sender, 10, 200);
+            quiet.push(AsOf.NOW, 5_200);
+            quiet.lose(quiet.stream(), kept);
+            quiet.runFor(8_000);
+            var _ = quiet.admin()
+                    .submit(Command.newBuilder()
+                            .setDataset(Rows.DATASET)
+                            .setAcceptLoss(Nothing.getDefaultInstance())
+                            .build());
+            while (!quiet.dataset().getLossUnmarked()) {
+                quiet.runFor(100);
+            }
+            quiet.runFor(500);
+            quiet.servers().forEach(SimNode::crash);
+            quiet.servers().forEach(SimNode::start);
+            quiet.runFor(20_000);
+
+            send(quiet, sender, 0, 310);
+            assertAllRead(quiet, 5_310);
+        });
+    }
+
+    @Test
+    void aBackupHasTheMarksOfItsRowsBeforeTheFeedHasCaughtUp() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, Sender.FEED);
+            send(quiet, Sender.FEED, 10, 200);
+            quiet.push(AsOf.NOW, 5_200);
+            lose(quiet, kept);
+
+            Feed feed = quiet.dataset().getFeeds(0);
+            MarkTable ofStream = new MarkTable()
+                    .add(quiet.await(quiet.admin().marks(quiet.dataset(), 0)).getFirst());
+            assertThat(ofStream.lookUp(0, feed, 0).orElseThrow()).startsWith(9L);
+            MarkTable ofBackup = new MarkTable().add(quiet.backUp().marks().getMarks());
+            assertThat(ofBackup.lookUp(0, feed, 0).orElseThrow()).startsWith(199L);
+        });
+    }
+
+    @Test
+    void overTheRunbooksBackupFromHaltedReplicas() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, Sender.IDS);
+            send(quiet, Sender.IDS, 10, 200);
+            quiet.lose(quiet.stream(), kept);
+            quiet.runFor(8_000);
+            SimBackup backup = quiet.backUp();
+            quiet.acceptLoss();
+            quiet.runFor(10_000);
+            send(quiet, Sender.IDS, 150, 250);
+            quiet.restore(backup);
+
+            send(quiet, Sender.IDS, 0, 310);
+            assertAllRead(quiet, 1_310);
+        });
+    }
+
+    @Test
+    void overARestoreThatFellIntoTheLostPeriod() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, Sender.IDS);
+            send(quiet, Sender.IDS, 10, 100);
+            SimBackup backup = quiet.backUp();
+            send(quiet, Sender.IDS, 100, 200);
+            quiet.restore(backup);
+            lose(quiet, kept);
+
+            send(quiet, Sender.IDS, 0, 310);
+            assertAllRead(quiet, 1_310);
+        });
+    }
+
+    @Test
+    void overABackupOfARestore() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            sendWhatSurvives(quiet, Sender.IDS);
+            SimBackup first = quiet.backUp();
+            send(quiet, Sender.IDS, 10, 100);
+            quiet.restore(first);
+            send(quiet, Sender.IDS, 50, 150);
+            quiet.restore(quiet.backUp());
+
+            send(quiet, Sender.IDS, 0, 310);
+            assertAllRead(quiet, 1_310);
+        });
+    }
+
+    @Test
+    void anEmbeddedReaderOfTheLastReleaseIsFedUntilTheFirstSuchWrite() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            sendWhatSurvives(quiet, Sender.IDS);
+            quiet.restore(quiet.backUp());
+            FetchStream.Builder fetch = FetchStream.newBuilder()
+                    .setDatasetId(quiet.dataset().getId())
+                    .setFormat(FeedChunk.FORMAT)
+                    .setRecordFormat(4)
+                    .setEmbedded(true);
+            Runnable readOn = () -> {
+                while (fetch.getFrom() < quiet.logEnd()) {
+                    fetch.setFrom(
+                            FeedChunk.parse(quiet.callServer(Call.newBuilder().setFetchStream(fetch))
+                                            .getStreamFeed()
+                                            .getChunk())
+                                    .to());
+                }
+            };
+            quiet.runFor(2_000);
+            readOn.run();
+
+            send(quiet, Sender.IDS, 0, 1);
+            assertThatThrownBy(readOn::run).hasStackTraceContaining("An embedded reader of release 0.4.0");
+        });
+    }
+
+    private static void play(DatasetSpec.Builder spec, Consumer<Quiet> script) {
+        Quiet.play(spec, quiet -> {
+            quiet.await(quiet.admin().submit(UserFeed.creation(Rows.DATASET)));
+            quiet.push(AsOf.NOW, 1_000);
+            quiet.world.scheduler.datasetsWithLosses.add(quiet.dataset().getId());
+            script.accept(quiet);
+        });
+    }
+
+    /** Returns the log's end. */
+    private static long sendWhatSurvives(Quiet quiet, Sender sender) {
+        send(quiet, sender, 0, 10);
+        return quiet.logEnd();
+    }
+
+    private static void send(Quiet quiet, Sender sender, int from, int to) {
+        Dataset dataset = quiet.dataset();
+        Marker marker = new Marker(dataset.getSpec(), 0, 1, 0).onlyIn(dataset.getLossesAccepted());
+        Change add = new Change(
+                Change.Kind.ADD,
+                Keys.bytes(KEY),
+                Write.add(Keys.bytes(KEY), DatasetCodec.of(dataset).updates().amounts(Map.of("whole", 1L))),
+                0,
+                null);
+        List<Write> writes = IntStream.range(from, to)
+                .mapToObj(n -> sender == Sender.FEED
+                        ? marker.mark(add, n).write()
+                        : add.write().withId("write " + n))
+                .toList();
+        quiet.await(quiet.client.tarn().raw(Rows.DATASET).writeAsync(writes, null))
+                .requireSaved();
+        quiet.runFor(2_000);
+    }
+
+    private static void lose(Quiet quiet, long from) {
+        quiet.lose(quiet.stream(), from);
+        quiet.runFor(8_000);
+        quiet.acceptLoss();
+        quiet.runFor(10_000);
+    }
+
+    private static void assertAllRead(Quiet quiet, long sum) {
+        quiet.runFor(10_000);
+        assertThat(quiet.servers())
+                .extracting(server -> quiet.ask(server, KEY).stamp())
+                .containsOnly(sum);
+    }
+}

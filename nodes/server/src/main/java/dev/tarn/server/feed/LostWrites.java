@@ -1,0 +1,239 @@
+package dev.tarn.server.feed;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tarn.log.LogRecord;
+import dev.tarn.log.LogSearch;
+import dev.tarn.log.MarkRecords;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.CarriedId;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.HandOver;
+import dev.tarn.proto.HandedOver;
+import dev.tarn.proto.Marks;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.MarkTable;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.control.Generations;
+import dev.tarn.protocol.control.Origins;
+import dev.tarn.protocol.control.Partitions;
+import dev.tarn.protocol.control.States;
+import dev.tarn.server.host.HostedReplica;
+import dev.tarn.server.work.Resources;
+import dev.tarn.store.FeedChunk;
+import dev.tarn.store.StoredId;
+import dev.tarn.store.StoredMarks;
+import dev.tarn.store.StreamEntry;
+import dev.tarn.store.StreamState;
+import dev.tarn.store.StreamStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * A replica's last service before it gives up what the log has lost. Layers may keep some of those writes, so it appends their marks and ids to the
+ * next generation, by {@linkplain Origins origin}. Writers are kept out meanwhile, and handing anything over twice does no harm.
+ */
+final class LostWrites {
+    private static final int STEP_BYTES = 1 << 20;
+    private static final int STEPS_PER_CALL = 32;
+
+    private final HostedReplica replica;
+    private final StreamWriter writer;
+    private final StreamStore store;
+    private final Dataset dataset;
+    private final int partition;
+    private final LogSearch log;
+    private final HandOver ask;
+    /** Where layers end, and where what a restore has discarded begins. */
+    private final NavigableSet<Long> bounds = new TreeSet<>();
+
+    LostWrites(HostedReplica replica, HandOver ask) {
+        this.replica = replica;
+        this.ask = ask;
+        dataset = replica.dataset();
+        if (!dataset.getLossUnmarked() || dataset.getLossesAccepted() != ask.getLossesAccepted()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The server doesn't know that this loss is being accepted");
+        }
+        writer = replica.writer();
+        store = replica.stream();
+        partition = replica.streamPartition();
+        Resources resources = replica.host().resources();
+        log = new LogSearch(resources.loop(), resources.log().byOffsets(), Topic.stream(dataset), partition);
+        for (Push layer : Origins.layers(dataset)) {
+            addBounds(Origins.ends(layer));
+            layer.getDiscardsList().forEach(discard -> addBounds(discard.getFromList()));
+            layer.getDiscardsList().forEach(discard -> addBounds(discard.getToList()));
+        }
+    }
+
+    private void addBounds(List<Long> byPartitionOfRows) {
+        for (int rows = partition;
+                rows < Partitions.count(dataset);
+                rows += dataset.getSpec().getPartitions()) {
+            bounds.add(Partitions.at(byPartitionOfRows, rows));
+        }
+    }
+
+    CompletableFuture<HandedOver> handOver() {
+        if (ask.hasSoFar()) {
+            return onDisk(() -> handOverIds(ask.getSoFar())).thenCompose(Function.identity());
+        }
+        StreamState held = store.state();
+        return log.first(
+                        record -> record.followsLoss(held.epoch(), held.clock().highestMsSince(0)),
+                        offset(dataset.getTrim(partition)),
+                        Math.min(ask.getStart(), offset(held.position())))
+                .thenCompose(lostFrom -> {
+                    long end = Generations.position(dataset, partition, lostFrom);
+                    HandedOver.Builder handed = HandedOver.newBuilder().setSurvivingEnd(end);
+                    if (dataset.getTakesIds()) {
+                        handed.setIdsFrom(Math.max(end, held.trim()));
+                    }
+                    // Each partition that shares the stream has all of its marks.
+                    return dataset.getFeedsCount() == 0 || replica.id().partition() != partition
+                            ? completedFuture(handed.build())
+                            : handOverMarks(handed);
+                });
+    }
+
+    private CompletableFuture<HandedOver> handOverMarks(HandedOver.Builder handed) {
+        long end = handed.getSurvivingEnd();
+        long from = Math.max(end, dataset.getTrim(partition));
+        return onDisk(() -> marksRecord(end)
+                        .map(record -> isUndisturbed(new MarkTable().add(marks(from)), offset(from))
+                                .thenCompose(undisturbed -> undisturbed || bounds.last() <= end
+                                        ? append(record.toByteArray()).thenApply(handed::setMarkNote)
+                                        : completedFuture(handed))))
+                .thenCompose(appended -> appended.orElse(completedFuture(handed)))
+                .thenApply(HandedOver.Builder::build);
+    }
+
+    /** Empty if the replica lacks some of the marks, or no record could hold them. */
+    private Optional<StreamRecord> marksRecord(long end) {
+        if (store.state().position() < FeedRules.neededBelow(dataset, partition)
+                || writer.marksBelow(dataset.getTrim(partition), partition).isEmpty()
+                || Origins.layers(dataset).stream()
+                        .anyMatch(layer -> layer.hasCheckpointOf()
+                                && layer.getRowsEndsCount() == 0
+                                && States.minPosition(layer).get(partition) > end)) {
+            return Optional.empty();
+        }
+        List<Marks> lost = new ArrayList<>();
+        bounds.tailSet(Math.max(end, dataset.getTrim(partition)), false)
+                .forEach(bound -> lost.add(marks(bound).toBuilder().clearLost().build()));
+        // This loss may have taken what an earlier one handed over.
+        for (int generation = 1; generation <= dataset.getGenerationsCount(); generation++) {
+            Long offset =
+                    dataset.getGenerations(generation - 1).getMarkNotesMap().get(partition);
+            long note = offset == null ? -1 : Generations.first(generation) + offset;
+            if (note >= Math.max(end, dataset.getTrim(partition))) {
+                StoredMarks.COUNTED.read(store, note, note + 1, earlier -> lost.addAll(earlier.getLostList()));
+            }
+        }
+        long lowestCut = Origins.layers(dataset).stream()
+                .mapToLong(layer -> layer.getRowCutsCount() > 0 ? dataset.getTrim(partition) : layer.getCut(partition))
+                .min()
+                .orElseThrow();
+        StreamRecord record = MarkRecords.handingOver(
+                dataset,
+                marks(dataset.getTrim(partition)),
+                marks(Math.max(lowestCut, dataset.getTrim(partition))),
+                lost);
+        try {
+            MarkTable.validate(record);
+            return Optional.of(record);
+        } catch (TarnException tooLarge) {
+            return Optional.empty();
+        }
+    }
+
+    private Marks marks(long below) {
+        return writer.marksBelow(below, partition)
+                .orElseThrow(
+                        () -> new TarnException(ErrorCode.NOT_FOUND, "The replica lacks the marks below " + below));
+    }
+
+    /** False if a feed's write has counted since the loss. It lies at a lost position, so a layer may hide it or have it already. */
+    private CompletableFuture<Boolean> isUndisturbed(MarkTable marks, long from) {
+        if (from >= ask.getStart()) {
+            return completedFuture(true);
+        }
+        return log.read(from)
+                .thenComposeAsync(
+                        records -> {
+                            for (LogRecord logged : records) {
+                                StreamRecord record = RecordScreen.parsedOrEmpty(logged.value());
+                                if (logged.offset() < ask.getStart()
+                                        && !record.hasNotedMarks()
+                                        && record.getMarksList().stream().anyMatch(marks::admit)) {
+                                    return completedFuture(false);
+                                }
+                            }
+                            return isUndisturbed(marks, records.getLast().offset() + 1);
+                        },
+                        log.loop());
+    }
+
+    private CompletableFuture<HandedOver> handOverIds(HandedOver soFar) {
+        List<CarriedId> ids = new ArrayList<>();
+        HandedOver.Builder handed = soFar.toBuilder();
+        for (int step = 0; step < STEPS_PER_CALL && ids.isEmpty() && handed.hasIdsFrom(); step++) {
+            FeedChunk chunk =
+                    store.readFeed(store.nextWith(Set.of(StreamEntry.Kind.ID), handed.getIdsFrom()), STEP_BYTES);
+            if (chunk == null) {
+                handed.clearIdsFrom();
+            } else {
+                StoredId.in(chunk)
+                        .forEach(id -> origin(id)
+                                .ifPresent(origin -> ids.add(CarriedId.newBuilder()
+                                        .setKey(id.key())
+                                        .setId(id.id())
+                                        .setOrigin(origin)
+                                        .build())));
+                handed.setIdsFrom(chunk.to());
+            }
+        }
+        return ids.isEmpty()
+                ? completedFuture(handed.build())
+                : append(MarkRecords.carrying(dataset, ids)).thenApply(_ -> handed.build());
+    }
+
+    /** Empty if the id is forgotten, or no layer has its write. Writes between the same bounds share an origin, so that there are few. */
+    private OptionalLong origin(StoredId id) {
+        if (id.origin().isPresent()) {
+            return id.isInWindow(store.state().clock()) ? id.origin() : OptionalLong.empty();
+        }
+        Long bound = bounds.higher(id.offset());
+        return bound != null && writer.remembers(id) ? OptionalLong.of(bound - 1) : OptionalLong.empty();
+    }
+
+    private long offset(long position) {
+        return Generations.offset(dataset, partition, position);
+    }
+
+    private CompletableFuture<Long> append(byte[] record) {
+        return log.log().append(log.topic(), partition, record);
+    }
+
+    private <T> CompletableFuture<T> onDisk(Supplier<T> job) {
+        return completedFuture(job)
+                .thenComposeAsync(
+                        _ -> replica.jobs()
+                                .use(
+                                        replica.activity(),
+                                        replica.host().resources().bulk().work(),
+                                        job),
+                        log.loop());
+    }
+}

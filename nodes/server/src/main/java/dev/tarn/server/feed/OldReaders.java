@@ -1,0 +1,59 @@
+package dev.tarn.server.feed;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.FetchBase;
+import dev.tarn.proto.FetchStream;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.store.FeedChunk;
+import dev.tarn.store.StoredWrites;
+import dev.tarn.store.StreamEntry;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses an embedded reader of release 0.4.0 what it would misread. It is known by the format of records that it names. */
+final class OldReaders {
+    private static final int FORMAT = 5;
+
+    private OldReaders() {}
+
+    static void check(FetchBase fetch, Dataset dataset) {
+        if (fetch.getRecordFormat() < FORMAT) {
+            requireNoEventNotes(dataset);
+        }
+    }
+
+    static void check(FetchStream fetch, Dataset dataset) {
+        if (fetch.getRecordFormat() < FORMAT) {
+            requireNoEventNotes(dataset);
+        }
+    }
+
+    /** It knows no origins, so it is stopped before the first write that must be judged by them. */
+    static @Nullable FeedChunk checked(FetchStream fetch, Dataset dataset, @Nullable FeedChunk chunk) {
+        if (chunk != null
+                && fetch.getRecordFormat() < FORMAT
+                && (dataset.getTakesIds() || dataset.getGenerationsCount() > 0)
+                && chunk.entries(Set.of(StreamEntry.Kind.UPDATE)).stream()
+                        .map(entry -> StoredWrites.write(entry).getRepeat())
+                        .anyMatch(repeat -> repeat.getIdOriginsCount() + repeat.getMarkOriginsCount() > 0)) {
+            throw refusal(dataset, "a write that was sent again after a restore or a loss");
+        }
+        return chunk;
+    }
+
+    private static void requireNoEventNotes(Dataset dataset) {
+        if (States.neededPushes(dataset).stream().anyMatch(Push::hasEventsNotedBeforeMs)) {
+            throw refusal(dataset, "a restored backup whose keys have event times of their own");
+        }
+    }
+
+    private static TarnException refusal(Dataset dataset, String what) {
+        return new TarnException(
+                ErrorCode.NEWER_FORMAT,
+                "An embedded reader of release 0.4.0 would misread "
+                        + dataset.getSpec().getName() + ", which has " + what + ". Upgrade it");
+    }
+}

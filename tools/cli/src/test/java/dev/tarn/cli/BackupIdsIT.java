@@ -1,0 +1,37 @@
+package dev.tarn.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.testing.TestCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupIdsIT {
+    private static final String SCHEMA = """
+            {"type": "record", "name": "R", "fields": [{"name": "id", "type": "string"}, {"name": "n", "type": "long", "default": 0}]}""";
+
+    private final TestCluster cluster = TestCluster.sharedOneRegion();
+
+    @Test
+    void aRetryOfAWriteInTheBackupChangesNothingInAnotherDataset(@TempDir Path dir) throws Exception {
+        String backup = dir.resolve("ids.backup").toString();
+        cluster.tarn("dataset", "create", "ids", "--key=id", "--partitions=1", "--schema", SCHEMA);
+        add("ids", 1);
+        cluster.tarn("export", "ids", backup);
+        cluster.tarn("dataset", "create", "ids-restored", "--key=id", "--partitions=3", "--schema", SCHEMA);
+        cluster.tarn("restore", "ids-restored", backup);
+
+        add("ids-restored", 1);
+        add("ids-restored", 10);
+
+        assertThat(Exports.rows(cluster, "ids-restored")).containsExactly("{'id':'k','n':11}");
+        assertThat(cluster.tarn("explain", "ids-restored", "k").toString()).contains("repeat");
+    }
+
+    private void add(String dataset, int amount) throws Exception {
+        String row = "{\"id\": \"k\", \"n\": %d, \"event\": \"e%d\"}".formatted(amount, amount);
+        var write = cluster.runWithInput(row, "write", dataset, "-", "--add=n", "--id=event");
+        assertThat(write.exitCode()).as("%s", write).isZero();
+    }
+}
