@@ -6,6 +6,6 @@ A tester (a model) found it while trying to break the fixes of erasures. The val
 
 **Fix.** A replica also notes where it first meets an erasure. Each replica's answer is then an upper bound, and the status takes the lowest.
 
-**Test.** `ErasuresTest.aGrowthDoesNotHideALaterWrite`.
+**Test.** `ErasuresTest.aGrowthDoesNotHideALaterWrite` and `PurgesTest.aRebuildOfAllReplicasDoesNotHideALaterWrite`.
 
 **Cost.** A third index entry for each erased key of a streamed dataset, until a trim. After a growth, or a rebuild of all replicas, a purged erasure reads as waiting until the next trims.

@@ -6,6 +6,6 @@ A tester (a model) found it while trying to break the fixes of erasures. The can
 
 **Fix.** A canary needs the decision first.
 
-**Test.** `ErasuresTest.aCanaryOfARemadeDatasetWaitsForTheDecision`. The same refusal for a group has no test.
+**Test.** `ErasuresTest.aCanaryOfARemadeDatasetWaitsForTheDecision`. `InheritedErasuresIT.aGroupsCanaryWaitsForEachMembersErasures` has the same refusal for a group.
 
 **Cost.** One more command before a canary into an empty, remade dataset.

@@ -119,7 +119,7 @@ public final class ErasureAdmin {
                 .thenApply(ErasureReport::getKeys);
     }
 
-    /** Lets loads go on without the erasures of the dataset of that id. Its own backups and Avro exports still bring them. */
+    /** Lets loads go on without the erasures of the dataset of that id. Its own backups and Avro exports are still loaded without the erased rows. */
     public CompletableFuture<Dataset> leave(long ledger) {
         return admin.describe(name)
                 .thenCompose(
@@ -129,7 +129,7 @@ public final class ErasureAdmin {
     /** Saves the erasures that the log has lost and replicas still know. Accepting a loss does that too, but doesn't report on it. */
     @Internal
     public CompletableFuture<ErasureReport> recover(Dataset dataset) {
-        return dataset.hasLedger() && States.inFormat(admin.state(), 5)
+        return States.inFormat(admin.state(), 5)
                 ? call(Call.newBuilder().setRecoverErasures(dataset.getId()))
                 : CompletableFuture.completedFuture(ErasureReport.getDefaultInstance());
     }

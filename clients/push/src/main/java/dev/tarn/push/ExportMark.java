@@ -1,7 +1,6 @@
 package dev.tarn.push;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import com.google.common.base.Strings;
 import com.google.common.primitives.Bytes;
 import dev.tarn.client.Internal;
 import dev.tarn.proto.Exported;
@@ -12,6 +11,8 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
@@ -28,12 +29,22 @@ public final class ExportMark {
     /** Of a dataset that takes event times. */
     private static final String EVENTS_LINE_END = " " + LINE_END;
 
+    /** A first line's id, as a tab or a space for each bit, and then the line's end twice. */
+    private static final Pattern NAMING_END = Pattern.compile("([ \\t]{64})([ \\t]{2,3})\\2");
+
     private static final String KEY = "tarn.exported";
 
     private ExportMark() {}
 
     public static String lineEnd(Exported exported) {
         return !exported.hasWrites() ? BATCH_LINE_END : exported.getTakesEventTimes() ? EVENTS_LINE_END : LINE_END;
+    }
+
+    /** It names a dataset that has erasures. Release 0.4.0 takes it for a batch's end if it is one, and otherwise refuses to push the file. */
+    public static String firstLineEnd(Exported exported) {
+        String end = lineEnd(exported);
+        String id = Strings.padStart(Long.toBinaryString(exported.getDatasetId()), Long.SIZE, '0');
+        return exported.getHasErasures() ? id.replace('0', ' ').replace('1', '\t') + end.replace("\n", "") + end : end;
     }
 
     public static void write(Exported exported, DataFileWriter<?> file) {
@@ -57,12 +68,25 @@ public final class ExportMark {
 
     /** Reads the first line. */
     public static Optional<Exported> inJsonLines(InputStream text) throws IOException {
-        byte[] last = {0, 0, 0, '\n'};
+        StringBuilder blanks = new StringBuilder();
         for (int next = text.read(); next >= 0 && next != '\n' && next != '\r'; next = text.read()) {
-            System.arraycopy(last, 1, last, 0, 2);
-            last[2] = (byte) next;
+            if ((next != ' ' && next != '\t') || blanks.length() > 2 * Long.SIZE) {
+                blanks.setLength(0);
+            } else {
+                blanks.append((char) next);
+            }
         }
-        String end = new String(last, ISO_8859_1);
+        Matcher naming = NAMING_END.matcher(blanks);
+        if (!naming.matches()) {
+            return ofLineEnd(blanks + "\n");
+        }
+        long id = Long.parseUnsignedLong(naming.group(1).replace(' ', '0').replace('\t', '1'), 2);
+        return ofLineEnd(naming.group(2) + "\n")
+                .map(kind ->
+                        kind.toBuilder().setLinesOf(id).setHasErasures(true).build());
+    }
+
+    private static Optional<Exported> ofLineEnd(String end) {
         Exported version = Exported.newBuilder()
                 .setWrites(SavedWrites.getDefaultInstance())
                 .build();

@@ -2,6 +2,7 @@ package dev.tarn.push;
 
 import static dev.tarn.client.TarnClient.await;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tarn.client.ErasureAdmin;
 import dev.tarn.client.Internal;
@@ -47,8 +48,14 @@ public final class Inheritance {
     private final ClusterState state;
     private final Map<Long, DatasetSpec> ledgers;
     private final Set<Long> sources = new TreeSet<>();
+    /** The exported datasets whose ledgers an operator has left. Their erased rows aren't loaded, but nothing is erased here. */
+    private final Set<Long> left = new TreeSet<>();
+    /** By dataset: how far its ledger has been read. */
+    private final Map<Long, Long> readThrough = new TreeMap<>();
+
     private final Set<Long> doubted = new TreeSet<>();
     private ErasedKeys keys = ErasedKeys.NONE;
+    private ErasedKeys inherited = ErasedKeys.NONE;
     private SuspectKeys suspects;
     private boolean waived;
 
@@ -85,15 +92,20 @@ public final class Inheritance {
     public static Inheritance ofJob(TarnClient client, Dataset dataset, List<Exported> exports, Confirmed confirmed) {
         Map<Long, DatasetSpec> known = OtherLedgers.all(client.admin().state());
         List<Exported> foreign = exports.stream()
-                .filter(export -> export.getHasErasures() && !known.containsKey(OtherLedgers.sourceOf(export)))
+                .filter(export -> export.getHasErasures() && !known.containsKey(namedBy(export)))
                 .toList();
         Inheritance found = of(client, dataset, foreign, false, confirmed);
         found.suspect(exports);
         return found;
     }
 
+    private static long namedBy(Exported export) {
+        return export.getLinesOf() != 0 ? export.getLinesOf() : OtherLedgers.sourceOf(export);
+    }
+
     private void trace(Exported export, boolean isBackup, boolean mayLack) {
-        long source = OtherLedgers.sourceOf(export);
+        long source = namedBy(export);
+        boolean proven = export.getLinesOf() == 0;
         if (source == 0 || source == dataset.getId()) {
             return;
         }
@@ -102,7 +114,16 @@ public final class Inheritance {
         List<Long> settled = dataset.getSettledLedgersList();
         waived |= mayLack || settled.contains(source);
         if (from != null && OtherLedgers.fit(from, dataset.getSpec())) {
-            sources.add(source);
+            if (proven) {
+                (settled.contains(source) ? left : sources).add(source);
+            } else if (!mayLack
+                    && !settled.contains(source)
+                    && readIfAllowed(source).isEmpty()) {
+                throw new TarnException(
+                        ErrorCode.FORBIDDEN,
+                        "The exported dataset has erased keys, and it takes the read right on that dataset to see which. Load the file as a user who has it, or add "
+                                + Check.MISSING_ERASURES.flag());
+            }
         } else if (!mayLack && !settled.contains(source)) {
             if (from != null && ledgers.containsKey(source)) {
                 throw new TarnException(
@@ -119,7 +140,7 @@ public final class Inheritance {
                                 + Check.MISSING_ERASURES.flag());
             }
         }
-        if (live.isEmpty()) {
+        if (live.isEmpty() && proven) {
             doubted.addAll(successors(source, from == null ? export.getDatasetName() : from.getName()));
         }
     }
@@ -133,11 +154,12 @@ public final class Inheritance {
 
     private void readSources() {
         try {
-            Sets.intersection(sources, ledgers.keySet()).forEach(source -> keys = keys.and(read(source)));
+            Sets.intersection(sources, ledgers.keySet()).forEach(source -> inherited = inherited.and(read(source)));
         } catch (TarnException e) {
             throw explained(e);
         }
-        boolean bringsAny = !keys.isEmpty() && keys.countBeyond(own()) > 0;
+        keys = left.stream().flatMap(source -> readIfAllowed(source).stream()).reduce(inherited, ErasedKeys::and);
+        boolean bringsAny = !inherited.isEmpty() && inherited.countBeyond(own()) > 0;
         if (bringsAny || !doubted.isEmpty()) {
             States.requireFormat(state, 5, "Loading the export of a dataset with erasures");
         }
@@ -180,12 +202,12 @@ public final class Inheritance {
                 || (source == 0 && export.getDatasetName().isEmpty());
     }
 
-    /** The datasets whose erasures the load takes over. */
-    Set<Long> sources() {
-        return sources;
+    /** The datasets whose erasures the load takes over, each with the number of the last one that it knows. */
+    Map<Long, Long> sources() {
+        return Maps.toMap(sources, source -> readThrough.getOrDefault(source, 0L));
     }
 
-    /** What those have erased so far. */
+    /** What the exported datasets have erased so far. */
     ErasedKeys keys() {
         return keys;
     }
@@ -201,7 +223,7 @@ public final class Inheritance {
 
     /** A sentence for the user, if the load will erase keys. */
     public Optional<String> notice() {
-        long count = keys.isEmpty() ? 0 : keys.countBeyond(own());
+        long count = inherited.isEmpty() ? 0 : inherited.countBeyond(own());
         return count == 0
                 ? Optional.empty()
                 : Optional.of(
@@ -235,9 +257,8 @@ public final class Inheritance {
 
     /** A dataset that was made again takes no write until it has its predecessor's erasures. It has no row that those could take. */
     public void beforeWrites() {
-        if (!OtherLedgers.predecessors(state, dataset).isEmpty()) {
-            takeOver();
-        }
+        Sets.intersection(sources, OtherLedgers.predecessors(state, dataset))
+                .forEach(source -> await(admin.takeOver(source)));
     }
 
     /** Call it once all streamed rows are saved. A push has the controllers do this. */
@@ -264,7 +285,9 @@ public final class Inheritance {
     }
 
     private ErasedKeys read(long id) {
-        return await(admin.ledgerEnd(id).thenCompose(new Ledger(client.log(), Topic.ledger(id))::keys));
+        long end = await(admin.ledgerEnd(id));
+        readThrough.putIfAbsent(id, end);
+        return await(new Ledger(client.log(), Topic.ledger(id)).keys(end));
     }
 
     private Optional<ErasedKeys> readIfAllowed(long id) {

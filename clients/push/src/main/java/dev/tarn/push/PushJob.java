@@ -35,10 +35,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
@@ -81,7 +80,9 @@ public final class PushJob {
     private final Dataset dataset;
     private final BlockSender sender;
     private volatile @Nullable PushJob deltas;
-    private final Set<Long> inherits = new ConcurrentSkipListSet<>();
+    /** By dataset: the last of its erasures that the push leaves out. */
+    private final Map<Long, Long> inherits = new ConcurrentSkipListMap<>();
+
     private volatile boolean doubtfulKeys;
     private volatile long keysWithoutRows;
     private volatile Manifest inputTime = Manifest.getDefaultInstance();
@@ -215,7 +216,7 @@ public final class PushJob {
     /** Has the push leave out its input's erased keys, and take those erasures over if it comes to be served. Call it before any task. */
     @Internal
     public void inherit(Inheritance erasures) {
-        inherits.addAll(erasures.sources());
+        inherits.putAll(erasures.sources());
         target = target.alsoOmitting(erasures.keys());
     }
 
@@ -224,7 +225,7 @@ public final class PushJob {
     public void propose(Collection<KeyPrint> prints) {
         for (List<KeyPrint> some : Iterables.partition(prints, Limits.KEYS_PER_REQUEST)) {
             TarnClient.await(admin.erasures(name()).propose(dataset, target.pushId(), some));
-            inherits.add(dataset.getId());
+            inherits.put(dataset.getId(), 0L);
         }
     }
 
@@ -346,7 +347,8 @@ public final class PushJob {
                 .setPushId(target.pushId())
                 .setManifest(checked == null ? manifest : checked.describe(manifest))
                 .setAddedKeys(keysWithoutRows)
-                .addAllInherits(inherits)
+                .addAllInherits(inherits.keySet())
+                .putAllOmitsOf(inherits)
                 .setKeySketch(TaskResult.keys(results).toBytes())
                 .setHold(Option.of(options).hold)
                 .build();

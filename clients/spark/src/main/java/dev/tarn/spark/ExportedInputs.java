@@ -1,5 +1,6 @@
 package dev.tarn.spark;
 
+import com.github.luben.zstd.ZstdInputStream;
 import dev.tarn.proto.Exported;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.ExportMark;
@@ -14,22 +15,30 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
+import java.util.stream.Stream;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.compress.CompressionCodec;
+import org.apache.hadoop.io.compress.CompressionCodecFactory;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.Function;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.FileRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.datasources.v2.FileTable;
 import org.slf4j.LoggerFactory;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** Stops a job that has read Tarn's exports from bringing back keys that were erased since. */
 final class ExportedInputs {
     /** The names that {@code tarn export} writes, but for those of Spark's own output. */
-    private static final Pattern NAME =
-            Pattern.compile("(?i)(?!part-\\d{5}-)(.*\\.(avro|jsonl|ndjson|json|txt)|[^.]*)(\\.gz)?");
+    private static final Pattern NAME = Pattern.compile(
+            "(?i)(?!part-\\d{5}-)(.*\\.(avro|jsonl|ndjson|json|txt)|[^.]*)(\\.(gz|bz2|zstd?|lz4|snappy|deflate))?");
 
     /** A lambda that captures a relocated class can't be deserialized. */
     private record IsSuspect(SuspectKeys suspects) implements Function<Row, Boolean> {
@@ -41,16 +50,29 @@ final class ExportedInputs {
 
     private ExportedInputs() {}
 
-    /** Takes a pass over the entries only if some erasure may apply. */
     static void check(Dataset<Row> rows, JavaRDD<Row> entries, TarnPush push, Confirmed confirmed) {
+        check(entries, Inheritance.ofJob(push.client, push.job.dataset(), of(rows), confirmed));
+    }
+
+    /** The mark of each export that the rows were read from. */
+    static List<Exported> of(Dataset<Row> rows) {
         Configuration hadoop = rows.sparkSession().sessionState().newHadoopConf();
-        List<Exported> exports = Arrays.stream(rows.inputFiles())
+        CompressionCodecFactory codecs = new CompressionCodecFactory(hadoop);
+        return Stream.concat(
+                        Arrays.stream(rows.inputFiles()),
+                        files(rows.queryExecution().analyzed()))
+                .distinct()
+                .toList()
+                .stream()
                 .parallel()
                 .map(file -> new Path(URI.create(file)))
                 .filter(path -> NAME.matcher(path.getName()).matches())
-                .flatMap(path -> mark(path, hadoop).stream())
+                .flatMap(path -> mark(path, hadoop, codecs).stream())
                 .toList();
-        Inheritance erasures = Inheritance.ofJob(push.client, push.job.dataset(), exports, confirmed);
+    }
+
+    /** Takes a pass over the entries only if some erasure may apply. */
+    static void check(JavaRDD<Row> entries, Inheritance erasures) {
         SuspectKeys suspects = erasures.suspects();
         if (!suspects.isEmpty()) {
             entries.filter(new IsSuspect(suspects))
@@ -59,10 +81,26 @@ final class ExportedInputs {
         }
     }
 
-    private static Optional<Exported> mark(Path path, Configuration hadoop) {
+    /** Spark's own list lacks the files beneath a cached data frame. */
+    private static Stream<String> files(LogicalPlan plan) {
+        return CollectionConverters.asJava(plan.collectLeaves()).stream().flatMap(leaf -> {
+            if (leaf instanceof LogicalRelation table && table.relation() instanceof FileRelation read) {
+                return Arrays.stream(read.inputFiles());
+            }
+            return leaf instanceof DataSourceV2Relation source && source.table() instanceof FileTable read
+                    ? Arrays.stream(read.fileIndex().inputFiles())
+                    : Stream.empty();
+        });
+    }
+
+    private static Optional<Exported> mark(Path path, Configuration hadoop, CompressionCodecFactory codecs) {
         String name = path.getName().toLowerCase(Locale.ROOT);
+        CompressionCodec codec = codecs.getCodec(path);
         try (InputStream stored = path.getFileSystem(hadoop).open(path);
-                InputStream in = new BufferedInputStream(name.endsWith(".gz") ? new GZIPInputStream(stored) : stored)) {
+                InputStream in = new BufferedInputStream(
+                        name.matches(".*\\.zstd?")
+                                ? new ZstdInputStream(stored)
+                                : codec == null ? stored : codec.createInputStream(stored))) {
             return name.endsWith(".avro")
                     ? ExportMark.inAvro(new DataFileStream<>(in, new GenericDatumReader<>()))
                     : ExportMark.inJsonLines(in);

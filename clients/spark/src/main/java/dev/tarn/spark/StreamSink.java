@@ -4,12 +4,14 @@ import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.Inheritance;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedMarks;
@@ -19,6 +21,7 @@ import dev.tarn.push.write.Restore;
 import dev.tarn.push.write.WriteRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -92,6 +95,11 @@ final class StreamSink implements Sink {
                 entries = store(batch, hadoop, rows, notes);
             } else {
                 compute(batch);
+            }
+            List<Exported> exports = ExportedInputs.of(batch);
+            if (!exports.isEmpty()) {
+                ExportedInputs.check(
+                        entries, patiently(target, client -> Inheritance.ofJob(client, dataset, exports, confirmed)));
             }
             write(spark, entries, rows, notes, "spark-" + query, batchId);
             notes.savedBy(logTimeMs(rows));

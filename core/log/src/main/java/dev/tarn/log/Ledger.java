@@ -59,27 +59,43 @@ public record Ledger(Log log, Topic topic) {
     /** Hands over the records after one number and up to another, some at a time, for as long as the action gives true. */
     public CompletableFuture<Void> read(
             long after, long through, Function<List<Entry>, CompletableFuture<Boolean>> action) {
+        return readRecords(
+                log,
+                topic,
+                0,
+                after,
+                through,
+                records -> action.apply(records.stream().map(Ledger::parse).toList()));
+    }
+
+    /** The same for any partition's records between two offsets. */
+    static CompletableFuture<Void> readRecords(
+            Log log,
+            Topic topic,
+            int partition,
+            long after,
+            long through,
+            Function<List<LogRecord>, CompletableFuture<Boolean>> action) {
         if (after >= through) {
             return CompletableFuture.completedFuture(null);
         }
-        Log.Cursor cursor = log.open(topic, 0, after, LogRecord.NO_EPOCH);
+        Log.Cursor cursor = log.open(topic, partition, after, LogRecord.NO_EPOCH);
         return readOn(cursor, through, action).whenComplete((unused, failure) -> cursor.close());
     }
 
     private static CompletableFuture<Void> readOn(
-            Log.Cursor cursor, long through, Function<List<Entry>, CompletableFuture<Boolean>> action) {
+            Log.Cursor cursor, long through, Function<List<LogRecord>, CompletableFuture<Boolean>> action) {
         return cursor.next()
                 .completeOnTimeout(List.of(), PATIENCE_S, TimeUnit.SECONDS)
                 .thenCompose(records -> {
                     if (records.isEmpty()) {
                         throw new TarnException(ErrorCode.UNAVAILABLE, "The log doesn't give the dataset's erasures");
                     }
-                    List<Entry> entries = records.stream()
+                    List<LogRecord> wanted = records.stream()
                             .filter(record -> record.offset() < through)
-                            .map(Ledger::parse)
                             .toList();
                     boolean last = records.get(records.size() - 1).offset() + 1 >= through;
-                    return action.apply(entries)
+                    return action.apply(wanted)
                             .thenCompose(more -> more && !last
                                     ? readOn(cursor, through, action)
                                     : CompletableFuture.completedFuture(null));

@@ -117,8 +117,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     RELEASE_PUSH,
                     TRY_PUSH,
                     ABORT_PUSH -> caller.require(Right.WRITE, command.getDataset());
-            case ADVANCE_LEDGER, TOOK_OVER, REOPEN_PURGE, CARRIED_ERASURES, BEGIN_REWRITE, NOTE_MARKS ->
-                caller.requireNode();
+            case ADVANCE_LEDGER, TOOK_OVER, CARRIED_ERASURES, BEGIN_REWRITE, NOTE_MARKS -> caller.requireNode();
             case CREATE_DATASET -> {
                 caller.require(Right.ADMIN, command.getDataset());
                 caller.require(Right.ADMIN, command.getCreateDataset().getSpec().getName());

@@ -21,14 +21,9 @@ public record StreamErasures(StreamStore store, KeyPlacement placement) implemen
         chunk.add(key, offset, Kind.ERASURE, StoredWrites.numbered(0, ByteString.EMPTY));
     }
 
-    /** Whether an entry of the kind ERASURE is one, and not a note of a {@linkplain ErasedWrites later write}. */
+    /** Whether an entry of the kind ERASURE is one, and not a note of a {@linkplain WriteNotes later write}. */
     public static boolean erases(StreamEntry entry) {
         return entry.value().length == Long.BYTES;
-    }
-
-    /** The position after the last write that this erasure has kept out of the store, or 0. */
-    public long laterWriteEnd(KeyPrint print) {
-        return find(print.getScreen(), ~print.getDigest()) + 1;
     }
 
     /** Reads about so many bytes from an offset on, and gives the prints that no later record repeats. Returns where to go on. */

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** Erasures where they meet losses, failed pushes, later writes and other datasets. */
 class ErasuresTest {
-    private static final long WITHIN_MS = 120_000;
+    static final long WITHIN_MS = 120_000;
 
     @Test
     void anErasureThatOnlyReplicasKnowOutlivesAnAcceptedLoss() {
@@ -252,7 +252,7 @@ class ErasuresTest {
         return target;
     }
 
-    private static long erase(Quiet quiet, long key) {
+    static long erase(Quiet quiet, long key) {
         return quiet.await(quiet.admin().erasures(Rows.DATASET).erase(List.of(key), new Session()));
     }
 
@@ -261,21 +261,21 @@ class ErasuresTest {
         return remake(quiet);
     }
 
-    private static long remake(Quiet quiet) {
+    static long remake(Quiet quiet) {
         Dataset first = quiet.dataset();
         quiet.await(quiet.admin().deleteDataset(Rows.DATASET));
         quiet.await(quiet.admin().createDataset(first.getSpec(), Rows.schema(0)));
         return first.getId();
     }
 
-    private static String waitingFor(Quiet quiet, long erasure) {
+    static String waitingFor(Quiet quiet, long erasure) {
         return String.join(
                 "; ",
                 quiet.await(quiet.admin().erasures(Rows.DATASET).status(erasure))
                         .waitingFor());
     }
 
-    private static long patchedKeys(Quiet quiet) {
+    static long patchedKeys(Quiet quiet) {
         PushJob job = quiet.await(
                 PushJob.begin(quiet.client.tarn(), Rows.DATASET, AsOf.NOW, 0, new PushOptions(true, "", "")));
         return quiet.await(job.commit(quiet.write(job, 2_000).tasks())).keys();

@@ -6,6 +6,7 @@ import dev.tarn.log.memory.MemoryLog;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -25,6 +26,9 @@ final class LogCluster {
     }
 
     record Outage(Predicate<Machine> applies, Set<Traffic> traffic) {}
+
+    /** The names of machines whose reads of a stream are lost. */
+    final Set<String> deafToStreams = new HashSet<>();
 
     private final Scheduler scheduler;
     private final RandomGenerator random;

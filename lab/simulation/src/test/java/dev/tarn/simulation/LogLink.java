@@ -57,7 +57,8 @@ final class LogLink implements Log, LogAdmin {
             public CompletableFuture<List<LogRecord>> next() {
                 CompletableFuture<List<LogRecord>> result = new CompletableFuture<>();
                 Runnable read = () -> answer(cursor.next(), LogCluster.Traffic.RECORDS, result);
-                if (process.connected()) {
+                if (process.connected()
+                        && !(topic.kind() == Topic.Kind.STREAM && log.deafToStreams.contains(process.machine.name()))) {
                     log.whenOpen(process.machine, LogCluster.Traffic.RECORDS, read);
                 }
                 return result;

@@ -49,6 +49,7 @@ final class Network {
     final Set<String> deafToControlState = new HashSet<>();
 
     final Set<String> deafToBases = new HashSet<>();
+    final Set<String> deafToStreams = new HashSet<>();
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
@@ -70,7 +71,9 @@ final class Network {
             @Override
             public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
                 boolean lost = (call.hasSyncState() && deafToControlState.contains(caller.machine.name()))
-                        || (call.hasFetchBase() && deafToBases.contains(caller.machine.name()));
+                        || (call.hasFetchBase() && deafToBases.contains(caller.machine.name()))
+                        || ((call.hasFetchStream() || call.hasPollStreams())
+                                && deafToStreams.contains(caller.machine.name()));
                 CompletableFuture<Reply> reply = exchange(
                         caller,
                         address,

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
@@ -27,6 +28,10 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * @param erasedTo how far the trimmed records in each copy's first segment have been overwritten
  */
 record LogRemains(NodeParts node, ToLongFunction<TopicPartition> erasedTo, PurgeGoals goals) {
+    private static final Pattern ID = Pattern.compile("\\b[0-9a-f]{16}\\b");
+
+    private static final Pattern LEDGER = Pattern.compile("ledger-[0-9a-f]{16}");
+
     private record Folder(Path dir, TopicPartition copy, Topic topic) {}
 
     /** Says what it found first. */
@@ -35,22 +40,32 @@ record LogRemains(NodeParts node, ToLongFunction<TopicPartition> erasedTo, Purge
         if (state.getNextOffset() < call.getControlOffset() || dataset.isEmpty()) {
             return Optional.of("its control state is behind");
         }
-        String id = HexFormat.of().toHexDigits(call.getDatasetId());
-        for (Path aside : List.of(node.dir().repairs(), node.dir().kept())) {
-            if (!named(aside, name -> name.contains(id)).isEmpty()) {
-                return Optional.of("it has copies in its folder " + aside.getFileName());
-            }
-        }
-        List<Folder> folders = named(node.files().dir(), name -> name.contains(id)).stream()
-                .flatMap(name -> folder(name).stream())
-                .toList();
+        List<Path> asides = List.of(node.dir().repairs(), node.dir().kept());
+        List<Folder> folders =
+                named(node.files().dir(), name -> name.contains(HexFormat.of().toHexDigits(call.getDatasetId())))
+                        .stream()
+                        .flatMap(name -> folder(name).stream())
+                        .toList();
         PurgeGoals.Goal goal = goals.of(
                 call,
+                state,
                 dataset.get(),
                 folders.stream()
                         .map(folder -> folder.topic.pushId())
                         .filter(push -> push != 0)
+                        .toList(),
+                Stream.concat(Stream.of(node.files().dir()), asides.stream())
+                        .flatMap(LogRemains::idsIn)
                         .toList());
+        for (Path aside : asides) {
+            if (idsIn(aside)
+                    .anyMatch(id -> id == call.getDatasetId() || goal.datasets().contains(id))) {
+                return Optional.of("it has copies in its folder " + aside.getFileName());
+            }
+        }
+        if (idsIn(node.files().dir()).anyMatch(goal.datasets()::contains)) {
+            return Optional.of("it has yet to remove a deleted dataset's files");
+        }
         if (folders.stream().anyMatch(folder -> goal.pushes().contains(folder.topic.pushId()))) {
             return Optional.of("it has yet to delete a push");
         }
@@ -82,6 +97,13 @@ record LogRemains(NodeParts node, ToLongFunction<TopicPartition> erasedTo, Purge
                                                 && LogFileUtils.offsetFromFileName(name) <= trim)
                                 .size()
                         > 1;
+    }
+
+    /** Those that the names in the folder have. A ledger has no rows, and outlives its dataset. */
+    private static Stream<Long> idsIn(Path folder) {
+        return named(folder, name -> !LEDGER.matcher(name).find()).stream()
+                .flatMap(name -> ID.matcher(name).results())
+                .map(id -> HexFormat.fromHexDigitsToLong(id.group()));
     }
 
     private static List<String> named(Path folder, Predicate<String> wanted) {

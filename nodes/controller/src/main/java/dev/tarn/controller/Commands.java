@@ -8,6 +8,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.ErasureReport;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.LogNode;
 import dev.tarn.proto.Push;
@@ -104,16 +105,15 @@ final class Commands {
 
     /** No rows get into a dataset while another's erasures may apply to them. */
     private CompletableFuture<Long> startOnceDecided(Command command) {
-        if (!command.getReleaseGroup().getCanaryRegion().isEmpty() && States.inFormat(log.state(), 5)) {
-            // A canary takes nothing over, and yet may open the stream for good.
-            return CompletableFuture.allOf(command.getMembersList().stream()
-                            .flatMap(member -> States.dataset(log.state(), member).stream())
-                            .map(member -> new LedgerTransfers(erasures).requireDecided(member, List.of(), List.of()))
-                            .toArray(CompletableFuture<?>[]::new))
+        boolean tries = command.hasTryPush()
+                || !command.getReleaseGroup().getCanaryRegion().isEmpty();
+        if (tries && States.inFormat(log.state(), 5)) {
+            return log.catchUp()
+                    .thenCompose(_ -> new LedgerTransfers(erasures).requireFitForTrial(command))
                     .thenComposeAsync(_ -> start(command), loop);
         }
         boolean loads = switch (command.getActionCase()) {
-            case SEAL_PUSH, TRY_PUSH, OPEN_STREAM, TAKE_IDS, TAKE_EVENT_TIMES -> States.inFormat(log.state(), 5);
+            case SEAL_PUSH, OPEN_STREAM, TAKE_IDS, TAKE_EVENT_TIMES -> States.inFormat(log.state(), 5);
             default -> false;
         };
         List<Long> inherits = command.getSealPush().getInheritsList();
@@ -172,7 +172,12 @@ final class Commands {
      */
     private CompletableFuture<Long> delete(Command command) {
         long id = command.getDatasetId() == 0 ? dataset(command).getId() : command.getDatasetId();
-        return append(command.toBuilder().setDatasetId(id).build())
+        return new LedgerRecovery(erasures)
+                .runIfDamaged(id)
+                // A deletion must work on a full log too.
+                .exceptionally(_ -> ErasureReport.getDefaultInstance())
+                .thenComposeAsync(
+                        _ -> append(command.toBuilder().setDatasetId(id).build()), loop)
                 .thenCompose(offset -> admin.delete(Topic.stream(id)).handle((_, failure) -> {
                     if (failure != null) {
                         throw new TarnException(
@@ -189,7 +194,7 @@ final class Commands {
         return log.catchUp()
                 .thenCompose(_ -> {
                     States.requireFormat(log.state(), 4, "Accepting a loss");
-                    return erasures.recover(dataset(command));
+                    return new LedgerRecovery(erasures).run(dataset(command));
                 })
                 .thenComposeAsync(_ -> append(command), loop)
                 .thenCompose(_ -> marker.markLoss(log, dataset(command)));

@@ -215,7 +215,9 @@ public final class Controller implements CallHandler, AutoCloseable {
             case CHECK_LEDGERS -> onLoop(call.getCheckLedgers(), new LedgerTransfers(erasures)::check);
             case TAKE_OVER_LEDGER -> onLoop(call.getTakeOverLedger(), new LedgerTransfers(erasures)::takeOver);
             case RECOVER_ERASURES ->
-                onLoop(call.getRecoverErasures(), id -> erasures.current(id).thenCompose(erasures::recover));
+                onLoop(
+                        call.getRecoverErasures(),
+                        id -> erasures.current(id).thenCompose(new LedgerRecovery(erasures)::run));
             case FIND_DUPLICATE -> CompletableFuture.completedFuture(duplicates.find(call.getFindDuplicate()));
             case ERASE -> onLoop(call.getErase(), erasures::erase);
             case DESCRIBE_ERASURE -> onLoop(call.getDescribeErasure(), purges::describe);

@@ -3,6 +3,7 @@ package dev.tarn.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
+import dev.tarn.log.RewrittenErasures;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.AskErasures;
@@ -11,6 +12,8 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.KeyPrints;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.ReplicaErasures;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
@@ -34,7 +37,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Asks a dataset's replicas what their streams know of erasures. One instance serves one question. */
+/** Asks a dataset's replicas and rewrites what they know of erasures. One instance serves one question. */
 final class ErasureWitnesses {
     private static final long TIMEOUT_MS = 3_000;
     private static final int PARTITIONS_AT_ONCE = 32;
@@ -57,13 +60,38 @@ final class ErasureWitnesses {
         return silent;
     }
 
-    /** Gives every erasure of every replica to the action, on any thread. */
+    /** Gives every erasure of every replica and rewrite to the action, on any thread. */
     CompletableFuture<?> list(Consumer<KeyPrint> action) {
+        List<Push> rewrites = States.storedPushes(dataset).stream()
+                .filter(push -> push.getRewrites() != 0 && push.getOmitsThrough() > 0 && push.hasManifest())
+                .toList();
         return inEach(
-                IntStream.range(0, Partitions.count(dataset)).boxed().toList(),
-                partition -> StreamMarks.all(replicas(partition).stream()
-                        .map(server -> list(server, about(partition).setListFrom(0), action))
-                        .toList()));
+                        IntStream.range(0, Partitions.count(dataset)).boxed().toList(),
+                        partition -> StreamMarks.all(replicas(partition).stream()
+                                .filter(server -> server.getUp() || !silent.contains(server.getName()))
+                                .map(server -> list(server, about(partition).setListFrom(0), action))
+                                .toList()))
+                .thenCompose(_ -> inEach(rewrites, rewrite -> list(rewrite, action)));
+    }
+
+    /** A partition that the log doesn't give has no rows for a replica either. */
+    private CompletableFuture<?> list(Push rewrite, Consumer<KeyPrint> action) {
+        Topic topic = Topic.batch(dataset.getId(), rewrite.getId());
+        Manifest rows = rewrite.getManifest();
+        return world.admin()
+                .describe(topic)
+                .thenCompose(found -> found.isEmpty()
+                        ? completedFuture(List.<Long>of())
+                        : world.admin().knownEnds(topic, rows.getPartitionsCount()))
+                .thenCompose(ends -> inEach(
+                        IntStream.range(0, ends.size()).boxed().toList(),
+                        partition -> RewrittenErasures.read(
+                                world.log(),
+                                topic,
+                                partition,
+                                rows.getPartitions(partition).getEndOffset(),
+                                ends.get(partition),
+                                action)));
     }
 
     private CompletableFuture<Boolean> list(Server server, AskErasures.Builder page, Consumer<KeyPrint> action) {
@@ -74,7 +102,7 @@ final class ErasureWitnesses {
     }
 
     /**
-     * By partition of the stream: the position after the last untrimmed write of any of these erased keys. It is empty if some partition has no
+     * By partition of the stream: the position after the last write of any of these erased keys, unless all nodes have deleted it. It is empty if some partition has no
      * replica that has read all that was saved before this call.
      */
     CompletableFuture<Optional<Map<Integer, Long>>> laterWrites(KeyPrints keys) {
@@ -91,7 +119,7 @@ final class ErasureWitnesses {
                     return writtenEnd(question, ends.get(inStream), TRIES).thenAccept(end -> {
                         if (end.isEmpty()) {
                             known.set(false);
-                        } else if (end.getAsLong() > dataset.getTrim(inStream)) {
+                        } else if (end.getAsLong() > dataset.getLedger().getDeletedBelowOrDefault(inStream, 0)) {
                             written.merge(inStream, end.getAsLong(), Math::max);
                         }
                     });

@@ -1,6 +1,5 @@
 package dev.tarn.controller;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.tarn.log.Ledger;
 import dev.tarn.log.StreamMarks;
@@ -21,7 +20,6 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.States;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,53 +62,6 @@ record Erasures(Controller.Environment world, ControlLog control, Set<Topic> fin
                                 })));
     }
 
-    /** Halted replicas drop their streams once a loss is accepted, and may be all that knows an erasure. The acceptance announces these again. */
-    CompletableFuture<ErasureReport> recover(Dataset dataset) {
-        if (!dataset.hasLedger()) {
-            return CompletableFuture.completedFuture(ErasureReport.getDefaultInstance());
-        }
-        ErasureWitnesses replicas = new ErasureWitnesses(world, control.state(), dataset);
-        Set<KeyPrint> lost = ConcurrentHashMap.newKeySet();
-        Topic topic = Topic.ledger(dataset.getId());
-        // The loss may have taken the whole topic.
-        return world.admin()
-                .create(topic, 1)
-                .thenCompose(topicId -> world.admin()
-                        .endOffsets(topic, 1)
-                        // An end that is too low only saves some keys twice.
-                        .thenCompose(ends -> new Ledger(world.log(), topic).keys(ends.getFirst()))
-                        .thenCompose(saved -> replicas.list(print -> {
-                            if (!saved.contains(print)) {
-                                lost.add(print);
-                            }
-                        }))
-                        .thenCompose(_ -> saveAll(
-                                dataset.toBuilder()
-                                        .setLedger(
-                                                dataset.getLedger().toBuilder().setTopicId(topicId))
-                                        .build(),
-                                lost))
-                        .thenApply(number -> ErasureReport.newBuilder()
-                                .setNumber(number)
-                                .setKeys(lost.size())
-                                .addAllWaitingFor(replicas.silent())
-                                .build()));
-    }
-
-    /** Completes with the last number, or 0. */
-    private CompletableFuture<Long> saveAll(Dataset dataset, Set<KeyPrint> prints) {
-        CompletableFuture<Long> last = CompletableFuture.completedFuture(0L);
-        for (List<KeyPrint> some : Iterables.partition(
-                prints.stream()
-                        .sorted(Comparator.comparingLong(KeyPrint::getDigest))
-                        .toList(),
-                Limits.KEYS_PER_REQUEST)) {
-            last = last.thenCompose(
-                    _ -> save(dataset, KeyPrints.newBuilder().addAllPrints(some).build()));
-        }
-        return last;
-    }
-
     private CompletableFuture<ErasureReport> propose(Dataset dataset, Erase call) {
         return Ledger.of(world.log(), dataset)
                 .append(LedgerRecord.newBuilder()
@@ -121,7 +72,7 @@ record Erasures(Controller.Environment world, ControlLog control, Set<Topic> fin
     }
 
     /** A ledger that has lost its end gives a number again, which a push may already claim to omit. */
-    private CompletableFuture<Long> save(Dataset dataset, KeyPrints keys) {
+    CompletableFuture<Long> save(Dataset dataset, KeyPrints keys) {
         Ledger ledger = Ledger.of(world.log(), dataset);
         long used = ErasureRules.highestNumber(dataset);
         return ledger.append(LedgerRecord.newBuilder().setErasure(keys))
@@ -167,11 +118,12 @@ record Erasures(Controller.Environment world, ControlLog control, Set<Topic> fin
         return ledgerEnd(call.getFindLedgerEnd());
     }
 
-    /** It is 0 if there is no ledger. */
+    /** It is 0 if there is no ledger. One that may have lost erasures gets them back first. */
     CompletableFuture<ErasureReport> ledgerEnd(long datasetId) {
         Topic topic = Topic.ledger(datasetId);
-        return world.admin()
-                .describe(topic)
+        return new LedgerRecovery(this)
+                .runIfDamaged(datasetId)
+                .thenCompose(_ -> world.admin().describe(topic))
                 .thenCompose(found -> found.isEmpty() ? CompletableFuture.completedFuture(0L) : end(topic))
                 .thenApply(end -> ErasureReport.newBuilder().setNumber(end).build());
     }
@@ -211,7 +163,7 @@ record Erasures(Controller.Environment world, ControlLog control, Set<Topic> fin
                 Pushes.about(dataset).setAdvanceLedger(reached).build()));
     }
 
-    private CompletableFuture<Dataset> withLedger(long datasetId) {
+    CompletableFuture<Dataset> withLedger(long datasetId) {
         return States.dataset(control.state(), datasetId)
                 .filter(Dataset::hasLedger)
                 .map(CompletableFuture::completedFuture)

@@ -15,6 +15,7 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.Rewrites;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.Takeovers;
 import java.time.Duration;
 import java.util.Comparator;
@@ -52,6 +53,9 @@ final class LedgerKeeper {
         long nextReviewMs = Long.MIN_VALUE;
         long nextRewriteMs = Long.MIN_VALUE;
         int losses;
+        boolean wasRewriting;
+        /** The push whose files the last rewrite was to replace. */
+        long lastReplaced;
 
         /** The ledger's records up to this number need no announcing. */
         long announced;
@@ -93,7 +97,10 @@ final class LedgerKeeper {
                     new Job("carry", topic),
                     () -> ErasureRules.awaitsMending(dataset) ? mend(dataset) : carry(dataset));
         }
-        if (world.loop().nowMs() >= progress.nextReviewMs) {
+        boolean rewriteEnded =
+                progress.wasRewriting && Rewrites.running(dataset).isEmpty();
+        progress.wasRewriting = Rewrites.running(dataset).isPresent();
+        if (rewriteEnded || world.loop().nowMs() >= progress.nextReviewMs) {
             progress.nextReviewMs = world.loop().nowMs() + REVIEW_MS;
             term.once(
                     new Job("review", topic),
@@ -229,9 +236,12 @@ final class LedgerKeeper {
                 .filter(push -> Rewrites.mayRewrite(dataset, push))
                 .filter(push -> Rewrites.mayOmitThrough(dataset, push) > stamp.applyAsLong(push))
                 .min(Comparator.comparingLong(stamp));
+        // A new patch stores erased rows until those beneath have lost them, so their rewrites must outrun the pusher.
+        boolean hurries = oldest.filter(Push::getPatch).isPresent()
+                && States.storedPushes(dataset).stream().noneMatch(push -> push.getId() == progress.lastReplaced);
         if (oldest.isEmpty()
                 || Rewrites.running(dataset).isPresent()
-                || world.loop().nowMs() < progress.nextRewriteMs) {
+                || (!hurries && world.loop().nowMs() < progress.nextRewriteMs)) {
             return completedFuture(0L);
         }
         long purgeMs = ErasureRules.purgeMs(dataset);
@@ -242,6 +252,8 @@ final class LedgerKeeper {
                         return completedFuture(0L);
                     }
                     progress.nextRewriteMs = world.loop().nowMs() + Math.min(LONGEST_RETRY_MS, purgeMs / 100);
+                    progress.lastReplaced =
+                            Rewrites.storage(dataset, oldest.get()).getId();
                     return rewrites.begin(dataset, oldest.get(), "without its erased keys");
                 });
     }

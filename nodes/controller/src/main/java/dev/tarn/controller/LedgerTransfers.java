@@ -11,6 +11,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.CarriedErasures;
 import dev.tarn.proto.CheckLedgers;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Erase;
@@ -25,6 +26,9 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.OtherLedgers;
+import dev.tarn.protocol.control.PushState;
+import dev.tarn.protocol.control.States;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,7 +69,71 @@ record LedgerTransfers(Erasures erasures) {
                         _ -> open.isEmpty() ? completedFuture(null) : requireNoNewKeys(state, dataset, certain, open));
     }
 
+    /** A canary takes nothing over, and yet is served, and may open the stream for good. */
+    CompletableFuture<?> requireFitForTrial(Command trial) {
+        List<Long> ids = trial.hasTryPush()
+                ? List.of(trial.getTryPush().getPushId())
+                : trial.getReleaseGroup().getPushIdsList();
+        List<CompletableFuture<Void>> checks = new ArrayList<>();
+        for (String name : trial.hasTryPush() ? List.of(trial.getDataset()) : trial.getMembersList()) {
+            Dataset dataset = States.requireDataset(erasures.control().state(), name, 0);
+            checks.add(requireDecided(dataset, List.of(), List.of()));
+            dataset.getPushesList().stream()
+                    .filter(push -> ids.contains(push.getId()) && PushState.of(push) == PushState.HELD)
+                    .forEach(push -> sources(dataset, push).stream()
+                            .filter(source -> source != dataset.getId())
+                            .forEach(source -> checks.add(requireOmitted(dataset, push, source))));
+        }
+        return StreamMarks.all(checks);
+    }
+
+    /** An operator may have left a ledger since the push was sealed. */
+    private static List<Long> sources(Dataset dataset, Push push) {
+        return push.getInheritsList().stream()
+                .filter(source -> source == dataset.getId()
+                        || !dataset.getSettledLedgersList().contains(source))
+                .toList();
+    }
+
+    private CompletableFuture<Void> requireOmitted(Dataset dataset, Push push, long source) {
+        ErasedKeys.Builder later = new ErasedKeys.Builder();
+        return erasures.read(source, entries -> {
+                    entries.stream()
+                            .filter(entry -> entry.number() > push.getOmitsOfOrDefault(source, 0))
+                            .forEach(entry ->
+                                    entry.record().getErasure().getPrintsList().forEach(later::add));
+                    return completedFuture(true);
+                })
+                .thenCompose(_ -> erasures.keys(dataset.getId()))
+                .thenAccept(own -> {
+                    long shown = later.build().countBeyond(own);
+                    if (shown > 0) {
+                        throw new TarnException(
+                                ErrorCode.CONFLICT,
+                                ("The exported dataset has erased %,d more keys or prefixes since the push to %s began, and a canary would serve them."
+                                                + " The push stays held. Abort it and push again, or erase those keys here for good with `tarn erase %2$s --take-over %3$s`."
+                                                + " If they are other members, run `tarn erase %2$s --leave %3$s`")
+                                        .formatted(shown, dataset.getSpec().getName(), OtherLedgers.spell(source)));
+                    }
+                });
+    }
+
     private CompletableFuture<Void> requireIntact(Dataset dataset, long ledger) {
+        return new LedgerRecovery(erasures).runIfDamaged(ledger).thenCompose(recovered -> {
+            if (recovered.getWaitingForCount() > 0) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "Ledger %s, whose erasures may apply to %s, may have lost some that only the servers %s know. Start them, or first accept the loss that `tarn status` shows"
+                                .formatted(
+                                        OtherLedgers.spell(ledger),
+                                        dataset.getSpec().getName(),
+                                        recovered.getWaitingForList()));
+            }
+            return requireTopic(dataset, ledger);
+        });
+    }
+
+    private CompletableFuture<Void> requireTopic(Dataset dataset, long ledger) {
         return erasures.world().admin().describe(Topic.ledger(ledger)).thenAccept(found -> {
             if (found.isEmpty()) {
                 throw new TarnException(
@@ -134,7 +202,7 @@ record LedgerTransfers(Erasures erasures) {
             }
             OtherLedgers.requireFit(from, dataset.getSpec());
             ErasureReport.Builder copied = ErasureReport.newBuilder();
-            return copy(dataset, call.getSourceId(), LedgerRecord::getErasure, copied)
+            return copy(dataset, call.getSourceId(), Long.MAX_VALUE, LedgerRecord::getErasure, copied)
                     .thenApply(_ -> copied.build());
         });
     }
@@ -147,9 +215,13 @@ record LedgerTransfers(Erasures erasures) {
                         : KeyPrints.getDefaultInstance();
         ErasureReport.Builder copied = ErasureReport.newBuilder();
         CompletableFuture<Void> done = completedFuture(null);
-        for (long source : push.getInheritsList()) {
-            done = done.thenCompose(_ ->
-                    copy(dataset, source, source == dataset.getId() ? proposed : LedgerRecord::getErasure, copied));
+        for (long source : sources(dataset, push)) {
+            done = done.thenCompose(_ -> copy(
+                    dataset,
+                    source,
+                    push.getOmitsOfOrDefault(source, 0),
+                    source == dataset.getId() ? proposed : LedgerRecord::getErasure,
+                    copied));
         }
         return done.thenApply(_ -> CarriedErasures.newBuilder()
                 .addPushIds(push.getId())
@@ -158,14 +230,18 @@ record LedgerTransfers(Erasures erasures) {
                 .build());
     }
 
-    /** Adds the number of new keys, and their positions in the stream, to the report. */
+    /** Adds the number of new keys, and their positions in the stream, to the report. Erasures past {@code omitted} are copied even if the ledger has them, since an earlier try may not have reached the stream. */
     private CompletableFuture<Void> copy(
-            Dataset dataset, long source, Function<LedgerRecord, KeyPrints> keys, ErasureReport.Builder copied) {
+            Dataset dataset,
+            long source,
+            long omitted,
+            Function<LedgerRecord, KeyPrints> keys,
+            ErasureReport.Builder copied) {
         return erasures.keys(dataset.getId())
                 .thenCompose(known -> erasures.read(source, entries -> {
                     List<KeyPrint> missing = entries.stream()
-                            .flatMap(entry -> keys.apply(entry.record()).getPrintsList().stream())
-                            .filter(print -> !known.contains(print))
+                            .flatMap(entry -> keys.apply(entry.record()).getPrintsList().stream()
+                                    .filter(print -> entry.number() > omitted || !known.contains(print)))
                             .distinct()
                             .toList();
                     CompletableFuture<Void> done = completedFuture(null);

@@ -21,7 +21,6 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.LogNodes;
-import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
@@ -85,19 +84,13 @@ final class Purges {
     }
 
     private CompletableFuture<List<String>> waitingFor(Dataset dataset, long number, KeyPrints keys) {
-        LedgerState ledger = dataset.getLedger();
-        boolean wasPurged = number <= ledger.getPurgedThrough();
-        CompletableFuture<List<String>> found = completedFuture(wasPurged ? List.of() : neededHolders(dataset, number));
-        found = orElse(found, () -> quotes(dataset));
-        found = orElse(found, () -> laterWrites(dataset, number, keys));
-        if (wasPurged && !ledger.getReopenedList().contains(number)) {
-            return found;
-        }
-        found = orElse(found, () -> askNodes(dataset, number));
-        return orElse(
-                found,
-                () -> erasures.advance(dataset, LedgerState.newBuilder().setPurgedThrough(number))
-                        .thenApply(_ -> List.of()));
+        CompletableFuture<List<String>> found =
+                completedFuture(wasPurged(dataset, number) ? List.of() : neededHolders(dataset, number));
+        return orElse(orElse(found, () -> quotes(dataset)), () -> laterWrites(dataset, number, keys));
+    }
+
+    private static boolean wasPurged(Dataset dataset, long number) {
+        return number <= dataset.getLedger().getPurgedThrough();
     }
 
     private CompletableFuture<List<String>> orElse(
@@ -123,26 +116,30 @@ final class Purges {
             return completedFuture(List.of("the end of the cluster's upgrade"));
         }
         if (!dataset.getStreamed()) {
-            return completedFuture(List.of());
+            return remains(dataset, number, Map.of());
         }
         return new ErasureWitnesses(world, state, dataset)
                 .laterWrites(keys)
                 .thenComposeAsync(
-                        written -> written.map(ends -> reopen(dataset, number, ends))
+                        written -> written.map(ends -> remains(dataset, number, ends))
                                 .orElseGet(() ->
                                         completedFuture(List.of("a replica that has read the stream to its end"))),
                         world.loop());
     }
 
-    private CompletableFuture<List<String>> reopen(Dataset dataset, long number, Map<Integer, Long> written) {
-        if (written.isEmpty()) {
+    /** The keys' writes that some node may still have lie below these positions. */
+    private CompletableFuture<List<String>> remains(Dataset dataset, long number, Map<Integer, Long> written) {
+        if (written.entrySet().stream().anyMatch(end -> end.getValue() > dataset.getTrim(end.getKey()))) {
+            return completedFuture(List.of("a trim of any writes that were sent for its keys after the erasure"));
+        }
+        if (written.isEmpty() && wasPurged(dataset, number)) {
             return completedFuture(List.of());
         }
-        LedgerState.Builder found = LedgerState.newBuilder().addReopened(number).putAllLaterWrites(written);
-        return erasures.control()
-                .append(ControlFold.record(
-                        Pushes.about(dataset).setReopenPurge(found).build()))
-                .thenApply(_ -> List.of("a trim of any writes that were sent for its keys after the erasure"));
+        LedgerState.Builder reached =
+                LedgerState.newBuilder().setPurgedThrough(number).putAllDeletedBelow(written);
+        return orElse(
+                askNodes(dataset, number, written),
+                () -> erasures.advance(dataset, reached).thenApply(_ -> List.of()));
     }
 
     private static List<String> neededHolders(Dataset dataset, long number) {
@@ -162,7 +159,7 @@ final class Purges {
     }
 
     /** A server that holds no replica now may have held one, so all are asked. It stops at the first few that object. */
-    private CompletableFuture<List<String>> askNodes(Dataset dataset, long number) {
+    private CompletableFuture<List<String>> askNodes(Dataset dataset, long number, Map<Integer, Long> written) {
         ClusterState state = erasures.control().state();
         List<Server> servers = Servers.of(state).values().stream()
                 .sorted(Comparator.comparing(Server::getName))
@@ -176,6 +173,7 @@ final class Purges {
                 .setFindRemains(FindRemains.newBuilder()
                         .setDatasetId(dataset.getId())
                         .setThrough(number)
+                        .putAllWrittenBelow(written)
                         .setControlOffset(dataset.getUnchangedFrom()))
                 .build();
 

@@ -3,18 +3,22 @@ package dev.tarn.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import dev.tarn.cli.erase.LedgerCopy;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.SavedLedger;
+import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.push.ExportMark;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,12 +143,77 @@ class InheritedErasuresIT {
     }
 
     @Test
-    @KnownBug(value = "S830", failsWith = "a key that its source erased")
     void aCanaryLacksAKeyThatWasErasedWhileItWasHeld() throws IOException {
         cluster.tarn("push", load("tried"), export(load("origin"), "backup"), "--hold");
         cluster.tarn("erase", "origin", "a");
+        String refusal = cluster.run("activate", "tried", "--canary=east").stderr();
+        assertThat(refusal).contains("has erased 1 more");
+        cluster.tarn("erase", "tried", "--take-over", ledgerIn(refusal));
         cluster.tarn("activate", "tried", "--canary=east");
         assertThat(served("tried")).as("a key that its source erased").isEqualTo("bcd");
+    }
+
+    @Test
+    void aGroupsCanaryWaitsForEachMembersErasures() throws IOException {
+        cluster.tarn("erase", load("users"), "a");
+        String users = export("users", "backup");
+        String items = export(load("items-staging"), "backup");
+        remake("users");
+        cluster.tarn("group", "create", "model", "users", create("items"));
+        cluster.tarn("push", "users", users, "--hold");
+        cluster.tarn("push", "items", items, "--hold");
+        String[] canary = {"activate", "model", "--canary=east"};
+        cluster.tarn(
+                "erase", "users", "--take-over", ledgerIn(cluster.run(canary).stderr()));
+        cluster.tarn("erase", "items-staging", "b");
+        assertThat(cluster.run(canary).stderr()).contains("has erased 1 more");
+        cluster.tarn("abort", "items");
+        cluster.tarn("push", "items", items, "--hold");
+        cluster.tarn(canary);
+        assertThat(served("users")).isEqualTo("bcd");
+        assertThat(served("items")).isEqualTo("acd");
+    }
+
+    @Test
+    void aLedgerThatWasLeftErasesNothingThoughItsOwnExportsLackItsKeys() throws IOException {
+        cluster.tarn("erase", load("renewed"), "a");
+        String backup = export("renewed", "backup");
+        String avro = export("renewed", "avro");
+        cluster.tarn("erase", "renewed", "b");
+        remake("renewed");
+        cluster.tarn(
+                "erase",
+                "renewed",
+                "--leave",
+                ledgerIn(cluster.run("push", "renewed", rows(KEYS)).stderr()));
+        cluster.tarn("push", "renewed", backup);
+        cluster.tarn("write", "renewed", avro, "--replace");
+        assertThat(served("renewed")).isEqualTo("cd");
+        cluster.tarn("write", "renewed", rows(KEYS));
+        assertThat(served("renewed")).isEqualTo("abcd");
+    }
+
+    @Test
+    void anotherClustersJsonLinesWaitForTheirErasures() throws IOException {
+        cluster.tarn("erase", load("far"), "a");
+        Path lines = Path.of(export("far", "jsonl"));
+        cluster.tarn("erase", "far", "b");
+        Path ledger = dir.resolve("far.ledger");
+        cluster.tarn("erase", "far", "--save-ledger", ledger.toString());
+        // Both files now name the dataset -1, and the target passes over the real one.
+        Files.writeString(lines, Files.readString(lines).replaceFirst("[ \t]{64}", "\t".repeat(64)));
+        SavedLedger saved = LedgerCopy.fromFile(ledger).saved();
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(ledger))) {
+            saved.toBuilder().setDatasetId(-1).build().writeTo(out);
+        }
+        cluster.tarn("erase", create("near"), "--leave", OtherLedgers.spell(saved.getDatasetId()));
+
+        for (String command : List.of("push", "write")) {
+            assertThat(cluster.run(command, "near", lines.toString()).stderr()).contains("--ledger FILE");
+        }
+        cluster.tarn("erase", "near", "--ledger", ledger.toString());
+        cluster.tarn("push", "near", lines.toString());
+        assertThat(served("near")).isEqualTo("cd");
     }
 
     @Test

@@ -256,7 +256,6 @@ public final class ControlFold {
             case CARRIED_ERASURES -> ErasureRules.carried(dataset, command.getCarriedErasures());
             case TOOK_OVER -> Takeovers.finish(dataset, command.getTookOver());
             case SETTLE_LEDGER -> Takeovers.settle(state, dataset, command.getSettleLedger());
-            case REOPEN_PURGE -> ErasureRules.reopen(dataset, command.getReopenPurge());
             case BEGIN_REWRITE -> Rewrites.begin(state, dataset, offset, command);
             case PIN_CUT -> Pins.add(state, dataset, command.getPinCut());
             case GROW_TO -> GrowthRules.begin(state, dataset, command.getGrowTo());

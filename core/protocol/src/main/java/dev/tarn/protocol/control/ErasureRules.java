@@ -10,7 +10,6 @@ import dev.tarn.proto.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Questions about erasures, and their rules. Replicas learn of erasures from the stream alone. So that a trim takes none away,
@@ -19,8 +18,6 @@ import java.util.stream.Stream;
  */
 public final class ErasureRules {
     private static final long DEFAULT_PURGE_MS = Duration.ofDays(30).toMillis();
-
-    private static final int MOST_REOPENED = 1024;
 
     private ErasureRules() {}
 
@@ -58,22 +55,9 @@ public final class ErasureRules {
         LedgerState.Builder ledger = dataset.getLedgerBuilder();
         ledger.setTrimmedThrough(Math.max(ledger.getTrimmedThrough(), given.getTrimmedThrough()))
                 .setPurgedThrough(Math.max(ledger.getPurgedThrough(), given.getPurgedThrough()));
-        List<Long> open = ledger.getReopenedList().stream()
-                .filter(number -> number != given.getPurgedThrough())
-                .toList();
-        ledger.clearReopened().addAllReopened(open);
-    }
-
-    static void reopen(Dataset.Builder dataset, LedgerState found) {
-        LedgerState.Builder ledger = dataset.getLedgerBuilder();
-        found.getLaterWritesMap()
-                .forEach((partition, end) ->
-                        ledger.putLaterWrites(partition, Math.max(end, ledger.getLaterWritesOrDefault(partition, 0))));
-        List<Long> open = Stream.concat(found.getReopenedList().stream(), ledger.getReopenedList().stream())
-                .distinct()
-                .limit(MOST_REOPENED)
-                .toList();
-        ledger.clearReopened().addAllReopened(open);
+        given.getDeletedBelowMap()
+                .forEach((partition, end) -> ledger.putDeletedBelow(
+                        partition, Math.max(end, ledger.getDeletedBelowOrDefault(partition, 0))));
     }
 
     static void requireNoLossSince(DatasetOrBuilder dataset, CarriedErasures carried) {

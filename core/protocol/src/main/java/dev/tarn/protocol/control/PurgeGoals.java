@@ -1,5 +1,6 @@
 package dev.tarn.protocol.control;
 
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.FindRemains;
 import java.util.Collection;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * What a node must delete before an erasure is purged. That is fixed when it is first asked, since all that comes later is free of the
@@ -16,24 +18,28 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class PurgeGoals {
     private final Map<Long, Goal> byDataset = new ConcurrentHashMap<>();
 
-    /** These pushes' files must go, and the stream below these marks. */
-    public record Goal(long through, Set<Long> pushes, List<Long> trim) {}
+    /** These pushes' and deleted datasets' files must go, and the stream below these marks. */
+    public record Goal(long through, Set<Long> pushes, Set<Long> datasets, List<Long> trim) {}
 
-    public Goal of(FindRemains call, Dataset dataset, Collection<Long> pushesOnDisk) {
+    /** The state doesn't keep every deleted dataset's name, so any of them may be a namesake with the same rows. */
+    public Goal of(
+            FindRemains call,
+            ClusterState state,
+            Dataset dataset,
+            Collection<Long> pushesOnDisk,
+            Collection<Long> datasetsOnDisk) {
         Set<Long> unneeded = new HashSet<>(pushesOnDisk);
         States.storedPushes(dataset).forEach(push -> unneeded.remove(push.getId()));
-        return byDataset.merge(
+        Set<Long> deleted = new HashSet<>(datasetsOnDisk);
+        deleted.retainAll(Set.copyOf(state.getRetiredIdsList()));
+        Goal first = byDataset.merge(
                 dataset.getId(),
-                new Goal(call.getThrough(), unneeded, dataset.getTrimList()),
-                (earlier, now) -> earlier.through() < call.getThrough()
-                        ? now
-                        : coversLaterWrites(earlier, dataset)
-                                ? earlier
-                                : new Goal(earlier.through(), earlier.pushes(), now.trim()));
-    }
-
-    private static boolean coversLaterWrites(Goal goal, Dataset dataset) {
-        return dataset.getLedger().getLaterWritesMap().entrySet().stream()
-                .allMatch(end -> end.getValue() <= goal.trim().get(end.getKey()));
+                new Goal(call.getThrough(), unneeded, deleted, dataset.getTrimList()),
+                (earlier, now) -> earlier.through() < now.through() ? now : earlier);
+        List<Long> trim = IntStream.range(0, first.trim().size())
+                .mapToObj(
+                        partition -> Math.max(first.trim().get(partition), call.getWrittenBelowOrDefault(partition, 0)))
+                .toList();
+        return new Goal(first.through(), first.pushes(), first.datasets(), trim);
     }
 }

@@ -309,6 +309,7 @@ final class PushRules {
         Push.Builder sealed = push.toBuilder()
                 .setStage(Push.Stage.SEALED)
                 .addAllInherits(seal.getInheritsList())
+                .putAllOmitsOf(seal.getOmitsOfMap())
                 .setManifest(seal.getManifest())
                 .setKeySketch(KeySketch.isOne(seal.getKeySketch()) ? seal.getKeySketch() : push.getKeySketch())
                 .clearMinPosition()

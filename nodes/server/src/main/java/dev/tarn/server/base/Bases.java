@@ -271,9 +271,25 @@ public final class Bases {
                         .map(layers -> new HeldVersion(
                                 version.getNumber(),
                                 layers,
-                                mending ? Long.MAX_VALUE : version.getMinPosition(partition)))
+                                mending
+                                        ? Long.MAX_VALUE
+                                        : Math.max(version.getMinPosition(partition), rewrittenAt(version))))
                         .stream())
                 .toList();
+    }
+
+    /** Before this position, a key that the version's rewrites lack would read as absent without the erasure's position. */
+    private long rewrittenAt(Version version) {
+        Dataset dataset = replica.dataset();
+        return Stream.concat(
+                        States.pushBeneath(dataset, version.getPushId()).stream(),
+                        Patches.of(dataset, version).stream())
+                .filter(push -> push.getStoredAs() != 0)
+                .flatMap(push -> storage(push).map(HostedBase::push).stream())
+                .filter(held -> held.getRewrites() != 0 && held.getOmitsThrough() > 0)
+                .mapToLong(rewrite -> rewrite.getMinPosition(replica.streamPartition()))
+                .max()
+                .orElse(0);
     }
 
     /** The pushes that the replica could serve now. */

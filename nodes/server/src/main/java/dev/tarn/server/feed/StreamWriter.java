@@ -350,8 +350,7 @@ public final class StreamWriter {
             if (record.hasErased()) {
                 record.getErased()
                         .getPrintsList()
-                        .forEach(print -> erased.erase(
-                                print, logged.offset(), dataset.get().getStreamed()));
+                        .forEach(print -> erased.erase(print, logged.offset(), dataset.get()));
             } else if (isWrite
                     && (kept.isAll() || kept.has(record.getKey().toByteArray()))
                     && !isErased

@@ -1,12 +1,17 @@
 package dev.tarn.server.scan;
 
+import com.google.common.collect.Lists;
 import dev.tarn.log.Ledger;
+import dev.tarn.log.RewrittenErasures;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.KeyShare;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Rewrites;
@@ -22,6 +27,8 @@ import dev.tarn.store.Base;
 import dev.tarn.store.BaseScan;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.StreamErasures;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -37,6 +44,7 @@ public final class RewriteWriter {
     private final Activity target;
     private final Base base;
     private final BaseScan scan;
+    private final StreamErasures erasures;
     private final boolean withoutDictionary;
     private final CompletableFuture<Predicate<byte[]>> omitted;
     private final BatchPartition batchLog;
@@ -51,6 +59,8 @@ public final class RewriteWriter {
     private final CompletableFuture<PartitionManifest> result = new CompletableFuture<>();
     private long deletes;
     private long deletesFrom;
+    private long erasuresFrom;
+    private boolean rowsEnded;
 
     private record Step(long bytes, boolean last, PartitionManifest saved) {}
 
@@ -80,7 +90,9 @@ public final class RewriteWriter {
                 .flatMap(replica.bases()::rowsOf)
                 .orElseThrow(unready);
         scan = new BaseScan(base);
-        omitted = omittedBy(rewrite.push(), replica);
+        erasures = new StreamErasures(
+                replica.stream(), KeyPlacement.of(replica.dataset().getSpec()));
+        omitted = omittedBy(rewrite.push(), replica, erasures);
         batchLog = BatchPartition.of(replica, pushId);
         blocks = new BatchAppender(batchLog, attempt);
         isCarried = key -> Checkpoint.isPartKey(original, key);
@@ -90,12 +102,13 @@ public final class RewriteWriter {
     }
 
     /** A patch must keep the keys of later erasures, which the replica knows too, but not by their numbers. */
-    private static CompletableFuture<Predicate<byte[]>> omittedBy(Push rewrite, HostedReplica replica) {
-        KeyPlacement placement = KeyPlacement.of(replica.dataset().getSpec());
+    private static CompletableFuture<Predicate<byte[]>> omittedBy(
+            Push rewrite, HostedReplica replica, StreamErasures erasures) {
+        KeyPlacement placement = erasures.placement();
         if (States.push(replica.dataset(), rewrite.getRewrites())
                 .filter(Push::getPatch)
                 .isEmpty()) {
-            return CompletableFuture.completedFuture(new StreamErasures(replica.stream(), placement)::contains);
+            return CompletableFuture.completedFuture(erasures::contains);
         }
         int partition = replica.streamPartition();
         return Ledger.of(replica.host().resources().log(), replica.dataset())
@@ -130,7 +143,8 @@ public final class RewriteWriter {
                             Budget.Use.PUSH,
                             replica.id().datasetId(),
                             PATIENCE_MS,
-                            () -> work(this::copySome).thenCompose(Function.identity()),
+                            () -> work(rowsEnded ? this::copyErasures : this::copySome)
+                                    .thenCompose(Function.identity()),
                             Step::bytes)
                     .whenCompleteAsync(this::stepped, resources.loop());
         }
@@ -160,6 +174,21 @@ public final class RewriteWriter {
                 deletes += carried ? 1 : 0;
             }
         });
-        return blocks.flush().thenApply(saved -> new Step(bytes[0], !more, saved));
+        rowsEnded = !more;
+        return blocks.flush().thenApply(saved -> new Step(bytes[0], false, saved));
+    }
+
+    private CompletableFuture<Step> copyErasures() {
+        List<KeyPrint> prints = new ArrayList<>();
+        long end = erasures.store().state().position();
+        erasuresFrom = erasures.scan(erasuresFrom, resources.sizes().bulkChunk(), prints::add);
+        boolean last = erasuresFrom >= end;
+        List<byte[]> lists = Lists.partition(prints, Limits.KEYS_PER_REQUEST).stream()
+                .map(RewrittenErasures::block)
+                .toList();
+        long bytes = lists.stream().mapToLong(block -> block.length).sum();
+        return StreamMarks.all(lists.stream().map(batchLog::append).toList())
+                .thenCompose(_ -> blocks.flush())
+                .thenApply(saved -> new Step(bytes, last, saved));
     }
 }

@@ -10,6 +10,7 @@ import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.host.Replicas;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.store.StreamErasures;
+import dev.tarn.store.WriteNotes;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells a controller what a replica's stream knows of erasures, even if the replica has halted. Call it on the loop. */
@@ -33,7 +34,7 @@ public final class ErasureAnswers {
                 .setPosition(erasures.store().state().position());
         if (call.hasWritten()) {
             return found.setWrittenEnd(call.getWritten().getPrintsList().stream()
-                    .mapToLong(erasures::laterWriteEnd)
+                    .mapToLong(new WriteNotes(erasures)::writtenEnd)
                     .max()
                     .orElse(0));
         }

@@ -46,10 +46,15 @@ public record ServerRemains(Host host, Activity activity, Replicas replicas, Pur
                 .toList();
         PurgeGoals.Goal goal = goals.of(
                 call,
+                host.state().get(),
                 dataset,
                 found.stream()
                         .flatMap(stored -> Stream.concat(stored.pushes().stream(), stored.spares().stream()))
-                        .toList());
+                        .toList(),
+                all.stream().map(stored -> stored.id().datasetId()).toList());
+        if (all.stream().anyMatch(stored -> goal.datasets().contains(stored.id().datasetId()))) {
+            return completedFuture(List.of("it has yet to remove a deleted dataset's files"));
+        }
         return StreamMarks.all(found.stream().map(stored -> find(goal, stored)).toList());
     }
 

@@ -186,7 +186,10 @@ public final class ExportFile implements Closeable {
     }
 
     private synchronized void append(byte[] row) throws IOException {
-        if (avroRows == null) {
+        if (avroRows == null && rows == 0) {
+            out.write(row, 0, row.length - lineEnd.length);
+            out.write(ExportMark.firstLineEnd(age).getBytes(US_ASCII));
+        } else if (avroRows == null) {
             out.write(row);
         } else {
             avro.appendEncoded(ByteBuffer.wrap(row));

@@ -1,0 +1,79 @@
+package dev.tarn.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import dev.tarn.testing.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.streaming.DataStreamWriter;
+import org.apache.spark.sql.streaming.Trigger;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Jobs and queries that read Tarn's own exports. */
+@Tag("long")
+class SparkExportsIT {
+    @TempDir
+    Path dir;
+
+    @Test
+    void aQueryAndACachedJobStopAtAKeyThatWasErasedSinceTheExport() throws Exception {
+        TestCluster cluster = TestCluster.sharedOneRegion();
+        for (String name : List.of("query-source", "query-copy")) {
+            cluster.tarn("dataset", "create", name, "--key", "subscriber", "--partitions", "1");
+        }
+        Path rows = Files.writeString(dir.resolve("rows.csv"), "subscriber,text\n1,old\n2,old\n");
+        cluster.tarn("push", "query-source", rows.toString());
+        Path input = Files.createDirectory(dir.resolve("input"));
+        cluster.tarn("export", "query-source", input.resolve("rows.jsonl").toString());
+        cluster.tarn("erase", "query-source", "1");
+
+        try (SparkSession spark = SparkSession.builder()
+                .master("local[2]")
+                .config("spark.ui.enabled", false)
+                .config("spark.driver.host", "127.0.0.1")
+                .getOrCreate()) {
+            spark.sparkContext().setLogLevel("OFF");
+            Path packed = Files.write(
+                    dir.resolve("rows.jsonl.zst"), Zstd.compress(Files.readAllBytes(input.resolve("rows.jsonl"))));
+            for (Path export : List.of(input, packed)) {
+                assertThatThrownBy(() -> spark.read()
+                                .json(export.toString())
+                                .cache()
+                                .write()
+                                .format("tarn")
+                                .mode("overwrite")
+                                .option("cluster", cluster.file().toString())
+                                .option("dataset", "query-copy")
+                                .save())
+                        .hasMessageContaining("--take-over");
+            }
+            DataStreamWriter<Row> query = spark.readStream()
+                    .schema("subscriber long, text string")
+                    .json(input.toString())
+                    .writeStream()
+                    .format("tarn")
+                    .trigger(Trigger.AvailableNow())
+                    .option("cluster", cluster.file().toString())
+                    .option("dataset", "query-copy")
+                    .option("checkpointLocation", dir.resolve("checkpoint").toString());
+            String refusal = assertThatThrownBy(() -> query.start().awaitTermination())
+                    .hasMessageContaining("--take-over")
+                    .actual()
+                    .getMessage();
+            cluster.tarn("erase", "query-copy", "--take-over", refusal.replaceAll("(?s).*--leave (\\w+).*", "$1"));
+            query.start().awaitTermination();
+        }
+        Path served = dir.resolve("served.jsonl");
+        cluster.tarn("export", "query-copy", served.toString());
+        assertThat(Files.readAllLines(served))
+                .map(String::strip)
+                .containsExactly("{\"subscriber\":2,\"text\":\"old\"}");
+    }
+}

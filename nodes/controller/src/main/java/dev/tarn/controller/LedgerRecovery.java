@@ -1,0 +1,94 @@
+package dev.tarn.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import dev.tarn.log.Ledger;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.ErasureReport;
+import dev.tarn.proto.KeyPrint;
+import dev.tarn.proto.KeyPrints;
+import dev.tarn.proto.LogFault;
+import dev.tarn.protocol.ErasedKeys;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.control.States;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Puts the erasures that a ledger has lost back into it, as far as replicas or rewrites know them. That may be done twice. */
+record LedgerRecovery(Erasures erasures) {
+    /** Does nothing unless the dataset has a loss that nobody has accepted yet. */
+    CompletableFuture<ErasureReport> runIfDamaged(long datasetId) {
+        ClusterState state = erasures.control().state();
+        return States.dataset(state, datasetId)
+                .filter(dataset -> States.inFormat(state, 5)
+                        && (States.lossReported(state, datasetId)
+                                || dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST))
+                .map(this::run)
+                .orElseGet(() -> completedFuture(ErasureReport.getDefaultInstance()));
+    }
+
+    /** It asks even without a ledger, since the control log may have lost that too. The caller has the stream told. */
+    CompletableFuture<ErasureReport> run(Dataset dataset) {
+        ErasureWitnesses witnesses =
+                new ErasureWitnesses(erasures.world(), erasures.control().state(), dataset);
+        Set<KeyPrint> lost = ConcurrentHashMap.newKeySet();
+        return saved(dataset)
+                .thenCompose(saved -> witnesses.list(print -> {
+                    if (!saved.contains(print)) {
+                        lost.add(print);
+                    }
+                }))
+                .thenComposeAsync(
+                        _ -> lost.isEmpty()
+                                ? completedFuture(0L)
+                                : erasures.withLedger(dataset.getId())
+                                        .thenCompose(this::withTopic)
+                                        .thenCompose(opened -> saveAll(opened, lost)),
+                        erasures.world().loop())
+                .thenApply(number -> ErasureReport.newBuilder()
+                        .setNumber(number)
+                        .setKeys(lost.size())
+                        .addAllWaitingFor(dataset.hasLedger() || number > 0 ? witnesses.silent() : Set.of())
+                        .build());
+    }
+
+    /** An end that is too low only has some keys saved twice. */
+    private CompletableFuture<ErasedKeys> saved(Dataset dataset) {
+        Topic topic = Topic.ledger(dataset.getId());
+        return !dataset.hasLedger()
+                ? completedFuture(ErasedKeys.NONE)
+                : withTopic(dataset)
+                        .thenCompose(_ -> erasures.world().admin().endOffsets(topic, 1))
+                        .thenCompose(ends -> new Ledger(erasures.world().log(), topic).keys(ends.getFirst()));
+    }
+
+    /** The loss may have taken the whole topic. */
+    private CompletableFuture<Dataset> withTopic(Dataset dataset) {
+        return erasures.world()
+                .admin()
+                .create(Topic.ledger(dataset.getId()), 1)
+                .thenApply(topicId -> dataset.toBuilder()
+                        .setLedger(dataset.getLedger().toBuilder().setTopicId(topicId))
+                        .build());
+    }
+
+    /** Completes with the last number. */
+    private CompletableFuture<Long> saveAll(Dataset dataset, Set<KeyPrint> prints) {
+        CompletableFuture<Long> last = completedFuture(0L);
+        for (List<KeyPrint> some : Iterables.partition(
+                prints.stream()
+                        .sorted(Comparator.comparingLong(KeyPrint::getDigest))
+                        .toList(),
+                Limits.KEYS_PER_REQUEST)) {
+            last = last.thenCompose(_ -> erasures.save(
+                    dataset, KeyPrints.newBuilder().addAllPrints(some).build()));
+        }
+        return last;
+    }
+}
