@@ -6,6 +6,8 @@
 
 **Cause.** The fixes of W647 and W658 stop at them.
 
-**Kept as a cost.** Each CSV file is byte for byte a joined or shifted one too. To show that no key of a grown topic repeats, the feed would have to hold all its keys. Wrong rows are worse than a refusal that names its confirmation.
+**Fixed for topics.** The feed now reads ahead, and stops only at a key that is in two partitions (see W647). `GrownTopicsIT.keysThatAreEachWrittenOnceNeedNoOption` failed before that.
 
-**Test.** `AwkwardTextTest` and `TopicFeedTest` cover the refusals and the confirmations. `aRowWhoseKeyIsItsColumnsNameNeedsNoConfirmation` is expected to fail.
+**Kept as a cost for CSV.** Each CSV file is byte for byte a joined or shifted one too. Wrong rows are worse than a refusal that names its confirmation.
+
+**Test.** `AwkwardTextTest` covers the refusals and the confirmations. `aRowWhoseKeyIsItsColumnsNameNeedsNoConfirmation` is expected to fail.

@@ -1,11 +1,15 @@
-# H889: an ordered dataset's first plain put needs the controllers
+# H889: an ordered dataset's first plain put needed the controllers
 
 **Found by** a tester, a model, who tried to break an earlier fix before its release.
 
 **How it showed.** With all controllers frozen, a put failed in a dataset that only a feed had written.
 
-**Cause.** The fix of S612 records such a writer before its first write.
+**Cause.** The first fix of S612 recorded every such writer before its first write.
 
-**Kept as a cost.** A write that went ahead unrecorded could be deleted by a late tombstone. The first write with an id or an event time waits in the same way, and the manual names all three.
+**Fix.** A client now asks only while a Kafka topic is recorded as the only writer. Datasets with pushes, with other feeds or from before the upgrade need nothing.
 
-**Test.** `OutagesIT.anOrderedDatasetsFirstPlainPutNeedsNoController`, which is expected to fail.
+**Limits.** In that one case the put still waits, since a late tombstone could delete a row that went ahead unrecorded. The manual says so.
+
+**Cost.** None.
+
+**Test.** `OutagesIT.anOrderedDatasetsFirstPlainPutNeedsNoController`, which was an expected failure.

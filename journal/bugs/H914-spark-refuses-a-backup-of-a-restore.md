@@ -1,11 +1,13 @@
-# H914: Spark refuses a backup that has all its batches (open)
+# H914: Spark refused a backup that had all its batches
 
-**Found.** The fix of W645 brought it, and a testing model found it. A restore came between the last batch and the backup, and the query stopped after that backup was restored.
+**Found by** a tester, a model, who tried to break the fix of W645.
 
-**Cause.** `BatchNotes.requireInBackup` trusts only a backup from the last batch's own epoch. Nothing records whether the restore in between had that batch.
+**How it showed.** A restore came between the last batch and the backup, and the query stopped after that backup was restored.
 
-**Fix.** None was tried. A restored feed would have to keep the epoch and the time of its first backup until it sends again. The check stays, since it stops a loss of rows, and `confirm=earlier-dataset` lifts it.
+**Cause.** `BatchNotes.requireInBackup` trusted only a backup from the last batch's own epoch.
 
-**Test.** `SparkStreamIT.aQueryGoesOnFromABackupOfARestoreThatHadItsBatches` is expected to fail.
+**Fix.** A restored feed keeps the epoch and the time of the last 32 backups that its rows descend from, and any of them may have the batch.
 
-**Cost.** None.
+**Cost.** Feeds have a new field.
+
+**Test.** `SparkStreamIT.aQueryGoesOnFromABackupOfARestoreThatHadItsBatches`, which was an expected failure, and `aBackupOfARestoreThatLackedABatchLacksItToo`.

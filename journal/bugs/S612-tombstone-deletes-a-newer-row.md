@@ -2,23 +2,23 @@
 
 **Found by** a tester, a model, in release 0.4.0.
 
-**How it showed.** Deletes were sent 10 s late, and another writer had made the rows again meanwhile. All 100 rows were deleted.
+**How it showed.** Deletes were sent 10 s late, and another writer had made the rows again meanwhile. All 100 rows were deleted. A first fix missed rows of pushes, patches, forgotten feeds and writers from before the upgrade.
 
-**Cause.** A tombstone's only time is that of its sending.
+**Cause.** A tombstone's only time is that of its sending. The first fix looked for signs of other writers, and took their absence for none.
 
-**Fix.** The feed stops at a tombstone if the ordered dataset has another writer, unless `--confirm=tombstone-times` is given. Another writer is a feed of another source, or a put or set without a mark. From format 5 on, a client records the first such write in the control state (`takes_plain_rows`) before it sends it.
+**Fix.** The control state now records the opposite: that a topic is an ordered dataset's only writer (`OnlyWriters`). That holds for a feed that begins on an empty dataset in format 5, and ends with a sealed push or patch, another feed, or a plain put or set. It travels in backups. Without it, the feed stops at a tombstone unless `--confirm=tombstone-times` is given. A push also lies beneath tombstones that were saved before it, so the first one over unconfirmed tombstones is refused too.
+
+**Why it stops.** No rule can be right without the user's word. A push brings a row with the time T, and a tombstone is sent after T. If its delete came before T the row must stay, and otherwise it must go. The push and the topic have the same bytes in both cases.
 
 | Option | Why not |
 |---|---|
 | Stop at every ordered tombstone | A topic that is a dataset's only writer is ordinary use, and Kafka's order decides there |
-| Read the row first | It needs the read right, and races with the other writer |
-| Spare other writers' rows in the fold | That loses the deletes that really came after them |
+| Read the row first, and stop only if it is recent and not the topic's | The push with that row is usually served after the tombstone was saved |
+| Spare pushed rows in the fold | That loses the deletes that really came after them |
+| Date the tombstone by its neighbours' order column | A dataset has that column because its messages come out of order |
 
-**Still open.** A push brings a row with the time T, and a tombstone is sent after T. If its delete came before T the row must stay, and otherwise it must go. The push and the topic are the same in both cases, so only `--delete-if` can tell. If the topic also gets the new row, that put heals it.
-The feed could stop there too, by counting a push as another writer. That was declined, since every ordered dataset with pushes and tombstones would need the confirmation. `MisreadMessagesTest.theSameHoldsOverAPush` is expected to fail.
+**Limits.** A client of 0.4.0 tells the controllers nothing before it writes to a stream that is open already.
 
-**Limits.** Writes from before format 5, and those of clients of 0.4.0, are noticed only if the dataset had no feed then, since such clients ask the controllers only to open the stream. A forgotten feed no longer counts as a writer.
+**Cost.** Every ordered dataset with tombstones needs the confirmation if it has pushes, or was fed before the upgrade. While a topic is the only writer, its first tombstone and any other writer's first put or set need the controllers. Feeds have two new fields in format 5.
 
-**Cost.** The first plain put or set of an ordered dataset needs the controllers, also once after the upgrade. One such write makes the feed ask for the confirmation from then on. The control state has a new field in format 5.
-
-**Test.** `MergingFeedsIT.aLateTombstoneDeletesNoRowOfAnotherWriterUnasked` and `MisreadMessagesTest.amongOtherWritersATombstoneGoesByItsTimestampOnlyIfTheUserVouchesForThat`. Each failed with the fix taken out.
+**Test.** `LateTombstonesIT`, whose four cases of the bug failed before the fix, `OnlyWritersTest` and `MergingFeedsIT.aLateTombstoneDeletesNoRowOfAnotherWriterUnasked`.

@@ -2,14 +2,14 @@
 
 **Found by** a tester, a model, in release 0.4.0.
 
-**How it showed.** Of 400,000 keys, 10 changed after a growth, and 2 deleted ones had their old rows.
+**How it showed.** Of 400,000 keys, 10 changed after a growth, and 2 deleted ones had their old rows. After a first fix, that still happened under a producer's own partitioner.
 
-**Cause.** Only a sample of keys was watched, and only within one process.
+**Cause.** Only a sample of keys was watched, and only within one process. The first fix knew only the two usual partitioners.
 
-**Fix.** `Partitioners` compares each message's partition with where Kafka's Java client and librdkafka put its key now. The last partition's latest messages show which rule the producers follow. If they are too few to prove it, the key is looked up among the latest messages of its new partition.
+**Fix.** While Kafka's Java client or librdkafka would put each waiting message where it is, no key has moved. Otherwise `Backlog` reads ahead in all partitions, keeps every key's hash and partition, and stops only at a key that really is in two. Keys that don't fit in memory get further passes.
 
-**Limits.** Under another partitioner there is still only the sample, and messages without a Kafka key are not watched. To be exact there, a new group would have to read the whole topic first and hold all its keys. That was not built, and `aGrowthUnderAProducersOwnRuleIsFound` is expected to fail.
+**Limits.** Messages without a Kafka key are not watched. Of the messages that the group had read before the process began, only those with later timestamps are compared.
 
-**Cost.** Up to two more hashes of each key. If no usual rule explains the messages, each process reads the last 500 of some partitions once.
+**Cost.** Under another partitioner, or after a growth, each process reads the whole backlog once more before it writes, with up to a quarter of its heap.
 
-**Test.** `PartitionersTest`, and `TopicFeedTest.aNewGroupStopsAtAKeyThatHasMovedToAPartitionWhichItHasNotRead`, which failed with the fix taken out.
+**Test.** `GrownTopicsIT.oneMovedKeyIsFoundUnderAProducersOwnRule`, which failed before the fix, and `BacklogTest`.

@@ -1,9 +1,15 @@
-# W665: a rerun of `write --add --id` after 11 minutes counts everything twice
+# W665: a rerun of `tarn write --add` counted its rows twice
 
-**Found by** a tester, a model.
+**Found by** a tester, a model, in release 0.4.0.
 
-**Cause,** by reading. A run looks for an earlier one only within the 10 minutes for which ids are kept.
+**How it showed.** A rerun with `--id` after 11 minutes doubled all 50 sums. Without `--id`, any rerun did.
 
-**Open.** No fix has been tried.
+**Cause.** Without `--feed`, only the ids of the last 10 minutes showed an earlier run.
 
-**Test.** `RerunTest.eachRowCountsOnceThoughTheRerunIsLate`, which is expected to fail.
+**Fix.** Files that add or append are now a feed by default, named after their content (`UnnamedInput`). An unfinished input goes on under its marks. A finished one is refused, unless ids within their window, a loss or a restore show it to be a retry. Skipping it silently would lose the additions of a job that sends an equal file each hour. A pipe with ids is remembered by its first row, and its rerun reads the first run's ids from the log however late it comes.
+
+**Limits.** A pipe without ids has nothing by which a retry differs from new rows, and it is sent before its end is known. A file with other bytes is another input. Rows that only put, set or delete are still sent again, since a retry leaves the same rows and writing an earlier value back is ordinary use. A dataset remembers about 2,000 inputs.
+
+**Cost.** Such a write reads its files once more, and needs the controllers at its end too. Equal files need `--run` or a confirmation. The dataset then has feeds, so a restore takes them back and ends rollbacks. Its control state grows by up to 16 KB.
+
+**Test.** `UnnamedInputsIT`, which failed before the fix, `UnnamedInputTest` and `RerunTest.eachRowCountsOnceThoughTheRerunIsLate`.

@@ -55,7 +55,8 @@ record SinkOptions(CaseInsensitiveStringMap given) {
                         given.get("at"),
                         given.get("id"),
                         given.get("deleteIf"))
-                .withLabel(given.get("label"));
+                .withLabel(given.get("label"))
+                .with(confirmed());
     }
 
     boolean nullItems() {

@@ -7,11 +7,13 @@ import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.RowWrites;
+import dev.tarn.push.write.Sendable;
 import dev.tarn.push.write.WriteIds;
 import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.Row.Avro;
@@ -39,10 +41,11 @@ import org.apache.spark.unsafe.Platform;
  * in another order. So their ids came from the batch, the row's content, and how many equal rows came before it. Those all have one key, and so
  * meet in one task.
  *
+ * @param state see {@link Sendable#neededOf}
  * @param batch differs from that of any other batch of any query
  * @param byPlace whether writes get the ids of {@link WriteIds#byPlace}
  */
-record StreamRows(Dataset dataset, WriteRules rules, StructType type, String batch, boolean byPlace)
+record StreamRows(Dataset dataset, ClusterState state, WriteRules rules, StructType type, String batch, boolean byPlace)
         implements Serializable {
     /** The task and the place in it, by which a key's rows keep their order. */
     private static final int ORDER_BYTES = 2 * Long.BYTES;
@@ -56,6 +59,7 @@ record StreamRows(Dataset dataset, WriteRules rules, StructType type, String bat
      * @param begun whether an earlier release has sent part of the batch, which must be finished under its ids
      */
     Iterator<Row> entries(Iterator<InternalRow> rows, boolean begun) {
+        Sendable sendable = new Sendable(state, dataset);
         RowWrites writes = new RowWrites(dataset, rules);
         IdRules ids = IdRules.of(dataset, rules);
         SparkType avro = SparkType.row(type);
@@ -72,6 +76,7 @@ record StreamRows(Dataset dataset, WriteRules rules, StructType type, String bat
             Avro fields = toAvro(avro, row);
             byte[] key = fields.key(writes.codec());
             List<Change> changes = writes.of(key, fields);
+            changes.forEach(sendable::require);
             if (!begun) {
                 ids.requireSafe(changes);
             }

@@ -4,6 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
 import dev.tarn.protocol.Check;
@@ -18,6 +19,7 @@ import dev.tarn.push.feed.FeedMarks;
 import dev.tarn.push.feed.Resender;
 import dev.tarn.push.write.IdRules;
 import dev.tarn.push.write.Restore;
+import dev.tarn.push.write.Sendable;
 import dev.tarn.push.write.WriteRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -90,7 +92,9 @@ final class StreamSink implements Sink {
             String name = plan != null ? plan : query + "/" + batchId;
             dev.tarn.proto.Dataset dataset = patiently(target, client -> register(client, columns));
             notes.feed(dataset.getId(), Restore.of(dataset), confirmed.has(Check.EARLIER_DATASET));
-            StreamRows rows = new StreamRows(forTasks(dataset), rules, columns, name, plan == null);
+            ClusterState state =
+                    patiently(target, client -> Sendable.neededOf(client.admin().state(), target.dataset()));
+            StreamRows rows = new StreamRows(forTasks(dataset), state, rules, columns, name, plan == null);
             if (entries == null) {
                 entries = store(batch, hadoop, rows, notes);
             } else {
@@ -129,6 +133,7 @@ final class StreamSink implements Sink {
                             + " that isn't deterministic, such as uuid(). Additions and appends of that batch could"
                             + " count twice. To accept that, run once with " + Check.UNFINISHED_BATCH.sparkOption());
         }
+
         Path folder = notes.storeRows(path ->
                 new StoredBatch(batch.sparkSession(), hadoop, path).write(batch, task -> rows.entries(task, begun)));
         return new StoredBatch(batch.sparkSession(), hadoop, folder)

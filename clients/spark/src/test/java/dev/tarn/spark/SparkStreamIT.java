@@ -372,6 +372,23 @@ class SparkStreamIT {
         assertViews(1, 1);
     }
 
+    @Test
+    void anEventThatTheClientWouldRefuseIsNotStored() throws Exception {
+        create("stream-late-event");
+        cluster.runWithInput("id,views\n0,1\n1,1\n", "write", name, "-", "--replace");
+        String export = dir.resolve("export.jsonl").toString();
+        cluster.tarn("export", name, export);
+        cluster.tarn("push", name, export, "--as-of", "now");
+        arrive(2);
+
+        assertThatThrownBy(() -> run(adding(events().withColumn("time", expr("timestamp_seconds(1600000000)")))
+                        .option("at", "time")))
+                .hasStackTraceContaining("leave the event time out");
+        run(adding(events().withColumn("time", expr("timestamp_seconds(4000000000)")))
+                .option("at", "time"));
+        assertViews(2, 2);
+    }
+
     private DataStreamWriter<Row> counts() {
         return writer(events().groupBy("id").count().withColumnRenamed("count", "views"))
                 .outputMode("update")

@@ -43,6 +43,8 @@ public enum Check {
     EMPTY_ROWS,
     MOVED_KEYS,
     PASSED_GROWTH,
+    REGISTRY_RULES,
+    UTC_TIMES,
 
     // Exports
     PARTIAL_EXPORT;

@@ -20,6 +20,7 @@ import java.time.temporal.TemporalQueries;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
@@ -72,13 +73,24 @@ public final class Times {
      * number is refused, since it doesn't name its unit.
      */
     public static Instant toInstant(@Nullable Object cell) {
+        return read(cell, Times::parseInstant);
+    }
+
+    /** Whether such a cell names a moment, unlike a date or a local timestamp. */
+    public static boolean hasZone(@Nullable Object cell) {
+        return read(
+                cell,
+                text -> text.endsWith("Z") || DATE_TIME.parse(text.strip()).query(TemporalQueries.offset()) != null);
+    }
+
+    private static <T> T read(@Nullable Object cell, Function<String, T> parser) {
         Object value = cell instanceof Typed typed ? typed.value() : Scalars.unwrap(cell);
         Schema type = cell instanceof Typed typed ? Encoder.branchOf(typed.type(), value) : null;
         try {
             if (type != null && value instanceof Number units && Kind.of(type).isTemporal()) {
-                return parseInstant(toText(type, units.longValue()));
+                return parser.apply(toText(type, units.longValue()));
             } else if (value instanceof CharSequence text) {
-                return parseInstant(text.toString());
+                return parser.apply(text.toString());
             }
         } catch (DateTimeException e) {
             throw notATime(value);

@@ -148,6 +148,13 @@ class MergingFeedsIT {
                         .stderr())
                 .contains("line 5002", "Nothing was saved");
         assertRows("{'id':1,'views':1,'recent':null,'seen':null}");
+
+        send(1, "{'views':1,'time':'2200-01-01T00:00:00Z'}");
+        send(1, "{'views':1,'time':'2020-01-01T00:00:00Z'}");
+        assertThat(cluster.run(ingest("--add=views", "--at=time", "--once", "--from-beginning", "--skip-bad"))
+                        .stderr())
+                .contains("offset 1", "The messages before it are saved");
+        assertRows("{'id':1,'views':2,'recent':null,'seen':null}");
     }
 
     @Test

@@ -104,8 +104,11 @@ public record FeedEpoch(int index, Feed feed, long generation) {
     /** Makes all of the feed's messages count again, and ends the epoch of its running senders. */
     public static Feed.Builder nextEpoch(Feed.Builder feed) {
         Feed last = feed.build();
-        return feed.clear()
-                .setName(last.getName())
+        feed.clear();
+        if (last.hasCompacted()) {
+            feed.setCompacted(last.getCompacted());
+        }
+        return feed.setName(last.getName())
                 .setSource(last.getSource())
                 .setDeleteFlag(last.getDeleteFlag())
                 .setPaused(last.getPaused())

@@ -136,6 +136,7 @@ public final class FeedRewind {
                     .addAllReplayFrom(replay)
                     .setBackupEpoch(hadBegun(then) ? then.getEpoch() : 0)
                     .setBackupRounds(then.getRounds())
+                    .setBackupIndex(feeds.indexOf(then))
                     .clearEarlierReplays()
                     .addAllEarlierReplays(replays)
                     .setBackupDataset(writes.getDatasetId())

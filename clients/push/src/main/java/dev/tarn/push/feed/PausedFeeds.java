@@ -4,9 +4,11 @@ import dev.tarn.client.Admin;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.FeedOrBuilder;
+import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.control.States;
 import java.util.Map;
 import java.util.Objects;
 
@@ -29,11 +31,15 @@ public record PausedFeeds(Map<String, Long> epochs) {
 
     /** Wakes no feed that waits for another restore, and throws if there is one. Blocks. */
     public void resume(Admin admin, Dataset dataset) {
-        for (Feed feed : FeedEpoch.current(admin, dataset).getFeedsList()) {
+        Dataset served = FeedEpoch.current(admin, dataset);
+        long push = States.pushBeneath(served, States.currentVersion(served).getPushId())
+                .map(Push::getId)
+                .orElse(0L);
+        for (Feed feed : served.getFeedsList()) {
             if (feed.getPaused()) {
                 var unused = FeedEpoch.open(admin, dataset, feed.getName(), now -> {
                     requireOwn(now);
-                    now.clearPaused();
+                    now.clearPaused().setRestoredPush(push);
                     if (FeedRules.isUnnamed(now) && now.getInputsCount() == 0) {
                         // The backup lacks that input, so there is nothing to remember.
                         now.clear().setEpoch(feed.getEpoch());

@@ -3,12 +3,16 @@ package dev.tarn.push.feed;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hashing;
 import dev.tarn.proto.FeedOrBuilder;
+import dev.tarn.protocol.control.FeedRules;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /** A feed remembers its replays, so that offsets which stay in a service's command line begin no second one. */
 public final class Replays {
+    /** The entry among the feeds that remembers what those of another dataset's backup had done. */
+    public static final String OF_BACKUP = FeedRules.UNNAMED + "backup";
+
     private static final int KEPT = 1_000;
 
     private Replays() {}

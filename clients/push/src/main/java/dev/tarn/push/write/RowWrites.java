@@ -9,6 +9,7 @@ import com.google.common.collect.MapMaker;
 import dev.tarn.client.Write;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.FieldUpdates;
+import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -210,7 +211,17 @@ public final class RowWrites {
     }
 
     private Write at(Write merge, Map<String, Object> cells) {
-        return rules.at() == null ? merge : merge.at(Times.toInstant(required(rules.at(), cells)));
+        String column = rules.at();
+        if (column == null) {
+            return merge;
+        }
+        Object time = required(column, cells);
+        if (!rules.assumesUtc() && !Times.hasZone(time)) {
+            throw new OptionNeeded("the event time in '" + column
+                    + "' has no zone. If it isn't in UTC, events near a push's as-of time would be left out or count twice. Give the times their offset. If they are in UTC, add "
+                    + Check.UTC_TIMES.flagOrSparkOption());
+        }
+        return merge.at(Times.toInstant(time));
     }
 
     private void requireOrder(Map<String, Object> cells) {

@@ -5,6 +5,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.OldPushes;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Origin;
@@ -22,6 +23,19 @@ public final class Sendable {
         this.state = state;
         name = dataset.getSpec().getName();
         codec = DatasetCodec.of(dataset);
+    }
+
+    /** Only what it needs of a state, for sending to another process. */
+    public static ClusterState neededOf(ClusterState state, String name) {
+        ClusterState.Builder needed = ClusterState.newBuilder().setFoundedOffset(state.getFoundedOffset());
+        States.dataset(state, name)
+                .ifPresent(dataset -> needed.putDatasets(
+                        name, dataset.toBuilder().clearPlacements().build()));
+        return needed.build();
+    }
+
+    public boolean goesBy(ClusterState other) {
+        return state.getNextOffset() == other.getNextOffset();
     }
 
     public void require(Change change) {

@@ -1,6 +1,8 @@
 package dev.tarn.push.write;
 
 import com.google.common.primitives.Booleans;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param id by which a repeat is known
  * @param deleteIf a boolean that makes the row a delete
  * @param label that of every write, and not a column
+ * @param assumesUtc whether an event time may lack its zone
  */
 public record WriteRules(
         Mode mode,
@@ -27,7 +30,8 @@ public record WriteRules(
         @Nullable String at,
         @Nullable String id,
         @Nullable String deleteIf,
-        @Nullable String label)
+        @Nullable String label,
+        boolean assumesUtc)
         implements Serializable {
     public static final WriteRules WHOLE_ROWS = new WriteRules(Mode.WHOLE, List.of(), List.of(), 0, null, null, null);
 
@@ -51,14 +55,18 @@ public record WriteRules(
             @Nullable String at,
             @Nullable String id,
             @Nullable String deleteIf) {
-        this(mode, add, append, keepLast, at, id, deleteIf, null);
+        this(mode, add, append, keepLast, at, id, deleteIf, null, false);
     }
 
     public WriteRules withLabel(@Nullable String label) {
         require(label == null || !label.isEmpty(), "A label can't be empty");
         // A rerun looks its ids up in the log, and would take another label's for its own.
         require(label == null || id == null, "--label doesn't go with --id. Send such writes through a client or HTTP");
-        return new WriteRules(mode, add, append, keepLast, at, id, deleteIf, label);
+        return new WriteRules(mode, add, append, keepLast, at, id, deleteIf, label, assumesUtc);
+    }
+
+    public WriteRules with(Confirmed confirmed) {
+        return new WriteRules(mode, add, append, keepLast, at, id, deleteIf, label, confirmed.has(Check.UTC_TIMES));
     }
 
     /** From a user's options. Throws if they contradict each other. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.records.Json;
 import dev.tarn.records.Row;
 import java.time.Instant;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowWritesTest {
     private static final String FIELDS = """
@@ -152,6 +155,22 @@ class RowWritesTest {
                         .record()
                         .getDeletesUpTo())
                 .isEqualTo(bound);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2030-01-01T00:00:00", "2030-01-01"})
+    void anEventTimeWithoutAZoneIsNotTakenForUtcUnasked(String time) {
+        Row event = row("{'id':'a','n':1,'event':'7','at':'" + time + "'}");
+        assertThatCode(() -> new RowWrites(dataset("", FIELDS), EVENTS).of(event))
+                .isInstanceOf(OptionNeeded.class)
+                .hasMessageContaining("--confirm=utc-times");
+        assertThat(new RowWrites(dataset("", FIELDS), EVENTS.with(Confirmed.of(Check.UTC_TIMES)))
+                        .of(event)
+                        .get(0)
+                        .write()
+                        .record()
+                        .getEventMs())
+                .isEqualTo(Instant.parse("2030-01-01T00:00:00Z").toEpochMilli());
     }
 
     private static Row event(String id) {

@@ -69,6 +69,11 @@ final class BackupFeeds {
         return feeds.stream().anyMatch(feed -> !feed.getName().isEmpty() && !FeedRules.isUnnamed(feed));
     }
 
+    private static List<Long> inputsOf(Dataset dataset, String feed) {
+        int index = FeedRules.indexOf(dataset, feed);
+        return index < 0 ? List.of() : dataset.getFeeds(index).getInputsList();
+    }
+
     private static List<Integer> placement(DatasetSpec spec) {
         return List.of(
                 spec.getPartitions(),
@@ -82,15 +87,20 @@ final class BackupFeeds {
     static void noteInputs(Admin admin, Dataset dataset, Collection<Feed> saved) {
         UnnamedInput.noteAll(admin, dataset, saved);
         for (Feed then : saved) {
-            if (!FeedRules.isUnnamed(then)
-                    && then.getInputsCount() > 0
-                    && FeedRules.indexOf(dataset, then.getName()) < 0) {
+            if (!FeedRules.isUnnamed(then) && !inputsOf(dataset, then.getName()).containsAll(then.getInputsList())) {
                 var _ = FeedEpoch.open(admin, dataset, then.getName(), feed -> {
                     if (feed.getInputsCount() == 0) {
                         feed.addAllInputs(then.getInputsList())
                                 .setInputDetail(then.getInputDetail())
                                 .setUnfinished(then.getUnfinished())
                                 .setTrust(Feed.Trust.LOST);
+                    } else {
+                        List<Long> own = List.copyOf(feed.getInputsList());
+                        feed.clearInputs()
+                                .addAllInputs(then.getInputsList().stream()
+                                        .filter(input -> !own.contains(input))
+                                        .toList())
+                                .addAllInputs(own.subList(Math.max(0, own.size() - FileFeed.INPUTS_KEPT), own.size()));
                     }
                 });
             }

@@ -6,11 +6,14 @@ import dev.tarn.client.Admin;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.FeedOrBuilder;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedIds;
 import dev.tarn.push.feed.FeedMarks;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Marks an input's rows by their numbers, so that each counts once however often it is written. Each input has its own epoch. */
 final class FileFeed {
-    private static final int INPUTS_KEPT = 100;
+    static final int INPUTS_KEPT = 100;
 
     private final Admin admin;
     private final Dataset dataset;
@@ -51,9 +54,20 @@ final class FileFeed {
     record Identity(long key, long detail, boolean isRun) {}
 
     static FileFeed named(
-            Admin admin, Dataset dataset, WriteRules rules, String name, Identity input, Confirmed confirmed) {
+            Admin admin,
+            Dataset dataset,
+            WriteRules rules,
+            String name,
+            Identity input,
+            long nowMs,
+            Confirmed confirmed) {
         AtomicBoolean isNew = new AtomicBoolean();
-        FeedEpoch epoch = FeedEpoch.open(admin, dataset, name, feed -> isNew.set(begin(feed, input, confirmed)));
+        FeedEpoch epoch = FeedEpoch.open(admin, dataset, name, feed -> {
+            boolean wasLeft = wasLeftByRestore(
+                    States.requireDataset(admin.state(), dataset.getSpec().getName(), dataset.getId()), feed);
+            isNew.set(begin(feed, input, wasLeft, confirmed));
+            feed.setInputMs(isNew.get() ? nowMs : feed.getInputMs());
+        });
         return new FileFeed(admin, dataset, epoch, !isNew.get(), new FeedIds(rules, epoch, 0)::scoped);
     }
 
@@ -71,7 +85,12 @@ final class FileFeed {
         this.ids = ids;
         if (isRerun && epoch.mayLackMarks()) {
             var _ = FeedMarks.ask(admin, dataset, epoch)
-                    .require(0, "Or push rows that have this input, and go on with the next one");
+                    .require(
+                            0,
+                            "Or push rows that have this input, and go on with the next one"
+                                    + (epoch.feed().getUnfinished() && !FeedRules.isUnnamed(epoch.feed())
+                                            ? ", adding " + Check.UNFINISHED_INPUT.flag()
+                                            : ""));
         }
         marker = new Marker(dataset.getSpec(), epoch.index(), epoch.epoch(), 0).onlyIn(epoch.generation());
     }
@@ -98,12 +117,28 @@ final class FileFeed {
         var _ = epoch.change(admin, dataset, Feed.Builder::clearUnfinished);
     }
 
+    /** Whether a restore has replaced the rows since the last input began, and left its marks as they were. */
+    static boolean wasLeftByRestore(Dataset dataset, FeedOrBuilder feed) {
+        return feed.getTrust() != Feed.Trust.LOST
+                && States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
+                        .filter(push -> push.getOfRestore() && feed.getInputMs() <= push.getAsOfMs())
+                        .filter(push -> !feed.getRestored()
+                                || (feed.getRestoredPush() != 0 && feed.getRestoredPush() != push.getId()))
+                        .isPresent();
+    }
+
     /** Returns whether the input is a new one, whose rows will all count. Throws if that is in doubt. */
-    static boolean begin(Feed.Builder feed, Identity input, Confirmed confirmed) {
+    static boolean begin(Feed.Builder feed, Identity input, boolean wasLeft, Confirmed confirmed) {
         List<Long> inputs = List.copyOf(feed.getInputsList());
         boolean isLast = !inputs.isEmpty() && inputs.getLast() == input.key;
+        if (isLast && wasLeft && !confirmed.has(Check.REPEATED_INPUT)) {
+            throw refusal(
+                    feed,
+                    "has had this input before a restore that left the feeds as they were, so nothing says which of its rows are there. If the backup is older than the input, add "
+                            + Check.REPEATED_INPUT.flag() + " to count them all");
+        }
         // A retry may fetch its files anew.
-        if (isLast && (feed.getInputDetail() == input.detail || (feed.getUnfinished() && !input.isRun))) {
+        if (isLast && !wasLeft && (feed.getInputDetail() == input.detail || (feed.getUnfinished() && !input.isRun))) {
             return false;
         }
         if (!confirmed.has(Check.REPEATED_INPUT) && inputs.contains(input.key)) {
@@ -115,7 +150,7 @@ final class FileFeed {
                                     : ", by its bytes. Name each input with --run if new ones can be equal")
                             + ". To count its rows again, add " + Check.REPEATED_INPUT.flag());
         }
-        if (!confirmed.has(Check.UNFINISHED_INPUT) && feed.getUnfinished()) {
+        if (!confirmed.has(Check.UNFINISHED_INPUT) && feed.getUnfinished() && !(isLast && wasLeft)) {
             throw refusal(
                     feed,
                     "has not finished its last input, and this one differs. Run that command again. To go on without the rest"

@@ -107,7 +107,14 @@ public final class FileWrite {
                     IdRules.of(dataset, feedName == null ? rules : WriteRules.WHOLE_ROWS),
                     confirmed);
             if (feedName != null && identity != null) {
-                feed = FileFeed.named(client.admin(), dataset, rules, feedName.feed(), identity, confirmed);
+                feed = FileFeed.named(
+                        client.admin(),
+                        dataset,
+                        rules,
+                        feedName.feed(),
+                        identity,
+                        logTimeMs(client, dataset),
+                        confirmed);
             } else if (fingerprint != null && write.merges) {
                 feed = FileFeed.unnamed(
                         client.admin(),
@@ -115,7 +122,7 @@ public final class FileWrite {
                         new UnnamedInput(
                                 rules.id() == null ? UnnamedInput.Kind.FILES : UnnamedInput.Kind.FILES_WITH_IDS,
                                 fingerprint,
-                                await(Cut.logTime(client, dataset)).toEpochMilli(),
+                                logTimeMs(client, dataset),
                                 confirmed));
                 write.announceSets(client, dataset);
             }
@@ -136,6 +143,10 @@ public final class FileWrite {
             pipe.finish();
         }
         return new Result(rows, isRerun);
+    }
+
+    private static long logTimeMs(TarnClient client, Dataset dataset) {
+        return await(Cut.logTime(client, dataset)).toEpochMilli();
     }
 
     /** Leaves out the rows whose ids an earlier run has sent, where no marks do that. */

@@ -10,6 +10,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.Replays;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,7 +30,6 @@ final class UnnamedInput {
 
     private static final long ABANDONED_MS = Duration.ofDays(1).toMillis();
     private static final String PIPE = FeedRules.UNNAMED + "pipe-";
-    private static final String OF_BACKUP = FeedRules.UNNAMED + "backup";
 
     enum Kind {
         FILES,
@@ -63,7 +63,9 @@ final class UnnamedInput {
     /** Throws if the dataset has had the input, and nothing says whether this is a retry. */
     FeedEpoch.Placed placeIn(Dataset dataset) {
         int own = FeedRules.indexOf(dataset, name);
-        isRerun = own >= 0 && continues(dataset.getFeeds(own), FeedRules.generation(dataset));
+        isRerun = own >= 0
+                && !FileFeed.wasLeftByRestore(dataset, dataset.getFeeds(own))
+                && continues(dataset.getFeeds(own), FeedRules.generation(dataset));
         if (!isRerun && !countsAgain) {
             requireNew(dataset);
         }
@@ -84,7 +86,10 @@ final class UnnamedInput {
 
     /** A finished input may lack rows again after a loss or a restore. */
     private boolean continues(Feed feed, long generation) {
-        if (feed.getInputsCount() == 0 || (countsAgain && feed.getTrust() == Feed.Trust.LOST)) {
+        // The log may not show the ids that a backup has.
+        if (feed.getInputsCount() == 0
+                || (kind == Kind.PIPE_WITH_IDS && feed.getRestored())
+                || (countsAgain && feed.getTrust() == Feed.Trust.LOST)) {
             return false;
         }
         return feed.getUnfinished()
@@ -109,7 +114,7 @@ final class UnnamedInput {
         List<Feed> places = dataset.getFeedsList().stream()
                 .filter(feed -> FeedRules.isUnnamed(feed)
                         && !feed.getPaused()
-                        && !feed.getName().equals(OF_BACKUP))
+                        && !feed.getName().equals(Replays.OF_BACKUP))
                 .sorted(Comparator.comparingLong(Feed::getInputMs))
                 .toList();
         List<Feed> finished =
@@ -123,19 +128,23 @@ final class UnnamedInput {
         return FeedEpoch.indexFor(dataset, taken.map(Feed::getName).orElse(name));
     }
 
-    /** Has a dataset refuse the unnamed inputs of a backup that it gets without their marks. Blocks. */
+    /** Has a dataset refuse the unnamed inputs and the replays of a backup that it gets without their marks. Blocks. */
     static void noteAll(Admin admin, Dataset dataset, Collection<Feed> saved) {
         List<Long> inputs = saved.stream()
                 .filter(FeedRules::isUnnamed)
                 .sorted(Comparator.comparingLong(Feed::getInputMs))
                 .flatMap(feed -> feed.getInputsList().stream())
                 .toList();
-        if (!inputs.isEmpty()) {
+        List<Long> replays = Replays.of(saved.toArray(Feed[]::new));
+        if (!inputs.isEmpty() || !replays.isEmpty()) {
             var _ = FeedEpoch.open(
                     admin,
                     dataset,
-                    OF_BACKUP,
-                    feed -> feed.clearInputs().addAllInputs(latest(inputs, 2 * FINISHED_KEPT * INPUTS_PER_PLACE)));
+                    Replays.OF_BACKUP,
+                    feed -> feed.clearEarlierReplays()
+                            .addAllEarlierReplays(replays)
+                            .clearInputs()
+                            .addAllInputs(latest(inputs, 2 * FINISHED_KEPT * INPUTS_PER_PLACE)));
         }
     }
 

@@ -53,7 +53,7 @@ public final class WriteCommand extends Subcommand {
 
     @Override
     protected void run() {
-        WriteRules rules = checkUsage(writes::rules);
+        WriteRules rules = checkUsage(writes::rules).with(confirm.checks());
         if (runId != null && (feed == null || runId.isBlank())) {
             throw wrongUsage("--run goes with --feed, and can't be empty");
         }

@@ -57,6 +57,7 @@ class FileFeedTest {
             return FileFeed.begin(
                     feed,
                     new FileFeed.Name("f", run).of(files, WriteRules.WHOLE_ROWS),
+                    false,
                     confirmed ? Confirmed.of(Check.REPEATED_INPUT, Check.UNFINISHED_INPUT) : Confirmed.NONE);
         }
     }

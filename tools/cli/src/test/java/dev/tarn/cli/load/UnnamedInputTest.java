@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.cli.load.UnnamedInput.Kind;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.feed.FeedEpoch;
 import java.util.stream.LongStream;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class UnnamedInputTest {
     private static final long MINUTE = 60_000;
 
-    private final Dataset.Builder dataset = Dataset.newBuilder();
+    private final Dataset.Builder dataset = Dataset.newBuilder().addVersions(Version.getDefaultInstance());
     private long nowMs = MINUTE;
 
     @ParameterizedTest

@@ -1,6 +1,8 @@
 package dev.tarn.input.kafka;
 
+import com.google.common.collect.ImmutableSortedMap;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
@@ -9,7 +11,10 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.write.WriteRules;
+import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -32,6 +37,11 @@ final class Compaction {
      */
     record Keeps(boolean compacted, long tombstonesMs, boolean assumed) {
         static final Keeps ALL = new Keeps(false, Long.MAX_VALUE, false);
+
+        /** As {@link Feed.Compacted#getLatestMs}. */
+        long setting() {
+            return compacted ? tombstonesMs : -1;
+        }
     }
 
     /** The topic. */
@@ -52,6 +62,7 @@ final class Compaction {
     private final boolean updates;
     private final long unstreamedUntilMs;
     private final Set<Check> warned = EnumSet.noneOf(Check.class);
+    private Feed feed = Feed.getDefaultInstance();
 
     Compaction(Source topic, Supplier<Dataset> dataset, LongSupplier clock, WriteRules rules, Confirmed confirmed) {
         this.topic = topic;
@@ -60,6 +71,32 @@ final class Compaction {
         this.confirmed = confirmed;
         updates = rules.mode() == WriteRules.Mode.MERGE;
         unstreamedUntilMs = dataset.get().getStreamed() ? 0 : clock.getAsLong();
+    }
+
+    /** Records the topic's settings in a feed that is starting. */
+    void note(Feed.Builder starting, Map<TopicPartition, Long> ends) {
+        Keeps keeps = topic.keeps();
+        if (!starting.hasCompacted() && keeps.compacted()) {
+            starting.getCompactedBuilder().setShortestMs(Long.MAX_VALUE).setLatestMs(Long.MAX_VALUE);
+            if (starting.getRounds() == 0 && !starting.getRestored() && starting.getReplayFromCount() == 0) {
+                ImmutableSortedMap.copyOf(ends, Comparator.comparingInt(TopicPartition::partition))
+                        .values()
+                        .forEach(starting.getCompactedBuilder()::addFirstEnds);
+            }
+        }
+        if (starting.hasCompacted()
+                && !keeps.assumed()
+                && keeps.setting() != starting.getCompacted().getLatestMs()) {
+            Feed.Compacted.Builder seen = starting.getCompactedBuilder();
+            seen.setShortestMs(Math.min(seen.getShortestMs(), keeps.tombstonesMs()))
+                    .setLatestMs(keeps.setting())
+                    .setChangedMs(clock.getAsLong());
+        }
+    }
+
+    /** Goes by what {@link #note} has recorded, as well as by the present settings. */
+    void recall(Feed noted) {
+        feed = noted;
     }
 
     /**
@@ -90,26 +127,35 @@ final class Compaction {
 
     void check(TopicPartition source, PartitionProgress.Hole hole) {
         Keeps keeps = topic.keeps();
-        if (!keeps.compacted()) {
+        if (!keeps.compacted() && !feed.hasCompacted()) {
             return;
         }
         long afterMs = hole.afterMs() > 0 ? hole.afterMs() : topic.timeBefore(source, hole.offset());
         long ageMs = afterMs > 0 ? Math.abs(clock.getAsLong() - afterMs) : Long.MAX_VALUE - 1;
-        boolean tooOld = ageMs >= keeps.tombstonesMs() && hasRows(dataset.get());
-        boolean matters = (updates && !warned.contains(Check.COMPACTED_UPDATES))
+        Feed.Compacted past = feed.getCompacted();
+        boolean wasTooOld = feed.hasCompacted()
+                && (afterMs > 0 && keeps.setting() == past.getLatestMs() ? past.getChangedMs() - afterMs : ageMs)
+                        >= past.getShortestMs();
+        boolean tooOld = (wasTooOld || ageMs >= keeps.tombstonesMs()) && hasRows(dataset.get());
+        boolean needsAll = updates || (!warned.contains(Check.COMPACTED_UPDATES) && mayHideNewestRow(source, hole));
+        boolean matters = (needsAll && !warned.contains(Check.COMPACTED_UPDATES))
                 || (tooOld && !warned.contains(Check.MISSED_DELETES));
         if (!matters || topic.hasAll(source, hole.offset(), hole.end())) {
             return;
         }
         String gone = "compaction has dropped messages of %s between the offsets %d and %d"
                 .formatted(source, hole.offset(), hole.end());
-        if (updates) {
+        if (needsAll) {
             doubt(
                     Check.COMPACTED_UPDATES,
                     "Updates may have been missed: " + gone,
-                    "Rows that merge, add or append need every message. Set min.compaction.lag.ms higher than the feed is"
+                    (updates
+                                    ? "Rows that merge, add or append need every message."
+                                    : "It keeps a key's last message, which may be older by the order column.")
+                            + " Set min.compaction.lag.ms higher than the feed is"
                             + " ever behind the messages' timestamps, push a new batch, and go on with --replay-from where that"
-                            + " ends. If a key's last message always says all that its earlier ones did, add ");
+                            + " ends. If a key's last message always "
+                            + (updates ? "says all that its earlier ones did" : "has its newest row") + ", add ");
         }
         if (tooOld) {
             doubt(
@@ -122,10 +168,20 @@ final class Compaction {
                                             : "and nothing shows their age",
                                     keeps.assumed()
                                             ? "The feed may not describe the topic's configs, and assumes that it keeps"
-                                            : "The topic keeps",
-                                    keeps.tombstonesMs()),
+                                            : "The topic has kept",
+                                    wasTooOld ? past.getShortestMs() : keeps.tombstonesMs()),
                     "Push a new batch, which drops the deleted keys, and then run once with ");
         }
+    }
+
+    /** What was gone before the feed first began was never part of its source. */
+    private boolean mayHideNewestRow(TopicPartition source, PartitionProgress.Hole hole) {
+        List<Long> firstEnds = feed.getCompacted().getFirstEndsList();
+        long from =
+                Math.max(hole.offset(), source.partition() < firstEnds.size() ? firstEnds.get(source.partition()) : 0);
+        return !dataset.get().getSpec().getOrderBy().isEmpty()
+                && from < hole.end()
+                && !topic.hasAll(source, from, hole.end());
     }
 
     private static boolean hasRows(Dataset dataset) {

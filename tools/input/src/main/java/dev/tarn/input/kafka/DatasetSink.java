@@ -7,6 +7,7 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.log.MarkRecords;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.Mark;
@@ -24,10 +25,12 @@ import dev.tarn.push.feed.Resender;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.CountedWrites;
 import dev.tarn.push.write.FlagCheck;
+import dev.tarn.push.write.Sendable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -59,6 +62,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     private final FlagCheck flag;
     private final FeedIdentity identity;
     private FeedEpoch epoch;
+    private Sendable sendable;
     private boolean flagRecorded;
 
     DatasetSink(TarnClient client, SchemaPlan schemas, SourceTopic topic, Ingest.Options options) {
@@ -68,6 +72,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         this.topic = topic;
         dataset = schemas.dataset();
         identity = FeedIdentity.of(topic, options);
+        sendable = new Sendable(client.admin().state(), dataset());
         epoch = openFeed();
         String deleteIf = options.rules().deleteIf();
         flagRecorded = deleteIf == null || deleteIf.equals(epoch.feed().getDeleteFlag());
@@ -100,9 +105,15 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     @Override
     public boolean reliesOnBeingAlone() {
         return FeedRules.at(dataset(), epoch.index()).getUnvouchedTombstones()
-                || Resender.patiently(() -> epoch.change(
-                                client.admin(), dataset, feed -> feed.setUnvouchedTombstones(feed.getOnlyWriter())))
+                || changeOwn(feed -> feed.setUnvouchedTombstones(feed.getOnlyWriter()))
                         .getOnlyWriter();
+    }
+
+    @Override
+    public void requireSendable(Change change) {
+        ClusterState state = client.admin().state();
+        sendable = sendable.goesBy(state) ? sendable : new Sendable(state, dataset());
+        sendable.require(change);
     }
 
     @Override
@@ -151,7 +162,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         resender.save(schemas, changes.iterator());
         if (!flagRecorded && flag.isKnown()) {
             // The next run may see no delete for a long time.
-            var _ = changeFeed(feed -> feed.setDeleteFlag(options.rules().deleteIf()));
+            var _ = changeOwn(feed -> feed.setDeleteFlag(options.rules().deleteIf()));
             flagRecorded = true;
         }
     }
@@ -210,11 +221,11 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
                     name(),
                     identity.name());
         }
-        epoch = changeFeed(feed -> {
+        epoch = Resender.patiently(() -> FeedEpoch.open(client.admin(), dataset, identity.name(), feed -> {
             if (!Replays.hasBegun(feed, offsets)) {
                 FeedEpoch.nextEpoch(feed).clearPaused().addAllReplayFrom(offsets);
             }
-        });
+        }));
     }
 
     /** After {@link Rounds.Outdated}. */
@@ -244,7 +255,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     /** Once the group has committed in a restored epoch, its offsets hold, and no other group may go on from the backup. */
     private void claim() {
         if (epoch.feed().getUnclaimed()) {
-            var _ = changeFeed(feed -> feed.setUnclaimed(feed.getUnclaimed() && feed.getEpoch() != epoch.epoch()));
+            var _ = changeOwn(Feed.Builder::clearUnclaimed);
             epoch = new FeedEpoch(
                     epoch.index(), epoch.feed().toBuilder().clearUnclaimed().build(), epoch.generation());
         }
@@ -271,8 +282,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     @Override
     public long newRound() {
         requireCurrent();
-        long round =
-                changeFeed(feed -> feed.setRounds(feed.getRounds() + 1)).feed().getRounds();
+        long round = changeOwn(feed -> feed.setRounds(feed.getRounds() + 1)).getRounds();
         requireKnownCurrent();
         return round;
     }
@@ -285,8 +295,14 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         });
     }
 
-    private FeedEpoch changeFeed(Consumer<Feed.Builder> change) {
-        return Resender.patiently(() -> FeedEpoch.open(client.admin(), dataset, identity.name(), change));
+    /** It does nothing once the feed has gone on without this process, which then starts over. */
+    private Feed changeOwn(Consumer<Feed.Builder> change) {
+        return Resender.patiently(() -> epoch.change(client.admin(), dataset, change));
+    }
+
+    /** Call it before the group takes a round. */
+    void noteCompaction(Map<TopicPartition, Long> ends) {
+        compaction.recall(changeOwn(feed -> compaction.note(feed, ends)));
     }
 
     @Override

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     are not, so it passes only from one dataset's default group to another's
  */
 record FeedIdentity(String topic, String name, String source, Supplier<List<String>> defaultNames) {
-    private static final Pattern DEFAULT_GROUP = Pattern.compile("tarn-.+-[0-9a-f]{8,16}");
+    static final Pattern DEFAULT_GROUP = Pattern.compile("tarn-.+-[0-9a-f]{8,16}");
 
     static FeedIdentity of(SourceTopic topic, Ingest.Options options) {
         String prefix = options.topic() + "@";
@@ -148,8 +148,8 @@ record FeedIdentity(String topic, String name, String source, Supplier<List<Stri
                 ErrorCode.CONFLICT,
                 "The restored backup has messages of a topic named " + topic + ", from "
                         + String.join(" and ", Lists.transform(candidates, Feed::getName))
-                        + ". Nothing shows that this command goes on from there, so they could count twice. To go on where the backup ends, give"
-                        + " the consumer group of that time as group.id. To start elsewhere, give --replay-from new offsets. If this is another"
+                        + ". Nothing shows that this command goes on from there, so they could count twice. To go on where the backup ends, run once with"
+                        + " the options of that time, or, if the dataset has kept its name, give the consumer group of that time as group.id. To start elsewhere, give --replay-from new offsets. If this is another"
                         + " feed, start it after the backup's, or give that up with `tarn feeds "
                         + dataset.getSpec().getName() + " --forget FEED`");
     }

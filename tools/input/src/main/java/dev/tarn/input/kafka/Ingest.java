@@ -110,6 +110,7 @@ public final class Ingest {
                     if (!Replays.hasBegun(sink.epoch().feed(), replayFrom)) {
                         requireWithin(
                                 replayFrom, consumer.beginningOffsets(partitions), consumer.endOffsets(partitions));
+                        new OldReplays(sink.dataset(), topic).requireNone(replayFrom, options.confirmed);
                     }
                     sink.replayFrom(replayFrom);
                 }
@@ -133,6 +134,7 @@ public final class Ingest {
     private boolean feed(SourceTopic topic, Consumer<byte[], byte[]> consumer, DatasetSink sink, BooleanSupplier stop) {
         long endsMs = sink.nowMs();
         Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
+        sink.noteCompaction(ends);
         FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends);
         Rounds rounds = new Rounds(sink, options.replayFrom != null);
         if (!rounds.needsNoOffsets() && first.startsOver()) {

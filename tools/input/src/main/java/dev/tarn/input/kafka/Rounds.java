@@ -171,6 +171,7 @@ final class Rounds {
         return origin != null
                 && (!feed.hasBackupDataset()
                         || feed.getBackupDataset() == origin.ends().datasetId())
+                && (!feed.hasBackupIndex() || noted.feed() == feed.getBackupIndex())
                 && noted.epoch() == feed.getBackupEpoch()
                 && noted.number() <= feed.getBackupRounds();
     }

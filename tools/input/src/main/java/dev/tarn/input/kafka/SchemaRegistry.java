@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.net.UrlEscapers;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.OptionNeeded;
@@ -44,6 +47,7 @@ public final class SchemaRegistry {
 
     private final List<URI> servers;
     private final Map<String, String> settings;
+    private final Confirmed confirmed;
     private final HttpClient http = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(TIMEOUT)
@@ -56,7 +60,8 @@ public final class SchemaRegistry {
      * @param urls of one registry's servers, with commas between them
      * @param settings the consumer's, which may have a login under the names that Confluent's clients use
      */
-    public SchemaRegistry(String urls, Map<String, String> settings) {
+    public SchemaRegistry(String urls, Map<String, String> settings, Confirmed confirmed) {
+        this.confirmed = confirmed;
         this.settings = settings;
         if (!Splitter.on(',').splitToStream(urls).allMatch(url -> url.matches("https?://[^@/]+(/.*)?"))) {
             throw new TarnException(
@@ -99,6 +104,7 @@ public final class SchemaRegistry {
         if (!type.equals("AVRO")) {
             throw new OptionNeeded("the registry has a " + type + " schema at " + path + ", and only Avro can be read");
         }
+        requireNoTransform(entry.path("ruleSet"), path);
         for (JsonNode reference : entry.path("references")) {
             if (referred.add(reference.path("name").asText())) {
                 String subject = UrlEscapers.urlPathSegmentEscaper()
@@ -111,6 +117,21 @@ public final class SchemaRegistry {
             }
         }
         return parser.parse(entry.path("schema").asText());
+    }
+
+    /** Readers are meant to apply such a rule, as to decrypt a field. */
+    private void requireNoTransform(JsonNode rules, String path) {
+        for (JsonNode rule : Iterables.concat(rules.path("domainRules"), rules.path("encodingRules"))) {
+            if (rule.path("kind").asText("TRANSFORM").equals("TRANSFORM")
+                    && rule.path("mode").asText("WRITEREAD").endsWith("READ")
+                    && !rule.path("disabled").asBoolean()
+                    && !confirmed.has(Check.REGISTRY_RULES)) {
+                throw new OptionNeeded("the registry's schema at " + path + " has the rule '"
+                        + rule.path("name").asText()
+                        + "', by which readers decrypt or change its values, and Tarn applies no rules. Feed it from a topic with the plain values. To store them as they were sent, add "
+                        + Check.REGISTRY_RULES.flag());
+            }
+        }
     }
 
     /** A reference that names no context means that of the schema which has it. */

@@ -13,6 +13,7 @@ import dev.tarn.push.write.Change;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
+import dev.tarn.push.write.Sendable;
 import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.DatasetCodec;
 import java.util.HashMap;
@@ -53,6 +54,9 @@ final class Screen {
         default boolean reliesOnBeingAlone() {
             return false;
         }
+
+        /** See {@link Sendable}. */
+        default void requireSendable(Change change) {}
 
         /** What is known of the name of {@code --delete-if}. */
         FlagCheck flag();
@@ -144,6 +148,9 @@ final class Screen {
             locating(message, () -> brought.forEach(schemas::adopt));
             adopted.addAll(brought);
             return decode(message);
+        }
+        for (Change change : changes) {
+            locating(message, () -> schemas.requireSendable(change));
         }
         messages++;
         return changes;

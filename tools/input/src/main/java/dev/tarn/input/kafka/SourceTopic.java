@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -31,6 +32,7 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
@@ -40,8 +42,10 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -128,10 +132,27 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
         return ask(admin.listGroups().valid()).stream()
                 .map(GroupListing::groupId)
                 .filter(names.asMatchPredicate())
-                .filter(group ->
-                        ask(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()).keySet().stream()
-                                .anyMatch(source -> source.topic().equals(topic)))
+                .filter(group -> !offsets(group).isEmpty())
                 .toList();
+    }
+
+    /** The notes of this feed's group and of the default groups, for each group by partition. */
+    List<Map<Integer, Note>> notes() {
+        Pattern names = Pattern.compile(FeedIdentity.DEFAULT_GROUP + "|"
+                + Pattern.quote(String.valueOf(settings.get(ConsumerConfig.GROUP_ID_CONFIG))));
+        return groups(names).stream()
+                .map(group -> offsets(group).entrySet().stream()
+                        .collect(Collectors.toMap(
+                                offset -> offset.getKey().partition(),
+                                offset -> Note.parse(
+                                        offset.getKey(), offset.getValue().metadata()))))
+                .toList();
+    }
+
+    private Map<TopicPartition, OffsetAndMetadata> offsets(String group) {
+        return Maps.filterEntries(
+                ask(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()),
+                offset -> offset.getKey().topic().equals(topic) && offset.getValue() != null);
     }
 
     @Override
@@ -290,7 +311,7 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
                                     .value()),
                             false)
                     : Compaction.Keeps.ALL;
-        } catch (AuthorizationException e) {
+        } catch (AuthorizationException | UnsupportedVersionException | InvalidRequestException e) {
             return KAFKAS_DEFAULTS;
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.Version;
@@ -12,6 +13,7 @@ import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.write.WriteRules;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -33,6 +35,8 @@ class CompactionTest implements Compaction.Source {
     private final Dataset.Builder dataset =
             Dataset.newBuilder().addVersions(Version.getDefaultInstance()).setStreamed(true);
     private Compaction.Keeps keeps = new Compaction.Keeps(true, 1_000, false);
+    private final Feed.Builder feed = Feed.newBuilder();
+    private long end;
     private boolean onlyMarkers;
     private WriteRules rules = WriteRules.WHOLE_ROWS;
     private Confirmed confirmed = Confirmed.NONE;
@@ -78,6 +82,7 @@ class CompactionTest implements Compaction.Source {
         for (List<String> add : List.of(List.of("n"), List.<String>of())) {
             rules = WriteRules.of(true, false, false, add, List.of(), 0, null, null, null);
             confirmed = Confirmed.of(Check.MISSED_DELETES);
+            feed.clear();
             keeps = Compaction.Keeps.ALL;
             assertHole(start(false, 0)).doesNotThrowAnyException();
             keeps = new Compaction.Keeps(true, Long.MAX_VALUE, false);
@@ -88,6 +93,27 @@ class CompactionTest implements Compaction.Source {
                     .hasMessageContainingAll("min.compaction.lag.ms", "--confirm=compacted-updates");
             confirmed = Confirmed.of(Check.COMPACTED_UPDATES);
             assertHole(start(true, NOW)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void soDoOrderedRowsSinceCompactionKeepsALateOne() {
+        dataset.getSpecBuilder().setOrderBy("at");
+        keeps = new Compaction.Keeps(true, Long.MAX_VALUE, false);
+        assertHole(start(true, NOW)).hasMessageContaining("--confirm=compacted-updates");
+
+        feed.clear();
+        end = 12;
+        assertHole(start(false, 0)).as("a hole from before the feed began").doesNotThrowAnyException();
+    }
+
+    @Test
+    void settingsThatWereChangedAfterACompactionDoNotHideIt() {
+        assertHole(start(true, OLD)).hasMessageContaining("Deletes may have been missed");
+        for (Compaction.Keeps later : List.of(new Compaction.Keeps(true, NOW, false), Compaction.Keeps.ALL)) {
+            keeps = later;
+            assertHole(start(true, OLD)).hasMessageContaining("Deletes may have been missed");
+            assertHole(start(true, RECENT)).doesNotThrowAnyException();
         }
     }
 
@@ -114,6 +140,8 @@ class CompactionTest implements Compaction.Source {
 
     private AbstractThrowableAssert<?, ?> assertHole(Group.Start start) {
         Compaction compaction = new Compaction(this, dataset::build, () -> NOW, rules, confirmed);
+        compaction.note(feed, Map.of(new TopicPartition("t", 0), end));
+        compaction.recall(feed.build());
         PartitionProgress progress = new PartitionProgress(start, compaction.coveredUntilMs(start.committed()));
         progress.polled(new ConsumerRecord<>("t", 0, 11, "key", "value"));
         return assertThatCode(() -> progress.checkHoles(hole -> compaction.check(new TopicPartition("t", 0), hole)));

@@ -31,6 +31,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RegistryTest implements Screen.Schemas {
     private static final String ROW = "{'type':'record','name':'R','fields':[{'name':'id','type':'long'}%s]}";
@@ -65,6 +67,7 @@ class RegistryTest implements Screen.Schemas {
     private final Map<String, String> byQuery = new ConcurrentHashMap<>();
     private final List<ConsumerRecord<byte[], byte[]>> neighbours = new ArrayList<>();
     private HttpServer server;
+    private Confirmed confirmed = Confirmed.NONE;
     private Map<String, String> settings = Map.of("basic.auth.user.info", "a:b");
     private Dataset dataset = Dataset.newBuilder()
             .setSpec(DatasetSpec.newBuilder().setName("test").addKeyColumns("id"))
@@ -100,6 +103,31 @@ class RegistryTest implements Screen.Schemas {
 
         assertThat(dataset.getSchemasList()).hasSize(2).last().asString().contains("tier", "HIGH");
         assertThat(screen.decode(message(null, framed(1, 18, 2)))).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "domainRules, TRANSFORM, WRITEREAD, false, true",
+        "encodingRules, TRANSFORM, WRITEREAD, false, true",
+        "domainRules, TRANSFORM, READ, false, true",
+        "domainRules, TRANSFORM, WRITEREAD, true, false",
+        "domainRules, TRANSFORM, WRITE, false, false",
+        "domainRules, CONDITION, WRITEREAD, false, false"
+    })
+    void aSchemaWhoseReadersMustTransformItsValuesStopsTheFeed(
+            String list, String kind, String mode, boolean disabled, boolean stops) {
+        byQuery.put(
+                "/schemas/ids/1?subject=t-value",
+                entry(
+                        ROW.formatted(N),
+                        ",'ruleSet':{'%s':[{'name':'hide','kind':'%s','mode':'%s','disabled':%s}]}"
+                                .formatted(list, kind, mode, disabled)));
+        if (stops) {
+            assertThatThrownBy(() -> keyOf(screen(null, true), null, framed(1, 14, 2)))
+                    .hasMessageContainingAll("'hide'", "--confirm=registry-rules");
+            confirmed = Confirmed.parse("registry-rules");
+        }
+        assertThat(keyOf(screen(null, true), null, framed(1, 14, 2))).isEqualTo("7");
     }
 
     @Test
@@ -243,7 +271,7 @@ class RegistryTest implements Screen.Schemas {
 
     private Screen screen(KeyFormat keys, boolean ignoreUnknown) {
         SchemaRegistry registry =
-                new SchemaRegistry("http://127.0.0.1:" + server.getAddress().getPort(), settings);
+                new SchemaRegistry("http://127.0.0.1:" + server.getAddress().getPort(), settings, confirmed);
         Ingest.Options options = new Ingest.Options(
                 "t",
                 settings,

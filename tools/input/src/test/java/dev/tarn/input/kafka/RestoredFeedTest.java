@@ -19,6 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RestoredFeedTest {
     private static final Note.Ends ENDS = new Note.Ends("d", 1, "id");
 
+    private int notedIndex;
+
     @ParameterizedTest
     @CsvSource({"1, 1, 1, 110", "0, 1, 1, 0"})
     void aSourceThatHadSentNothingStartsItsRoundOver(long backupEpoch, long epoch, long round, long start) {
@@ -32,12 +34,18 @@ class RestoredFeedTest {
     }
 
     @Test
+    void norIsOneOfAFeedThatWasForgottenAndBegunAnew() {
+        notedIndex = 1;
+        assertThatThrownBy(() -> start(1, 1, 1, 110)).hasMessageContaining("--replay-from");
+    }
+
+    @Test
     void aRestoreWhoseMarksAreGoneGivesNoStart() {
         assertThatThrownBy(() -> start(1, 1, 1, 0, new MarkTable()))
                 .hasMessageContaining("Nothing says which messages");
     }
 
-    private static long start(long backupEpoch, long epoch, long round, long start) {
+    private long start(long backupEpoch, long epoch, long round, long start) {
         Mark begun = Mark.newBuilder()
                 .setEpoch(3)
                 .setSource(MarkTable.NO_SOURCE)
@@ -51,15 +59,19 @@ class RestoredFeedTest {
                 new MarkTable().add(Marks.newBuilder().addMarks(begun).build()));
     }
 
-    private static long start(long backupEpoch, long epoch, long round, long start, MarkTable table) {
+    private long start(long backupEpoch, long epoch, long round, long start, MarkTable table) {
         Feed feed = Feed.newBuilder()
                 .setEpoch(3)
                 .setRestored(true)
                 .setBackupEpoch(backupEpoch)
                 .setBackupRounds(backupEpoch)
+                .setBackupIndex(0)
                 .build();
         Note note = new Note(
-                new Note.Origin(ENDS, 1, false, 0, 1), 0, null, new Note.Round(0, epoch, 0, round, start, start + 1));
+                new Note.Origin(ENDS, 1, false, 0, 1),
+                0,
+                null,
+                new Note.Round(notedIndex, epoch, 0, round, start, start + 1));
         return new Rounds(new WithoutMarks(new FeedEpoch(0, feed, 0), table), false)
                 .replayed(new TopicPartition("t", 0), true, note, ENDS)
                 .orElseThrow()
