@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -75,6 +77,25 @@ class RollingUpgradeIT {
 
     @Test
     void itFailsNoReadAndLosesNoWriteAndTheLastReleasesProgramsRunOn() throws Exception {
+        upgradeUnderTraffic(_ -> restart(cluster.local()::stop, Role.LOG, Role.CONTROLLER, Role.SERVER, Role.GATEWAY));
+        assertOldProgramsMisreadNothing();
+    }
+
+    @Test
+    void norIfNodesAreKilledAndARegionIsLostHalfway() throws Exception {
+        upgradeUnderTraffic(spark -> {
+            restart(cluster.local()::kill, Role.LOG);
+            List<LocalNode> lost = cluster.local().nodes(node -> node.region().equals("central"));
+            cluster.local().kill(lost);
+            awaitBatchesOf(spark);
+            // That region comes back on this release, beside the others' old controllers and servers.
+            assertThat(cluster.local().start(lost, PATIENCE)).isEmpty();
+            awaitBatchesOf(spark);
+            restart(cluster.local()::kill, Role.CONTROLLER, Role.SERVER, Role.GATEWAY);
+        });
+    }
+
+    private void upgradeUnderTraffic(ThrowingConsumer<Program> upgrade) throws Exception {
         Program client = start("client", old.java(JavaSession.class));
         Program events = start("events", old.java(SendEvents.class, cluster.broker()));
         Program ingest = start("ingest", datasets.ingest(old));
@@ -88,7 +109,7 @@ class RollingUpgradeIT {
             try {
                 datasets.awaitCheckpoint(old, "folded");
                 awaitBatchesOf(spark);
-                upgradeEachNode();
+                upgrade.accept(spark);
                 cluster.awaitNewestFormat();
                 awaitBatchesOf(spark);
             } finally {
@@ -122,7 +143,6 @@ class RollingUpgradeIT {
         cluster.tarn(old, "push", "rows", datasets.night("third"), "--as-of=now");
         assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
                 .isEqualTo("third");
-        assertOldProgramsMisreadNothing();
     }
 
     private void assertOldProgramsMisreadNothing() throws Exception {
@@ -160,10 +180,10 @@ class RollingUpgradeIT {
                 .isEqualTo(cluster.tarn(old, "get", "patched", "1").get("version"));
     }
 
-    private void upgradeEachNode() {
-        for (Role role : List.of(Role.LOG, Role.CONTROLLER, Role.SERVER, Role.GATEWAY)) {
+    private void restart(Consumer<List<LocalNode>> end, Role... roles) {
+        for (Role role : roles) {
             for (LocalNode node : cluster.nodes(role)) {
-                cluster.local().stop(List.of(node));
+                end.accept(List.of(node));
                 assertThat(cluster.local().start(List.of(node), PATIENCE)).isEmpty();
             }
         }
