@@ -4,6 +4,11 @@
 
 **Cause,** by reading. Kafka's checksum leaves a batch's epoch out, and `ReadPosition` believes the epoch of a batch that comes alone. The sound batches after it then count as a gap in every copy.
 
-**Open.** No fix has been tried.
+**Fix.** A log node compares a reader's first batch, and the batch that begins the next epoch, with its list of epochs. Those are the two that a reader can't judge by their neighbours.
+If they differ, the reader turns to another copy, and the scrubber mends this one once a batch follows in its segment.
 
-**Test.** `ReadPositionTest.aLoneBatchsFlippedEpochSpoilsNoLaterOne`, which is expected to fail. It shows the cause, and not the halt.
+**Not covered.** A follower's fetch isn't checked, so a bit that flips in the leader's last batch before a follower has copied it is copied too.
+
+**Cost.** One more read of a batch's header for each partition that a reader's fetch has records of.
+
+**Test.** `DamageIT.aFlippedEpochInTheLastBatchReachesNoReader`, which failed before. It replaces the expected failure in `ReadPositionTest`, which supposed that the reader would be the one to notice.

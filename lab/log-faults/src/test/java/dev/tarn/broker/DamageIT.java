@@ -117,22 +117,22 @@ class DamageIT {
     }
 
     /** Kafka's checksum leaves the epoch out, and no batch follows that a reader could compare it with. */
-@Test
-void aFlippedEpochInTheLastBatchReachesNoReader() throws Exception {
-Sample sample = new Sample(cluster, 3, 4, 5);
-Path last = sample.copy(3).segments().getLast().file();
-Sample.flip(last, Files.size(last) - sample.bytes(3).length / Sample.RECORDS + 15, 6);
+    @Test
+    void aFlippedEpochInTheLastBatchReachesNoReader() throws Exception {
+        Sample sample = new Sample(cluster, 3, 4, 5);
+        Path last = sample.copy(3).segments().getLast().file();
+        Sample.flip(last, Files.size(last) - sample.bytes(3).length / Sample.RECORDS + 15, 6);
 
-try (Log log = new KafkaLog(cluster.config, "east")) {
-Log.Cursor cursor = log.open(sample.topic, 0, Sample.RECORDS - 1, 0);
-assertThat(KafkaLogIT.read(cursor, 1).getFirst().epoch()).isZero();
-log.append(sample.topic, 0, new byte[1]).get();
-assertThat(KafkaLogIT.read(cursor, 1).getFirst().offset()).isEqualTo(Sample.RECORDS);
-}
-sample.awaitCopiesEqual(sample.bytes(4));
-}
+        try (Log log = new KafkaLog(cluster.config, "east")) {
+            Log.Cursor cursor = log.open(sample.topic, 0, Sample.RECORDS - 1, 0);
+            assertThat(KafkaLogIT.read(cursor, 1).getFirst().epoch()).isZero();
+            log.append(sample.topic, 0, new byte[1]).get();
+            assertThat(KafkaLogIT.read(cursor, 1).getFirst().offset()).isEqualTo(Sample.RECORDS);
+        }
+        sample.awaitCopiesEqual(sample.bytes(4));
+    }
 
-/** Kafka can't write its note of the producers, since a folder has that name. */
+    /** Kafka can't write its note of the producers, since a folder has that name. */
     @Test
     void anErrorAsKafkaOpensEveryCopyEndsTheNodesAndDropsNothing() throws Exception {
         int[] holders = {3, 4, 5};

@@ -75,7 +75,10 @@ class RepeatedCommandsIT {
     private static final Set<String> OF_NODES = Set.of(
             "controller",
             "gateway",
-            "bench", "chaos", "history", "demo",
+            "bench",
+            "chaos",
+            "history",
+            "demo",
             "test",
             "local up",
             "local start",
@@ -97,7 +100,7 @@ class RepeatedCommandsIT {
             "security retire");
 
     /** They need a topic or a loss to act on, and aren't repeated here. */
-private static final Set<String> OTHERS = Set.of("ingest", "dataset accept-loss", "log override");
+    private static final Set<String> OTHERS = Set.of("ingest", "dataset accept-loss", "log override");
 
     @TempDir
     Path dir;

@@ -271,6 +271,9 @@ final class GuardedPartition extends Partition implements NoteWaiter {
             boolean credit) {
         var follower = OptionConverters.toJava(getReplica(params.replicaId));
         LogReadInfo read = super.fetchRecords(params, asked, timeMs, maxBytes, atLeastOne, false);
+        if (!params.isFromFollower()) {
+            BatchEpochs.check(localLogOrException(), asked.fetchOffset, read.fetchedData().records);
+        }
         if (credit
                 && params.isFromFollower()
                 && follower.isPresent()
