@@ -98,7 +98,7 @@ final class CsvHeader {
         }
         if (cells.get(probe).equals(folded.get(probe)) && !cells.get(probe).isEmpty()) {
             if (names.size() > 1
-                    && cells.stream().allMatch(cell -> NAME.matcher(cell).lookingAt())
+                    && (areWords(cells) || !areWords(folded))
                     && !options.confirmed().has(Check.SECOND_HEADER)) {
                 throw line.place()
                         .refuse("this looks like a second header, since '" + names.get(probe)
@@ -113,6 +113,10 @@ final class CsvHeader {
                                     + "' holds its own name. It is read as a row");
         }
         return false;
+    }
+
+    private static boolean areWords(List<String> cells) {
+        return cells.stream().allMatch(cell -> NAME.matcher(cell).lookingAt());
     }
 
     /**

@@ -79,6 +79,7 @@ class AwkwardTextTest {
                     .hasMessageContainingAll("line 3", "second header");
         }
         assertThat(load("id,n\na,1\nid,5\n").rows()).containsEntry("id", "{'n':5}");
+        assertThatThrownBy(() -> load("id,2022,2023\na,1,2\nid,2024,2025\n")).hasMessageContaining("second-header");
         String joined = "id,city\na,b\nid,town\n";
         assertThatThrownBy(() -> load(joined)).hasMessageContainingAll("line 3", "--confirm=second-header");
         Loaded renamed = Loaded.confirming(Check.SECOND_HEADER, Files.writeString(dir.resolve("joined.csv"), joined));
