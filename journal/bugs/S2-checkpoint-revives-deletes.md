@@ -15,9 +15,20 @@ and a base's feed check each frame, a copied base must fit the manifest, saved i
 segment reopens before the gap.
 
 **Options.** A second replica could compute the same totals before the seal. But a checkpoint may leave out what was overwritten
-since its cut, so two sound ones differ. A fault of memory in the one writer therefore still spreads.
+since its cut, so two sound ones differ.
 
 **Cost.** None. Deletes that a checkpoint has dropped are gone once the log is trimmed, and must be sent again.
 
 **Test.** `CheckpointDamageTest`, both of whose cases failed before the fix. The two further gaps have no test.
 The tester's script no longer shows it.
+
+## Checking the checkpoint
+
+A fault in the writer's memory could still spread. Now each server that has loaded a sealed checkpoint or merge takes one snapshot of its version with the old layers and one with the new, at the same position.
+It compares the value of every streamed or merged key, and the order of every absent one, and reports the push as ready only then. So the replicas that an activation needs have all vouched for it by their own state,
+and no two need to stop at one position. A difference aborts the checkpoint.
+
+**Test.** `CheckpointsTest.aCheckpointThatReadsOtherwiseIsRefusedAndTrimsNothing`, in which a saved write was lost before. A false alarm logs an error, which fails any simulated schedule.
+
+**Cost.** Each replica reads those keys twice more for each checkpoint, within its budget for pushes. That was not timed. A faulty replica holds checkpoints and purges up until it is rebuilt.
+The check doesn't cover the time at which a value will expire, or a rewrite, which copies entries that have checksums.

@@ -10,6 +10,7 @@ import dev.tarn.client.Write;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.SealPush;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
@@ -71,6 +72,40 @@ class CheckpointsTest {
             for (int key = 1; key < 60; key++) {
                 assertThat(quiet.read(key, ReadOptions.DEFAULT)).isEqualTo(1_000 + key);
             }
+        });
+    }
+
+    /** The test stands in for a writer whose memory has lost a key. */
+    @Test
+    void aCheckpointThatReadsOtherwiseIsRefusedAndTrimsNothing() {
+        Quiet.play(quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            quiet.put(0, 77);
+            quiet.runFor(5_000);
+            quiet.world.scheduler.plantedErrors.add("reads otherwise");
+            long trim = quiet.dataset().getTrim(0);
+            long id = quiet.admin().newId();
+            quiet.await(quiet.admin()
+                    .beginPush(
+                            Rows.DATASET,
+                            BeginPush.newBuilder()
+                                    .setPushId(id)
+                                    .setCheckpointOf(1)
+                                    .setTimeMs(World.EPOCH_MS + quiet.world.scheduler.nowMs())
+                                    .build()));
+            SealPush.Builder seal =
+                    SealPush.newBuilder().setPushId(id).setConfirmed(true).addMinPosition(quiet.logEnd());
+            seal.getManifestBuilder().addPartitionsBuilder();
+            quiet.await(quiet.admin().sealPush(Rows.DATASET, seal.build()));
+            quiet.runFor(10_000);
+
+            assertThat(quiet.read(0, ReadOptions.DEFAULT)).isEqualTo(77);
+            assertThat(quiet.dataset().getTrim(0)).isEqualTo(trim);
+            assertThat(States.push(quiet.dataset(), id)
+                            .orElseThrow()
+                            .getFailure()
+                            .getMessage())
+                    .contains("tarn verify");
         });
     }
 

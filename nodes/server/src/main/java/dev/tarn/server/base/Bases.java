@@ -159,6 +159,10 @@ public final class Bases {
         return start.getPatch() ? patch.getId() : patch.getId() ^ Long.rotateLeft(start.getId(), 32);
     }
 
+    Optional<Layers> ready(Version version) {
+        return replica.hostedStream().flatMap(stream -> ready(version, stream.deltas));
+    }
+
     /** Empty until all its bases are whole here, and all its deltas are ready. */
     private Optional<Layers> ready(Version version, HostedDeltas deltas) {
         List<Layers> patches = Patches.of(replica.dataset(), version).reversed().stream()
@@ -296,6 +300,7 @@ public final class Bases {
     public List<Long> readyPushes() {
         int partition = replica.streamPartition();
         return whole().stream()
+                .filter(HostedBase::isChecked)
                 .map(HostedBase::push)
                 .filter(push -> !(replica.halted() && States.running(push)))
                 .filter(push -> !ErasureRules.awaitsErasures(replica.dataset(), push))

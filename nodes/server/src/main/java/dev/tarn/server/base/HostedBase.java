@@ -56,6 +56,7 @@ public final class HostedBase {
 
     private @Nullable BasePuller puller;
     private @Nullable PushFailure failure;
+    private @Nullable LayerCheck check;
     private boolean syncing;
 
     HostedBase(HostedReplica replica, Push push) {
@@ -180,6 +181,7 @@ public final class HostedBase {
             unseal();
         } else {
             stage = Stage.WHOLE;
+            check = new LayerCheck(replica, this);
             replica.basesChanged();
         }
     }
@@ -199,7 +201,11 @@ public final class HostedBase {
         reopen(close(), () -> Base.unseal(dir));
     }
 
-    private void reject(PushFailure cause) {
+    boolean isChecked() {
+        return check != null && check.passed();
+    }
+
+    void reject(PushFailure cause) {
         if (States.running(push)) {
             stage = Stage.FAILED;
             failure = cause;

@@ -20,6 +20,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.delta.CheckpointRows;
 import dev.tarn.server.delta.DeltaStore;
+import dev.tarn.server.delta.LayerComparison;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.delta.WriteEncoder;
@@ -193,6 +194,12 @@ public final class StreamWriter {
     public synchronized CheckpointRows checkpoint(Layers version, long pushId, long cut, Sizes sizes) {
         show();
         return new CheckpointRows(version, dataset.get(), pushId, cut, sizes);
+    }
+
+    /** The same for a version with and without a new layer. */
+    public synchronized LayerComparison compare(Layers version, Layers relaid, KeyShare share, Sizes sizes) {
+        show();
+        return new LayerComparison(version, relaid, DatasetCodec.of(dataset.get()), share, sizes.bulkChunk());
     }
 
     /** The feeds' marks below an offset. Empty if the store can't tell. */
