@@ -4,6 +4,6 @@
 
 **Cause,** by reading. `Auditor.leadFromHome` reorders the copies only for a home that is set.
 
-**Open.** No fix has been tried.
+**Fix.** If one region leads all partitions of a stream without a home, each gets the leading region that a new stream's would have.
 
-**Test.** `OutagesIT.allRegionsLeadOnceTheHomeIsRemoved`, which is expected to fail.
+**Test.** `OutagesIT.allRegionsLeadOnceTheHomeIsRemoved`, which was expected to fail before.

@@ -8,8 +8,6 @@
 
 **Fix.** It doesn't wait while a loss is reported.
 
-**Left.** It still waits for a healthy region in which no replica of a partition has started to serve, as after a restart while the stream is held. It can be interrupted.
+**The rest.** It also waited for a region in which no replica of a partition had started to serve, and a group's abort waited in both cases. Both now wait only until the live servers have applied the abort, which is when they stop answering for the canary.
 
-**Cost.** Reads can then show the canary for a moment after the command has ended.
-
-**Test.** `AdminTest.anAbortWaitsForARegionThatIsBehindUnlessItHasHaltedOverALoss`, which fails without the exception.
+**Test.** `AdminTest.anAbortWaitsUntilARegionHasHeardOfItButNotUntilThatServes`. It replaces a test that expected the wait.

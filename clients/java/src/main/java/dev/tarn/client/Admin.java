@@ -311,16 +311,19 @@ public final class Admin {
     }
 
     /**
-     * As {@link #awaitServed}, for the version that an aborted canary has left. Replicas that have halted over lost records
-     * go on only once that loss is accepted, which the canary had kept from happening, so it doesn't wait for them.
+     * Completes once the healthy regions' servers no longer answer for an aborted canary. Unlike {@link #awaitServed}, it doesn't wait for
+     * replicas that have halted or can't start, which may need the very command that the canary held up.
      */
     public CompletableFuture<Dataset> awaitCanaryGone(Dataset afterAbort, Duration timeout) {
-        return States.lossReported(state(), afterAbort.getId())
-                ? CompletableFuture.completedFuture(afterAbort)
-                : awaitServed(
-                        afterAbort.getSpec().getName(),
-                        States.currentVersion(afterAbort).getNumber(),
-                        timeout);
+        long offset = States.currentVersion(afterAbort).getActivatedOffset() + 1;
+        return awaitState(state -> States.applied(state, offset), timeout)
+                .exceptionally(failure -> {
+                    throw new TarnException(
+                            ErrorCode.OUTCOME_UNKNOWN,
+                            "The canary is aborted, but not all healthy regions have heard of that yet",
+                            TarnException.from(failure));
+                })
+                .thenCompose(state -> onceNamed(afterAbort));
     }
 
     private static boolean served(ClusterState state, Dataset dataset, long version) {

@@ -136,7 +136,8 @@ public final class GroupAdmin {
                                             .getId())
                                     .setFailure(PushFailure.newBuilder().setMessage(AbortReasons.WITH_GROUP)));
                 })
-                .thenCompose(aborted -> awaitCurrent(admin.state()));
+                .thenCompose(aborted -> admin.awaitCanaryGone(aborted, SERVED_TIMEOUT))
+                .thenApply(after -> States.currentVersion(after).getNumber());
     }
 
     /** The command names all members, since it needs the write right on each. A controller of 0.4.0 knows no such command. */

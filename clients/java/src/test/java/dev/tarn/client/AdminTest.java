@@ -54,17 +54,17 @@ class AdminTest {
     }
 
     @Test
-    void anAbortWaitsForARegionThatIsBehindUnlessItHasHaltedOverALoss() {
+    void anAbortWaitsUntilARegionHasHeardOfItButNotUntilThatServes() {
         Region.Builder west = admin.state().getRegionsOrThrow("west").toBuilder();
         west.getProgressBuilder().addBehindDatasets(1);
-        for (boolean halted : new boolean[] {false, true}) {
-            west.getProgressBuilder().addAllLostDatasets(halted ? List.of(1L) : List.of());
+        for (boolean heard : new boolean[] {false, true}) {
+            west.getProgressBuilder().setAppliedOffset(heard ? Long.MAX_VALUE : 0);
             cluster.change(state -> state.putRegions("west", west.build()));
             loop.runFor(1000);
             CompletableFuture<?> gone =
                     admin.awaitCanaryGone(admin.state().getDatasetsOrThrow("d"), Duration.ofMinutes(1));
             loop.runFor(10_000);
-            assertThat(gone.isDone()).isEqualTo(halted);
+            assertThat(gone.isDone()).isEqualTo(heard);
         }
     }
 
@@ -91,7 +91,7 @@ class AdminTest {
                 "central-1",
                 Servers.named(state, "central-1").toBuilder().setUp(false).build()));
         VerifyReport clean = cluster.await(admin.verify("d"));
-        assertThat(clean).isEqualTo(new VerifyReport(1, 80, 9 * 8 - 6, List.of(), List.of()));
+        assertThat(clean).isEqualTo(new VerifyReport(1, 80, 9 * 8 - 6, List.of(), List.of(), List.of("central-1")));
 
         cluster.node("west-3").digest++;
         cluster.node("west-2").failure = ErrorCode.INTERNAL;

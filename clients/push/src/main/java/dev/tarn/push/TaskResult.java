@@ -17,6 +17,7 @@ import java.util.List;
  *
  * @param rowsChecksum the same for the same rows, in any order, compressed or not, and whichever are erased
  * @param erasedRows how many it left out because their keys are erased
+ * @param deletes how many keys of a patch it deleted
  * @param keySketch the bytes of a {@link KeySketch} of its rows
  */
 @SuppressWarnings("ArrayRecordComponent") // Any of Spark's serializers can carry an array.
@@ -25,6 +26,7 @@ public record TaskResult(
         boolean compressed,
         long rowsChecksum,
         long erasedRows,
+        long deletes,
         byte[] keySketch,
         List<Written> partitions)
         implements Serializable {
@@ -33,7 +35,7 @@ public record TaskResult(
 
     @Internal
     public TaskResult withRowsChecksum(long checksum) {
-        return new TaskResult(attempt, compressed, checksum, erasedRows, keySketch, partitions);
+        return new TaskResult(attempt, compressed, checksum, erasedRows, deletes, keySketch, partitions);
     }
 
     static KeySketch keys(Collection<TaskResult> results) {
@@ -68,7 +70,9 @@ public record TaskResult(
         for (int partition = 0; partition < partitions; partition++) {
             manifest.addPartitions(totals[partition].toManifest(endOffsets[partition]));
         }
-        return manifest.setRowsChecksum(
+        return manifest.setDeletedKeys(
+                        results.stream().mapToLong(TaskResult::deletes).sum())
+                .setRowsChecksum(
                         results.stream().mapToLong(TaskResult::rowsChecksum).sum())
                 .build();
     }

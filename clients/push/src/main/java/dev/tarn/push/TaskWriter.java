@@ -54,6 +54,7 @@ public final class TaskWriter {
     /** Of the compressed and the erased rows, as they were given. Two runs may store those differently. */
     private final LongAdder rawChecksum = new LongAdder();
 
+    private final LongAdder deletes = new LongAdder();
     private final KeySketch sketch = new KeySketch();
 
     private final LongAdder erasedRows = new LongAdder();
@@ -147,6 +148,8 @@ public final class TaskWriter {
         }
         if (!target.takesDeletes() || !PushedDeletes.isOne(value)) {
             sketch.add(key);
+        } else {
+            deletes.increment();
         }
         int partition = placement.partition(key);
         byte[] stored = target.patch() ? PackedValues.escapeForAnyBase(value) : coding.encode(value);
@@ -269,6 +272,7 @@ public final class TaskWriter {
                 compressed,
                 checksum,
                 erasedRows.sum(),
+                deletes.sum(),
                 sketch.toBytes().toByteArray(),
                 List.copyOf(written));
     }

@@ -176,7 +176,10 @@ record Brokers(
         return KafkaLayout.replicas(candidates, topic, partition, regions.indexOf(leadingRegion));
     }
 
-    List<Integer> ledFrom(String region, List<Integer> replicas) {
+    /** Without a home, the region leads that would lead a new partition. */
+    List<Integer> ledFrom(String home, Topic topic, int partition, List<Integer> replicas) {
+        String region =
+                home.isEmpty() ? racks.getOrDefault(place(topic, partition, "").get(0), "") : home;
         return replicas.stream()
                 .sorted(Comparator.comparing(id -> !region.equals(racks.get(id))))
                 .toList();

@@ -162,7 +162,7 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                     Map<TopicPartition, Optional<NewPartitionReassignment>> changes = new HashMap<>();
                     for (TopicPartitionInfo now : found.partitions()) {
                         TopicPartition partition = new TopicPartition(found.name(), now.partition());
-                        List<Integer> wanted = brokers.ledFrom(region, replicas(now));
+                        List<Integer> wanted = brokers.ledFrom(region, topic, now.partition(), replicas(now));
                         if (changes.size() < PARTITIONS_PER_REQUEST
                                 && !running.containsKey(partition)
                                 && !wanted.equals(replicas(now))

@@ -24,7 +24,7 @@ public interface LogAdmin extends AutoCloseable {
         return create(topic, partitions);
     }
 
-    /** Has the region's copies of an existing topic lead while they are in sync. */
+    /** Has the region's copies of an existing topic lead while they are in sync. With "", the regions take turns. */
     default CompletableFuture<Void> leadFrom(Topic topic, String region) {
         return CompletableFuture.completedFuture(null);
     }

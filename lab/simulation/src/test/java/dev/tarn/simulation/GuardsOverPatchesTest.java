@@ -17,6 +17,7 @@ import dev.tarn.verify.history.Keys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class GuardsOverPatchesTest {
@@ -43,6 +44,24 @@ class GuardsOverPatchesTest {
             }
             commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 100);
             assertThat(quiet.read(120, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
+        });
+    }
+
+    @Test
+    void norDoKeysThatOnePatchAddsAndTheNextDeletes() {
+        Quiet.play(quiet -> {
+            commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 200);
+            for (int from = 200; from < 1_000; from += 200) {
+                commit(quiet, patch(quiet), from, from + 200);
+                PushJob deletes = patch(quiet);
+                TaskWriter task = deletes.newTask(1 << 20);
+                LongStream.range(from, from + 200).forEach(key -> task.delete(Keys.bytes(key)));
+                quiet.await(deletes.commit(List.of(quiet.await(task.finish()))));
+            }
+
+            assertThatThrownBy(() -> commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 20))
+                    .hasMessageContaining("key-count");
+            commit(quiet, quiet.begin(AsOf.DEFAULT), 0, 210);
         });
     }
 

@@ -12,6 +12,7 @@ import dev.tarn.verify.history.Keys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,26 @@ class SickReplicaTest {
     @Test
     void aSickFollowerHoldsUpNoPush() {
         pushWithASickReplica(2);
+    }
+
+    @Test
+    void verifyNamesAReplicaThatLacksTheCanary() {
+        Quiet.play(quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            SimServer sick = quiet.world.line("west", 0).getLast();
+            new Faults(quiet.world).pause(sick, 600);
+            PushJob job = quiet.begin(AsOf.NOW);
+            spoilFolder(sick, job);
+            quiet.await(job.commit(quiet.write(job, 2).tasks(), PushJob.Option.HOLD));
+            quiet.await(quiet.admin().tryPush(Rows.DATASET, job.target().pushId(), "west", Duration.ofMinutes(1)));
+
+            assertThat(quiet.await(quiet.admin().verify(Rows.DATASET)).unchecked())
+                    .singleElement()
+                    .satisfies(found -> {
+                        assertThat(found.server()).isEqualTo(sick.config.name());
+                        assertThat(found.detail()).contains("in the canary");
+                    });
+        });
     }
 
     private static void pushWithASickReplica(int placeInLine) {

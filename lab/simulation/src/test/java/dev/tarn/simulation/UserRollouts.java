@@ -260,7 +260,7 @@ final class UserRollouts {
 
     private void rollBackByName(JudgedDataset one) {
         if (!one.wayBack.recent().isEmpty()) {
-            rollBack(one, world.pick(one.wayBack.recent()).number, false);
+            rollBack(one, world.pick(one.wayBack.recent()).number, world.oneIn(4));
         }
     }
 
@@ -312,6 +312,7 @@ final class UserRollouts {
                 change(beneath ? "rollback beneath patches" : "rollback", one, command, next::get, false);
         if (number.isPresent()) {
             reached.forEach((each, target) -> {
+                each.wayBack.endAtRetiredPush(each.listedBefore(number.get()));
                 if (beneath) {
                     each.wayBack.rollBackBeneath(number.get(), target, next.get(each));
                 } else {

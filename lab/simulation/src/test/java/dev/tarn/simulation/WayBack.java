@@ -112,6 +112,16 @@ final class WayBack {
         }
     }
 
+    /** No plain rollback leads past a push that has been given up. */
+    void endAtRetiredPush(List<Long> listed) {
+        for (int index = path.size() - 2; index >= 0; index--) {
+            if (path.get(index).push != path.get(index + 1).push && !listed.contains(path.get(index).number)) {
+                path.subList(0, index + 1).clear();
+                return;
+            }
+        }
+    }
+
     /** Where a plain rollback leads. */
     Optional<Served> previous() {
         return unlessEmpty(path.reversed().stream().skip(1).findFirst());

@@ -251,10 +251,13 @@ final class Auditor {
     }
 
     private void leadFromHome(Topic stream, TopicStatus status) {
+        List<String> regions = log.state().getMembers().getLogRegionsList();
+        boolean crowded = status.leadingRegions().size() == 1 && Math.min(status.partitions(), regions.size()) > 1;
         States.dataset(log.state(), stream.datasetId())
                 .map(dataset -> dataset.getSpec().getHomeRegion())
-                .filter(log.state().getMembers().getLogRegionsList()::contains)
-                .filter(home -> !Set.of(home).containsAll(status.leadingRegions()))
+                .filter(home -> home.isEmpty()
+                        ? crowded
+                        : (regions.contains(home) && !Set.of(home).containsAll(status.leadingRegions())))
                 .ifPresent(home -> term.once(stream, () -> admin.leadFrom(stream, home)));
     }
 

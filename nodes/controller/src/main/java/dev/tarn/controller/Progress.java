@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /** Sums up the servers' reports into what the region can serve. */
 final class Progress {
@@ -121,14 +123,17 @@ final class Progress {
 
     /** The new partitions need the earlier versions too, or a rollback would not be instant. */
     private boolean hasGrown(Dataset dataset) {
+        List<Long> served = Stream.concat(dataset.getVersionsList().stream(), Stream.of(dataset.getCanary()))
+                .flatMap(version -> Stream.concat(Stream.of(version.getPushId()), version.getPatchesList().stream()))
+                .filter(id -> id != 0)
+                .distinct()
+                .map(id -> Rewrites.storedId(dataset, id))
+                .toList();
         return coverage(dataset, Partitions.placed(dataset), (server, partition) -> {
                     ReplicaReport replica = membership.replica(server, dataset.getId(), partition);
                     return replica.getServing()
                             && replica.getLagMs() <= LAGGING_MS
-                            && dataset.getVersionsList().stream()
-                                    .allMatch(version -> version.getPushId() == 0
-                                            || replica.getReadyPushesList()
-                                                    .contains(Rewrites.storedId(dataset, version.getPushId())));
+                            && Set.copyOf(replica.getReadyPushesList()).containsAll(served);
                 })
                 != Coverage.TOO_FEW;
     }

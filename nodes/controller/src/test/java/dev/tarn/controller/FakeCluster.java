@@ -30,6 +30,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
@@ -134,7 +135,7 @@ final class FakeCluster implements Transport {
                     .filter(push -> buildsBases && push.hasManifest())
                     .map(Push::getId)
                     .toList();
-            for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+            for (int partition = 0; partition < Partitions.placed(dataset); partition++) {
                 Placement line = States.placement(dataset, node.region(), partition);
                 if (line.getReplicasList().contains(node.name())
                         || line.getJoiningList().contains(node.name())) {

@@ -245,6 +245,9 @@ final class Checkpointer {
                 seal.clearMinPosition()
                         .getManifestBuilder()
                         .setSchemaId(schemas.currentId())
+                        .setDeletedKeys(merged.stream()
+                                .mapToLong(Manifest::getDeletedKeys)
+                                .sum())
                         .setInputWasMarked(merged.getLast().getInputWasMarked())
                         .setInputEndedLines(merged.getLast().getInputEndedLines())
                         .addAllLackedColumns(ColumnPaths.lackedByAll(merged, schemas));

@@ -100,7 +100,6 @@ class OutagesIT {
     }
 
     @Test
-    @KnownBug(value = "H697", failsWith = "the regions that lead without a home")
     void allRegionsLeadOnceTheHomeIsRemoved() {
         create("homeless", 6);
         Topic stream = Topic.stream(await(client.admin().describe("homeless")));

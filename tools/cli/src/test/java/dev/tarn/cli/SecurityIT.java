@@ -297,6 +297,23 @@ class SecurityIT {
     }
 
     @Test
+    void endingAGroupsTrialOverHttpNeedsTheWriteRightOnEveryMember(@TempDir Path dir) throws Exception {
+        String rows = Files.writeString(dir.resolve("rows.jsonl"), "{\"id\":1,\"n\":2}\n")
+                .toString();
+        for (String member : List.of("ads.tower", "tower")) {
+            cluster.tarn("dataset", "create", member, "--key", "id", "--partitions", "1");
+        }
+        cluster.tarn("group", "create", "towers", "ads.tower", "tower");
+        cluster.tarn("push", "ads.tower", rows, "--hold");
+        cluster.tarn("activate", "towers", "--canary", "east");
+
+        assertThat(post("ads.tower/abort", "{\"if_version\":1}", bearer("writer")))
+                .isEqualTo(403);
+        assertThat(post("ads.tower/abort", "{\"if_version\":1}", bearer("admin")))
+                .isEqualTo(200);
+    }
+
+    @Test
     void redisNeedsAPasswordAndTheRight() throws IOException {
         assertThat(redis(
                         "PING", "GET ads.blobs:k", "SET ads.blobs:r v", "HELLO 3", "AUTH writer " + password("reader")))

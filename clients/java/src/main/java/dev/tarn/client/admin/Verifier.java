@@ -90,7 +90,8 @@ public final class Verifier {
                                 served.keys(),
                                 served.compared(),
                                 withCanary(served.differing(), tried.differing()),
-                                withCanary(served.unchecked(), tried.unchecked()))));
+                                withCanary(served.unchecked(), tried.unchecked()),
+                                served.down())));
     }
 
     private static List<Finding> withCanary(List<Finding> served, List<Finding> tried) {
@@ -209,7 +210,15 @@ public final class Verifier {
                 }
             }
         }
-        return new VerifyReport(version, keys, compared, differing, unchecked);
+        List<String> down = IntStream.range(0, partitions.size())
+                .boxed()
+                .flatMap(partition -> Placements.replicas(state, dataset, partition).stream())
+                .filter(server -> !server.getUp())
+                .map(Server::getName)
+                .distinct()
+                .sorted()
+                .toList();
+        return new VerifyReport(version, keys, compared, differing, unchecked, down);
     }
 
     private static @Nullable DigestResult majority(List<Answer> answers) {

@@ -8,8 +8,10 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.ServedRun;
 import dev.tarn.protocol.Limits;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The rules for a scheduler's run, which may be started many times and makes at most one version. */
 public final class JobRuns {
@@ -55,7 +57,7 @@ public final class JobRuns {
 
     static void noteServed(Dataset.Builder dataset, Push push, long version) {
         if (push.hasRunsThrough()) {
-            takeBack(dataset, push.getRunsThrough());
+            takeBack(dataset, push.getRunsThrough(), version);
         }
         if (push.getRun().isEmpty()) {
             return;
@@ -66,23 +68,39 @@ public final class JobRuns {
                 .setVersion(version)
                 .setKeys(States.keys(push.getManifest()))
                 .setBytes(States.bytes(push.getManifest())));
-        if (dataset.getServedRunsCount() > SERVED_KEPT) {
+        while (dataset.getServedRunsCount() > SERVED_KEPT) {
             dataset.removeServedRuns(0);
         }
     }
 
-    /** The runs that a restored export lacks count again, unless their patches have stayed on top of it. */
-    private static void takeBack(Dataset.Builder dataset, long through) {
-        List<ServedRun> runs = List.copyOf(dataset.getServedRunsList());
-        dataset.clearServedRuns();
+    /** The runs that a restored export lacks count again, unless their patches have stayed on top of it. Those that it has don't. */
+    private static void takeBack(Dataset.Builder dataset, long through, long version) {
+        List<ServedRun> runs = Stream.concat(dataset.getServedRunsList().stream(), dataset.getUndoneRunsList().stream())
+                .sorted(Comparator.comparingLong(ServedRun::getVersion))
+                .toList();
+        dataset.clearServedRuns().clearUndoneRuns();
         for (ServedRun run : runs) {
-            if (run.getVersion() <= through
-                    || States.currentVersion(dataset).getPatchesList().contains(run.getPushId())) {
-                dataset.addServedRuns(run);
-            } else if (through == UNKNOWN_VERSION) {
-                dataset.addServedRuns(run.toBuilder().setInDoubt(true));
+            boolean has = wasServedIn(run, through)
+                    || States.currentVersion(dataset).getPatchesList().contains(run.getPushId());
+            boolean mayHave = has || through == UNKNOWN_VERSION;
+            ServedRun.Builder next = run.toBuilder().setInDoubt(run.getInDoubt() || has != mayHave);
+            if (mayHave != wasServedIn(run, version)) {
+                next.addTurns(version);
+            }
+            if (mayHave) {
+                dataset.addServedRuns(next);
+            } else {
+                dataset.addUndoneRuns(next);
             }
         }
+        while (dataset.getUndoneRunsCount() > SERVED_KEPT) {
+            dataset.removeUndoneRuns(0);
+        }
+    }
+
+    private static boolean wasServedIn(ServedRun run, long version) {
+        return run.getVersion() <= version
+                && run.getTurnsList().stream().filter(turn -> turn <= version).count() % 2 == 0;
     }
 
     private static Optional<Push> running(DatasetOrBuilder dataset, String run) {

@@ -98,9 +98,18 @@ public final class KeptVersions {
             if (firstServedAs(dataset, version) == origin) {
                 Version.Builder renamed = version.toBuilder().setFirstNumber(number);
                 RollbackRules.previous(dataset, version).ifPresent(before -> renamed.setPreviousPush(identity(before)));
+                setBeforeFullPush(dataset, renamed, RollbackRules.previousPush(dataset, version));
                 replace(dataset, index, renamed);
             }
         }
+        dataset.getVersionsBuilderList().stream()
+                .filter(later -> later.hasBeforeFullPush() && later.getBeforeFullPush() == origin)
+                .forEach(later -> later.setBeforeFullPush(number));
+    }
+
+    static void setBeforeFullPush(DatasetOrBuilder dataset, Version.Builder version, Optional<Version> before) {
+        version.setBeforeFullPush(
+                before.map(kept -> firstServedAs(dataset, kept)).orElse(-1L));
     }
 
     /** Before format 4, when every version counted. */
@@ -131,6 +140,8 @@ public final class KeptVersions {
                 .forEach(Version.Builder::clearFormer);
         Set<Long> places = new HashSet<>();
         int patchVersions = 0;
+        int room = most(dataset);
+        Version newer = States.currentVersion(dataset);
         // After a rollback, the patches of the rejected push are newer than those that can still be undone.
         long servedPlace = place(dataset, States.currentVersion(dataset));
         List<Version> byWorth = Lists.reverse(dataset.getVersionsList()).stream()
@@ -138,10 +149,14 @@ public final class KeptVersions {
                 .toList();
         for (Version version : byWorth) {
             long place = place(dataset, version);
+            if (!places.contains(place) && places.size() < most(dataset)) {
+                room = Succession.mayHaveSameRows(dataset, version, newer) ? most(dataset) + 1 : room;
+                newer = version;
+            }
             boolean kept = version.getNumber() == swappedOut
                     || (places.contains(place)
                             ? ++patchVersions <= PATCH_VERSIONS_KEPT
-                            : places.size() < most(dataset) && places.add(place));
+                            : places.size() < room && places.add(place));
             if (!kept) {
                 remove(dataset, indexOf(dataset, version.getNumber()));
             }

@@ -32,17 +32,24 @@ final class KeyCounts {
         List<Push> patches = Patches.of(dataset, current);
         // The push may have the keys of the patches that stay on top of it, but needn't.
         List<Long> staying = Patches.prospect(dataset, push).getPatchesList();
-        long replaced = keysWith(
-                dataset,
-                patches.stream()
-                        .filter(patch -> !staying.contains(patch.getId()))
-                        .toList());
+        List<Push> dropped = patches.stream()
+                .filter(patch -> !staying.contains(patch.getId()))
+                .toList();
+        long replaced = fewestKeysWith(dataset, dropped);
         long before = keys < replaced ? replaced : keysWith(dataset, patches);
         if (before > 0 && Math.max(keys, before) >= FEW_KEYS && (2 * keys < replaced || keys > 4 * before)) {
             throw Rejections.conflict("The push has " + keys + " keys, but version " + current.getNumber() + " has "
                     + (patches.isEmpty() ? "" : "about ") + before + ". If that is intended, add "
                     + Check.KEY_COUNT.flagOrSparkOption());
         }
+    }
+
+    /** Each delete is taken to remove a key. It counts for more than one, since the estimate's error would grow with the keys that come and go. */
+    private static long fewestKeysWith(DatasetOrBuilder dataset, List<Push> patches) {
+        long deletes = patches.stream()
+                .mapToLong(patch -> patch.getManifest().getDeletedKeys())
+                .sum();
+        return Math.max(keysWith(dataset, List.of()), keysWith(dataset, patches) - deletes - deletes / 3);
     }
 
     /** About how many keys the served push and these patches have. It is never below the push's count, so no patch weakens the check. */

@@ -11,6 +11,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The fold's rules for serving a kept version's base and cut again, under a new number. */
@@ -54,9 +56,12 @@ final class RollbackRules {
                                 command.getKeepsPatches() ? noEarlierPush(dataset) : noEarlierBase(dataset, current));
         States.requireVersion(dataset, from);
         PushRules.abortCheckpoint(dataset, "The dataset was rolled back");
+        if (States.inFormat(state, 3) && command.hasRollBackTo()) {
+            target = withWayBack(state, dataset, target);
+        }
         Version added = beneathPatches
                 ? beneathPatches(dataset, offset, target)
-                : restore(dataset, offset, target, States.inFormat(state, 3) && command.hasRollBackTo());
+                : VersionRules.restore(dataset, offset, target, current);
         if (added.getPatchesCount() > 0
                 || !added.getLabel().equals(current.getLabel())
                 || !VersionRules.highest(added.getCutList(), current.getCutList())
@@ -66,18 +71,6 @@ final class RollbackRules {
         DeleteRules.outdate(state, dataset);
         VersionRules.evict(state, dataset);
         VersionRules.dropUnneeded(dataset);
-    }
-
-    private static Version restore(Dataset.Builder dataset, long offset, Version target, boolean byName) {
-        Version current = States.currentVersion(dataset);
-        Optional<Version> wayBack = wayBack(dataset, current, target);
-        Version added = VersionRules.restore(dataset, offset, target, current);
-        if (byName) {
-            Version.Builder restored =
-                    dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).clearPreviousPush();
-            wayBack.ifPresent(version -> restored.setPreviousPush(KeptVersions.identity(version)));
-        }
-        return added;
     }
 
     /** Whether the rollback is to lay patches over its target which that never had. */
@@ -210,28 +203,66 @@ final class RollbackRules {
     }
 
     /**
-     * Where a plain rollback leads after a change by name: to the first push that is older than the target, among the one
-     * that is left and those that rollbacks would have reached from it. What the target once replaced may have been
-     * rejected since, and a newer push is rejected now.
+     * Has the rollbacks of a version that is served by name lead to older ones that rollbacks would have reached from the version that is
+     * left, or to that itself. What the target once replaced may have been rejected since, and a newer push is rejected now.
      */
-    private static Optional<Version> wayBack(Dataset.Builder dataset, Version from, Version to) {
-        return Stream.iterate(Optional.of(from), Optional::isPresent, last -> previous(dataset, last.get()))
-                .limit(dataset.getVersionsCount())
-                .map(Optional::get)
-                .filter(version ->
-                        KeptVersions.firstServedAs(dataset, version) < KeptVersions.firstServedAs(dataset, to))
-                .findFirst();
+    private static Version withWayBack(ClusterState.Builder state, Dataset.Builder dataset, Version target) {
+        long place = KeptVersions.place(dataset, target);
+        Predicate<Version> isOfOlderPush = version -> KeptVersions.place(dataset, version) < place;
+        Predicate<Version> isOfNewerPush = version -> KeptVersions.place(dataset, version) > place;
+        Predicate<Version> leavesRows = version -> !States.inFormat(state, 5)
+                || dataset.getStreamed()
+                || VersionRules.hasLayers(version)
+                || !VersionRules.hasLayers(target);
+        Version.Builder named = target.toBuilder().clearPreviousPush();
+        goingBack(
+                        dataset,
+                        version -> isOfNewerPush.test(version)
+                                ? previousPush(dataset, version)
+                                : previous(dataset, version))
+                .filter(version -> isOfOlderPush.test(version)
+                        || (!isOfNewerPush.test(version)
+                                && KeptVersions.firstServedAs(dataset, version)
+                                        < KeptVersions.firstServedAs(dataset, target)))
+                .findFirst()
+                .filter(leavesRows)
+                .ifPresent(version -> named.setPreviousPush(KeptVersions.identity(version)));
+        if (States.inFormat(state, 5)) {
+            KeptVersions.setBeforeFullPush(
+                    dataset,
+                    named,
+                    goingBack(dataset, version -> previousPush(dataset, version))
+                            .filter(isOfOlderPush)
+                            .findFirst()
+                            .filter(leavesRows));
+        }
+        dataset.setVersions(dataset.getVersionsList().indexOf(target), named);
+        return named.build();
     }
 
-    /** The version that the served full push replaced, whatever patches and repeats have come since. */
+    private static Stream<Version> goingBack(Dataset.Builder dataset, Function<Version, Optional<Version>> step) {
+        return Stream.iterate(
+                        Optional.of(States.currentVersion(dataset)), Optional::isPresent, last -> last.flatMap(step))
+                .limit(dataset.getVersionsCount())
+                .map(Optional::get);
+    }
+
     static Optional<Version> previousPush(Dataset.Builder dataset) {
-        Version current = States.currentVersion(dataset);
+        return previousPush(dataset, States.currentVersion(dataset));
+    }
+
+    /** The version that this one's full push replaced, whatever patches and repeats have come since. */
+    static Optional<Version> previousPush(Dataset.Builder dataset, Version current) {
         long place = KeptVersions.place(dataset, current);
         if (KeptVersions.firstServedAs(dataset, current) == place) {
             return previous(dataset, current);
         }
-        // The versions in between may be gone. But a rejected push is always followed by an older one, so it is never
-        // the last.
+        if (current.hasBeforeFullPush()) {
+            return dataset.getVersionsList().stream()
+                    .filter(version -> KeptVersions.firstServedAs(dataset, version) == current.getBeforeFullPush())
+                    .reduce((earlier, later) -> later);
+        }
+        // It is from before format 5. A rejected push is always followed by an older one, so it is never the last.
         return dataset.getVersionsList().stream()
                 .filter(version -> KeptVersions.place(dataset, version) < place)
                 .reduce((earlier, later) -> later)

@@ -12,6 +12,7 @@ import dev.tarn.proto.Placement;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.RegionPlacement;
+import dev.tarn.proto.RegionProgress;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Version;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Questions about a control state. */
@@ -157,12 +159,22 @@ public final class States {
      * serve all of the dataset. Pass a command's offset, or a version's {@code activated_offset + 1}.
      */
     public static boolean served(ClusterState state, long datasetId, long nextOffset) {
+        return applied(state, nextOffset)
+                && inAllHealthy(
+                        state, progress -> !progress.getBehindDatasetsList().contains(datasetId));
+    }
+
+    /** Whether the live servers of the healthy regions have acted on the control records below this offset. */
+    public static boolean applied(ClusterState state, long nextOffset) {
+        return inAllHealthy(state, progress -> progress.getAppliedOffset() >= nextOffset);
+    }
+
+    private static boolean inAllHealthy(ClusterState state, Predicate<RegionProgress> holds) {
         List<String> regions = healthyRegions(state);
         return !regions.isEmpty()
                 && regions.stream()
                         .map(region -> state.getRegionsOrThrow(region).getProgress())
-                        .allMatch(progress -> progress.getAppliedOffset() >= nextOffset
-                                && !progress.getBehindDatasetsList().contains(datasetId));
+                        .allMatch(holds);
     }
 
     /** A region's servers, sorted by name. */

@@ -7,6 +7,7 @@ import dev.tarn.proto.Manifest;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.batch.KeySketch;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +65,9 @@ enum Succession {
                     this == NEW_PUSH
                             ? version.getNumber()
                             : States.currentVersion(dataset).getPlace());
+            if (this != NEW_PUSH) {
+                KeptVersions.setBeforeFullPush(dataset, version, RollbackRules.previousPush(dataset));
+            }
         }
         Version current = States.currentVersion(dataset);
         boolean grouped = !dataset.getGroup().isEmpty();
@@ -82,6 +86,26 @@ enum Succession {
             case TWIN -> RollbackRules.previousPush(dataset);
             case RENUMBERING -> RollbackRules.previous(dataset, current);
         };
+    }
+
+    /**
+     * Whether a version with a place of its own may yet have the fully pushed rows of the one before. That is so for a first restore, and
+     * for the same keys under a schema that came in between, since the checksum is of the stored bytes.
+     */
+    static boolean mayHaveSameRows(DatasetOrBuilder dataset, Version earlier, Version later) {
+        Push first = States.pushBeneath(dataset, earlier.getPushId()).orElse(null);
+        Push second = States.pushBeneath(dataset, later.getPushId()).orElse(null);
+        if (first == null || second == null || !later.hasPlace() || first.getId() == second.getId()) {
+            return false;
+        }
+        return sameRows(first, second)
+                ? isRestore(second) || dataset.getGroup().isEmpty()
+                : second.getSchemasCount() == 0
+                        && second.getSchemasOver()
+                                != (first.getSchemasCount() > 0 ? first.getSchemas(0) : first.getSchemasOver())
+                        && KeySketch.isOne(second.getKeySketch())
+                        && first.getKeySketch().equals(second.getKeySketch())
+                        && first.getLabel().equals(second.getLabel());
     }
 
     private static boolean isRestore(Push push) {

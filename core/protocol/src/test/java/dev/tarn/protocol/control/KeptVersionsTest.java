@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.batch.KeySketch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeptVersionsTest {
     private Operator tarn = new Operator();
@@ -168,5 +170,103 @@ class KeptVersionsTest {
         tarn.rollBack("a", command -> command.setRollBackTo(1));
         patch(1);
         assertThat(tarn.served("a")).isEqualTo("good+p1");
+    }
+
+    @Test
+    void aRollbackByNameKeepsTheWayBackPastPatchesThatAreGone() {
+        tarn = new Operator(ControlFold.FORMAT, DatasetSpec.newBuilder().setKeep(3));
+        tarn.push("a", "older", 50);
+        pushGoodAndBad();
+        patch(4);
+
+        tarn.rollBack("a", command -> command.setRollBackTo(2));
+        assertThat(tarn.rollBack("a")).isEqualTo("older");
+    }
+
+    @Test
+    void soItDoesToAPushThatAGroupHasRenumbered() {
+        pushGoodAndBad();
+        tarn.rollBack("a");
+        tarn.createGroup();
+        tarn.deleteGroup();
+
+        tarn.rollBack("a", command -> command.setRollBackTo(2));
+        assertThat(tarn.rollBack("a")).isEqualTo("good");
+    }
+
+    @Test
+    void noPlainRollbackEmptiesADatasetThatWasEmptiedByNameBefore() {
+        tarn.push("a", "good", 100);
+        tarn.rollBack("a", command -> command.setRollBackTo(0));
+        tarn.rollBack("a", command -> command.setRollBackTo(1));
+
+        assertThatThrownBy(() -> tarn.rollBack("a")).hasMessageContaining("no earlier");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRollbackBeneathPatchesLeadsToARejectedPush(boolean afterLoss) {
+        tarn = new Operator(ControlFold.FORMAT, DatasetSpec.newBuilder().setKeep(3));
+        pushGoodAndBad();
+        if (afterLoss) {
+            tarn.rollBack("a");
+            long checkpoint = tarn.begin("a", 150, begin -> begin.setCheckpointOf(3));
+            tarn.seal(
+                    "a",
+                    checkpoint,
+                    "checkpoint",
+                    seal -> seal.addMinPosition(900).setHold(false));
+            tarn.load("a", List.of(checkpoint));
+            tarn.push("a", "worse", 200);
+            patch(1);
+            tarn.run("a", Command.newBuilder().setAcceptLoss(Operator.NOTHING));
+            assertThatThrownBy(() -> tarn.rollBack("a", command -> command.setKeepsPatches(true)))
+                    .hasMessageContaining("no earlier push");
+        } else {
+            tarn.push("a", "worse", 200);
+            tarn.rollBack("a", command -> command.setRollBackTo(1));
+            patch(1);
+            tarn.rollBack("a", command -> command.setRollBackTo(3).setKeepsPatches(true));
+            assertThat(List.of(tarn.rollBack("a"), tarn.rollBack("a"))).containsExactly("worse", "good+p1");
+        }
+    }
+
+    @Test
+    void aFirstRestoreOfTheServedRowsEvictsNoPush() {
+        pushGoodAndBad();
+        for (int run = 0; run < 3; run++) {
+            long id = tarn.begin("a", 300, begin -> begin.setOfRestore(true));
+            tarn.seal("a", tarn.begin("a", 300, begin -> begin.setDeltasOf(id)), "", seal -> {});
+            tarn.seal("a", id, "bad", seal -> {});
+            tarn.serve("a", id);
+        }
+
+        assertThat(List.of(tarn.rollBack("a"), tarn.rollBack("a"))).containsExactly("bad", "good");
+    }
+
+    /** Its rows are stored under the new schema, so they have another checksum. */
+    @Test
+    void aRetryAfterAChangeOfSchemaEvictsNoPush() {
+        tarn.run("a", Command.newBuilder().setAddSchema("narrow"));
+        pushTheSameKeys("good");
+        pushTheSameKeys("bad");
+        tarn.run("a", Command.newBuilder().setAddSchema("wide").setSchemasChecked(1));
+        pushTheSameKeys("bad, but wide");
+        assertThat(keptRows()).containsExactly("good", "bad", "bad, but wide");
+
+        pushTheSameKeys("tonight");
+        assertThat(keptRows()).containsExactly("bad, but wide", "tonight");
+    }
+
+    private void pushTheSameKeys(String rows) {
+        long id = tarn.begin("a", 100, begin -> {});
+        tarn.seal("a", id, rows, seal -> seal.setKeySketch(new KeySketch().toBytes()));
+        tarn.serve("a", id);
+    }
+
+    private List<String> keptRows() {
+        return tarn.dataset("a").getVersionsList().stream()
+                .map(version -> tarn.rows("a", version))
+                .toList();
     }
 }

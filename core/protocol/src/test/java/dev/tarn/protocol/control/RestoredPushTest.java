@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.SavedWrites;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,5 +70,19 @@ class RestoredPushTest {
         assertThatThrownBy(() -> JobRuns.served(tarn.dataset("a"), "night")).hasMessageContaining("another id");
         tarn.serve("a", tarn.hold("a", "night", 100, begin -> begin.setRun("night again")));
         assertThat(tarn.served("a")).isEqualTo("night");
+    }
+
+    @Test
+    void aRunComesAndGoesWithTheBackupsThatHaveIt() {
+        tarn.push("a", "monday", 100);
+        tarn.serve("a", tarn.hold("a", "tuesday", 200, begin -> begin.setRun("tuesday")));
+
+        // Each restore makes a version, from 3 on.
+        for (int version : List.of(1, 2, 3, 4, 5)) {
+            restore(export(100).setVersion(version));
+            assertThat(JobRuns.served(tarn.dataset("a"), "tuesday").isPresent())
+                    .as("whether it is served after the backup of version %d", version)
+                    .isEqualTo(version % 2 == 0);
+        }
     }
 }

@@ -21,7 +21,12 @@ public final class VerifyCommand extends AdminCommand {
     protected void run(Admin admin) {
         VerifyReport report = await(admin.verify(name));
         ObjectNode document = new ObjectMapper().valueToTree(report);
-        print(document.put("ok", report.clean()), describe(report));
+        print(
+                document.put("ok", report.clean()),
+                describe(report)
+                        + (report.down().isEmpty()
+                                ? ""
+                                : "\nThese servers are down, and were left out: " + String.join(", ", report.down())));
         if (!report.clean()) {
             markFailed();
         }
