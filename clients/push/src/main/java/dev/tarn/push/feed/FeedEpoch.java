@@ -111,6 +111,7 @@ public record FeedEpoch(int index, Feed feed, long generation) {
         return feed.setName(last.getName())
                 .setSource(last.getSource())
                 .setDeleteFlag(last.getDeleteFlag())
+                .setForeignKeys(last.getForeignKeys())
                 .setPaused(last.getPaused())
                 .addAllEarlierReplays(Replays.of(last))
                 .setEpoch(last.getEpoch() + 1);

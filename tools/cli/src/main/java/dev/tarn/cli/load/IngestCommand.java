@@ -100,7 +100,7 @@ public final class IngestCommand extends Subcommand {
 
     @Option(
             names = "--keys",
-            paramLabel = "text|json|long|avro|struct",
+            paramLabel = "text|json|long|avro|struct|bytes",
             description = "How a message's key names a row. Default: as the messages with key columns show.")
     Ingest.@Nullable KeyFormat keys;
 

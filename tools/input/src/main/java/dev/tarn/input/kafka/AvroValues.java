@@ -1,13 +1,19 @@
 package dev.tarn.input.kafka;
 
+import com.google.common.base.Strings;
 import dev.tarn.input.ExactAvroReader;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.OptionNeeded;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.BinaryDecoder;
@@ -47,8 +53,8 @@ final class AvroValues {
                 failures.add(e);
                 continue;
             }
-            // Records of different schemas are never equal, but their JSON is.
-            if (found != null && !found.toString().equals(row.toString())) {
+
+            if (found != null && !meanTheSame(found, row)) {
                 throw new OptionNeeded("the value fits two Avro schemas, and means something else under each. Give"
                         + " --avro only the one that its producer has");
             }
@@ -58,6 +64,31 @@ final class AvroValues {
             throw misfit(value, longer, failures);
         }
         return found;
+    }
+
+    /** Records of different schemas are never equal, but their JSON is. That shows numbers without their units. */
+    private static boolean meanTheSame(GenericRecord one, GenericRecord other) {
+        return one.toString().equals(other.toString())
+                && units(one.getSchema(), one)
+                        .toList()
+                        .equals(units(other.getSchema(), other).toList());
+    }
+
+    private static Stream<String> units(Schema type, Object value) {
+        return switch (type.getType()) {
+            case RECORD ->
+                type.getFields().stream()
+                        .flatMap(field -> units(field.schema(), ((GenericRecord) value).get(field.pos())));
+            case UNION -> units(type.getTypes().get(GenericData.get().resolveUnion(type, value)), value);
+            case ARRAY -> ((Collection<?>) value).stream().flatMap(item -> units(type.getElementType(), item));
+            case MAP -> ((Map<?, ?>) value).values().stream().flatMap(item -> units(type.getValueType(), item));
+            case INT, LONG, BYTES, FIXED ->
+                Stream.of(
+                        type.getLogicalType() instanceof LogicalTypes.Decimal decimal
+                                ? "scale " + decimal.getScale()
+                                : Strings.nullToEmpty(type.getProp("logicalType")));
+            default -> Stream.of("");
+        };
     }
 
     private TarnException misfit(byte[] value, boolean longer, List<Exception> failures) {

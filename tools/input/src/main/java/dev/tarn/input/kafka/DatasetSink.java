@@ -64,6 +64,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     private FeedEpoch epoch;
     private Sendable sendable;
     private boolean flagRecorded;
+    private boolean strangerRecorded;
 
     DatasetSink(TarnClient client, SchemaPlan schemas, SourceTopic topic, Ingest.Options options) {
         this.client = client;
@@ -80,7 +81,11 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         resender = new Resender(client, name());
         time = new LogTime(client, dataset);
         compaction = new Compaction(topic, this::dataset, time::nowMs, options.rules(), options.confirmed());
-        screen = new Screen(options, dataset, this, topic::forEachNear);
+        screen = new Screen(options, dataset, this, topic);
+        strangerRecorded = epoch.feed().getForeignKeys();
+        if (strangerRecorded) {
+            screen.keys().recallStranger();
+        }
     }
 
     Ingest.Counts counts(long writes) {
@@ -164,6 +169,10 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
             // The next run may see no delete for a long time.
             var _ = changeOwn(feed -> feed.setDeleteFlag(options.rules().deleteIf()));
             flagRecorded = true;
+        }
+        if (!strangerRecorded && screen.keys().hasStranger()) {
+            var _ = changeOwn(feed -> feed.setForeignKeys(true));
+            strangerRecorded = true;
         }
     }
 

@@ -43,7 +43,9 @@ public final class Ingest {
         /** In the schema registry's wire format, or without a registry, the key columns in plain binary. */
         AVRO,
         /** As Kafka Connect prints one: {@code Struct{id=7}}. */
-        STRUCT
+        STRUCT,
+        /** As they are, for a lone key column of bytes. Its text is base64. */
+        BYTES
     }
 
     /** Where producers began to use a topic's new partitions: an offset for each partition that it then had. */

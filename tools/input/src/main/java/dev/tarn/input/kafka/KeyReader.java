@@ -23,6 +23,7 @@ import dev.tarn.records.Untyped;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
+import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.DecoderFactory;
@@ -52,6 +53,12 @@ final class KeyReader {
         return switch (format) {
             case TEXT -> codec.fromText(text(key));
             case JSON -> fromJson(Json.parse(key), codec);
+            case BYTES -> {
+                if (!takesBytes(dataset)) {
+                    throw new OptionNeeded("--keys bytes needs a dataset whose only key column has bytes");
+                }
+                yield codec.fromJava(key);
+            }
             case LONG -> fromNumber(key, codec);
             case STRUCT -> codec.fromJsonRow(struct(text(key), dataset.schemas().keyColumns()));
             case AVRO -> {
@@ -59,6 +66,17 @@ final class KeyReader {
                 yield avro.value() instanceof GenericRecord columns ? codec.fromRow(columns) : codec.fromJava(avro);
             }
         };
+    }
+
+    static boolean takesBytes(DatasetCodec dataset) {
+        List<String> columns = dataset.schemas().keyColumns();
+        if (columns.size() != 1 || dataset.schemas().currentId() == 0) {
+            return false;
+        }
+        Schema type = Types.nonNull(
+                dataset.schemas().newestRow().getField(columns.getFirst()).schema());
+        return (type.getType() == Schema.Type.BYTES || type.getType() == Schema.Type.FIXED)
+                && type.getLogicalType() == null;
     }
 
     static boolean hasNumbersLength(byte[] key) {

@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageDecoder {
     /** Shows the messages around one. */
-    interface Neighbours extends BiConsumer<ConsumerRecord<byte[], byte[]>, Consumer<ConsumerRecord<byte[], byte[]>>> {}
+    interface Neighbours extends BiConsumer<ConsumerRecord<byte[], byte[]>, Consumer<ConsumerRecord<byte[], byte[]>>> {
+        /** Shows the first and the last messages of each partition. */
+        default void atEnds(Consumer<ConsumerRecord<byte[], byte[]>> reader) {}
+    }
 
     private final @Nullable AvroValues avro;
     private final @Nullable RegistryAvro registered;
@@ -55,6 +58,10 @@ final class MessageDecoder {
         this.registered = registry == null ? null : new RegistryAvro(registry, RegistryAvro.Part.VALUE);
         this.keys = new MessageKeys(keyFormat, registry, avro != null);
         this.neighbours = neighbours;
+    }
+
+    MessageKeys keys() {
+        return keys;
     }
 
     void use(RowWrites newer) {
@@ -186,6 +193,9 @@ final class MessageDecoder {
         }
         if (!lookedAround && !keys.hasLearned()) {
             neighbours.accept(message, this::learnFrom);
+            if (!keys.hasSeenRow()) {
+                neighbours.atEnds(this::learnFrom);
+            }
             lookedAround = true;
         }
         return keys.rowKey(message, codec());

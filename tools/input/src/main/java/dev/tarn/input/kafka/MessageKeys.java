@@ -28,8 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class MessageKeys {
     private static final CharMatcher BINARY = CharMatcher.inRange('\0', '\10');
 
-    private static final List<KeyFormat> OTHER_FORMATS = List.of(KeyFormat.LONG, KeyFormat.AVRO, KeyFormat.STRUCT);
-    private static final String ADD_KEYS = "--keys json, --keys text, --keys long, --keys avro or --keys struct";
+    private static final List<KeyFormat> OTHER_FORMATS =
+            List.of(KeyFormat.LONG, KeyFormat.AVRO, KeyFormat.STRUCT, KeyFormat.BYTES);
+    private static final String ADD_KEYS =
+            "--keys json, --keys text, --keys long, --keys avro, --keys struct or --keys bytes";
     private static final int SAMPLED_KEYS = 1_000;
 
     private final KeyReader reader;
@@ -40,6 +42,7 @@ final class MessageKeys {
     /** A message key that did not name its row. */
     private @Nullable String stranger;
 
+    private boolean hasSeenRow;
     private int samplesLeft;
     /** By how many the sampled keys that are plain Avro outnumber the others. Text is that only by chance. */
     private int avroLead;
@@ -63,6 +66,21 @@ final class MessageKeys {
         return given != null || learned != null || stranger != null;
     }
 
+    /** Whether it has compared a message's key with its value's key columns. */
+    boolean hasSeenRow() {
+        return hasSeenRow;
+    }
+
+    boolean hasStranger() {
+        return stranger != null;
+    }
+
+    void recallStranger() {
+        if (given == null) {
+            stranger = "had a key that was not its row's";
+        }
+    }
+
     /** For any message with a key. */
     void sample(ConsumerRecord<byte[], byte[]> message, DatasetCodec codec) {
         if (samplesLeft > 0) {
@@ -72,6 +90,7 @@ final class MessageKeys {
     }
 
     void learn(ConsumerRecord<byte[], byte[]> message, byte[] rowKey, DatasetCodec codec) {
+        hasSeenRow = true;
         if (given != null || stranger != null) {
             return;
         }
@@ -159,7 +178,8 @@ final class MessageKeys {
         boolean isJson = opensJson && orNull(() -> Json.parse(message.key())) != null;
         byte[] json = isJson ? tryRead(KeyFormat.JSON, message, codec) : null;
         boolean doubtful = text != null && (isJson || BINARY.matchesAnyOf(content)) && !Arrays.equals(text, json);
-        return new Readings(text, json, doubtful || KeyReader.isStruct(content));
+        return new Readings(
+                text, json, doubtful || KeyReader.isStruct(content) || (json == null && KeyReader.takesBytes(codec)));
     }
 
     private byte @Nullable [] tryRead(KeyFormat format, ConsumerRecord<byte[], byte[]> message, DatasetCodec codec) {

@@ -22,7 +22,7 @@ final class Rounds {
     private static final int ROUND_AT = 0;
     private static final int LEADER_AT = 1;
     private static final int OFFSET_AT = 2;
-    private static final long NO_LEADER = -1;
+    private static final int NO_LEADER = -1;
     private static final long UNKNOWN = -1;
     private static final Duration MARKS_LAST = Duration.ofSeconds(5);
     private static final String WAY_ON =
@@ -73,8 +73,10 @@ final class Rounds {
     }
 
     /** What lies after a sender's last mark and all other messages below the offset, and before the rest. */
-    static long[] before(Round round, List<Long> lastMark, long offset) {
-        return new long[] {round.number(), lastMark.isEmpty() ? NO_LEADER : lastMark.get(LEADER_AT), offset};
+    static long[] before(Round round, List<Long> lastMark, OffsetAndMetadata saved) {
+        // A round's first offset may have come from another program, with any epoch.
+        long leader = saved.offset() > round.start() ? saved.leaderEpoch().orElse(NO_LEADER) : NO_LEADER;
+        return new long[] {round.number(), lastMark.isEmpty() ? leader : lastMark.get(LEADER_AT), saved.offset()};
     }
 
     /** Whether a replay or a backup says where a group without offsets starts. */

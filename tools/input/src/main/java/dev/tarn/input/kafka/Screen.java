@@ -103,6 +103,10 @@ final class Screen {
                         _ -> "The Avro schema doesn't fit the dataset"));
     }
 
+    MessageKeys keys() {
+        return decoder.keys();
+    }
+
     Ingest.Counts counts(long writes) {
         return new Ingest.Counts(messages, skipped, writes);
     }

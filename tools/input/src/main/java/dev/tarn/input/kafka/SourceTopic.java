@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
@@ -50,7 +51,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /** A topic of the user's own Kafka cluster. */
-final class SourceTopic implements Compaction.Source, AutoCloseable {
+final class SourceTopic implements Compaction.Source, MessageDecoder.Neighbours, AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final int NEIGHBOURS = 500;
     /** Kafka bounds a poll's bytes only as they are packed, and each message may unpack to 16 MiB. */
@@ -178,7 +179,8 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
     }
 
     /** Shows the messages just before and after one, without joining the group. */
-    void forEachNear(
+    @Override
+    public void accept(
             ConsumerRecord<byte[], byte[]> message,
             java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
         forEach(
@@ -188,16 +190,34 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
                 action);
     }
 
-    /** The same for those in {@code [from, to)}. */
+    @Override
+    public void atEnds(java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
+        List<TopicPartition> sources = first(currentPartitions());
+        for (OffsetSpec which : List.of(OffsetSpec.latest(), OffsetSpec.earliest())) {
+            List<Long> ends = offsets(sources, which);
+            var _ = read(
+                    sources,
+                    Lists.transform(ends, end -> end - NEIGHBOURS),
+                    Lists.transform(ends, end -> end + NEIGHBOURS),
+                    all(action));
+        }
+    }
+
+    private static Predicate<ConsumerRecord<byte[], byte[]>> all(
+            java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
+        return message -> {
+            action.accept(message);
+            return true;
+        };
+    }
+
+    /** Shows those in {@code [from, to)}. */
     void forEach(
             TopicPartition source,
             long from,
             long to,
             java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
-        var _ = read(List.of(source), List.of(from), List.of(to), message -> {
-            action.accept(message);
-            return true;
-        });
+        var _ = read(List.of(source), List.of(from), List.of(to), all(action));
     }
 
     /** See {@link Backlog.Reader#read}. */
@@ -207,11 +227,15 @@ final class SourceTopic implements Compaction.Source, AutoCloseable {
 
     /** See {@link Backlog.Reader#offsetsAt}. */
     List<Long> offsetsAt(long timeMs, int partitions) {
-        var found = ask(admin.listOffsets(Maps.toMap(first(partitions), _ -> OffsetSpec.forTimestamp(timeMs)))
-                .all());
-        return first(partitions).stream()
+        return Lists.transform(
+                offsets(first(partitions), OffsetSpec.forTimestamp(timeMs)),
+                offset -> offset < 0 ? Long.MAX_VALUE : offset);
+    }
+
+    private List<Long> offsets(List<TopicPartition> sources, OffsetSpec which) {
+        var found = ask(admin.listOffsets(Maps.toMap(sources, _ -> which)).all());
+        return sources.stream()
                 .map(source -> requireNonNull(found.get(source)).offset())
-                .map(offset -> offset < 0 ? Long.MAX_VALUE : offset)
                 .toList();
     }
 

@@ -205,7 +205,7 @@ final class TopicFeed {
             senders.forEach((source, sender) -> sender.marker.reach(Rounds.before(
                     progress(source).round(),
                     sender.marker.last(),
-                    progress(source).saved().offset())));
+                    progress(source).saved())));
             sink.passMarks(Collections2.transform(senders.values(), Sender::marker));
             unpassed = false;
             passedMs = sink.nowMs();

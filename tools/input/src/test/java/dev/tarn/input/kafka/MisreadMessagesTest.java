@@ -15,10 +15,12 @@ import dev.tarn.push.write.WriteRules.Mode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sound messages that a feed could drop, empty or misplace. It has both --skip-bad and --ignore-unknown. */
@@ -146,6 +148,42 @@ class MisreadMessagesTest implements Screen.Schemas {
         assertThat(feed()).as("among keys of text").containsExactly("H" + key, "ann", "bob", "cy");
         topic.getFirst().headers().add("__key_schema_id", new byte[17]);
         assertThatThrownBy(this::feed).hasMessageContaining("--schema-registry");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+    'long','logicalType':'timestamp-%s'                      | millis | micros
+    'bytes','logicalType':'decimal','precision':9,'scale':%s | 2      | 4
+    """)
+    void twoSchemasThatDifferOnlyInAUnitOrScaleReadAValueDifferently(String type, String old, String now) {
+        avro = Stream.of(old, now)
+                .map(unit -> record(ID + "{'name':'x','type':['null',{'type':" + type.formatted(unit) + "}]}"))
+                .toList();
+        dataset = dataset.toBuilder().setSchemas(0, avro.getLast().toString()).build();
+        send(null, "\2a\0");
+        assertThat(feed()).containsExactly("a");
+
+        send(null, type.contains("long") ? "\2b\2\2" : "\2b\2\2\7");
+        assertThatThrownBy(this::feed).hasMessageContaining("fits two");
+    }
+
+    @Test
+    void theKeyOfAColumnOfBytesIsRawOrBase64OnceThatIsSaidOrShown() {
+        dataset = dataset("", "{'name':'id','type':'bytes'}," + N);
+        send("dXNl", null);
+        assertThatThrownBy(this::feed).hasMessageContaining("--keys bytes");
+        keys = KeyFormat.TEXT;
+        List<String> decoded = feed();
+        keys = KeyFormat.BYTES;
+        List<String> raw = feed();
+        assertThat(raw).isNotEqualTo(decoded);
+
+        keys = null;
+        send("dXNl", "{'id':'ZFhObA==','n':1}");
+        assertThat(feed()).hasSize(2).hasSameElementsAs(raw);
+        topic.removeLast();
+        send("dXNl", "{'id':'dXNl','n':1}");
+        assertThat(feed()).hasSize(2).hasSameElementsAs(decoded);
     }
 
     private void send(String key, String value) {
