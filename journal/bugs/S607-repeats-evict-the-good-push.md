@@ -12,4 +12,4 @@ The rows' checksum is now the same with and without compression (S71), and cover
 
 **Test.** `KeptVersionsTest`, `WayBackTest.aRepeatIsKnownWhateverItsCompressionAndErasures` and `WayBackIT.aRepeatedRestoreOfDeletesCanBeRolledBack`.
 
-**Cost.** New state fields, from control format 5 on. Repeats that drop patches, and repeated restores, can keep up to two more bases than `--keep`. A compressed push or a restore that 0.4.0 made is not recognised by its first repeat under this release.
+**Cost.** New state fields, from control format 5 on. Repeats that drop patches, and repeated restores, can keep up to two more bases than `--keep`. See S993 for the pushes of 0.4.0.

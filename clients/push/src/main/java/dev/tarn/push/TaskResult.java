@@ -16,6 +16,7 @@ import java.util.List;
  * What one attempt at a task wrote, all of it saved. It counts only if it is handed to {@link PushJob#seal}.
  *
  * @param rowsChecksum the same for the same rows, in any order, compressed or not, and whichever are erased
+ * @param formerChecksum what release 0.4.0 gave in its place, by which a repeat of that release's push is known
  * @param erasedRows how many it left out because their keys are erased
  * @param deletes how many keys of a patch it deleted
  * @param keySketch the bytes of a {@link KeySketch} of its rows
@@ -25,6 +26,7 @@ public record TaskResult(
         long attempt,
         boolean compressed,
         long rowsChecksum,
+        long formerChecksum,
         long erasedRows,
         long deletes,
         byte[] keySketch,
@@ -35,7 +37,8 @@ public record TaskResult(
 
     @Internal
     public TaskResult withRowsChecksum(long checksum) {
-        return new TaskResult(attempt, compressed, checksum, erasedRows, deletes, keySketch, partitions);
+        return new TaskResult(
+                attempt, compressed, checksum, formerChecksum, erasedRows, deletes, keySketch, partitions);
     }
 
     static KeySketch keys(Collection<TaskResult> results) {
@@ -72,6 +75,8 @@ public record TaskResult(
         }
         return manifest.setDeletedKeys(
                         results.stream().mapToLong(TaskResult::deletes).sum())
+                .setFormerRowsChecksum(
+                        results.stream().mapToLong(TaskResult::formerChecksum).sum())
                 .setRowsChecksum(
                         results.stream().mapToLong(TaskResult::rowsChecksum).sum())
                 .build();

@@ -6,6 +6,7 @@ import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.Log;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockBuilder;
@@ -53,6 +54,9 @@ public final class TaskWriter {
 
     /** Of the compressed and the erased rows, as they were given. Two runs may store those differently. */
     private final LongAdder rawChecksum = new LongAdder();
+
+    /** Of the compressed rows, as release 0.4.0 summed them. */
+    private final LongAdder formerChecksum = new LongAdder();
 
     private final LongAdder deletes = new LongAdder();
     private final KeySketch sketch = new KeySketch();
@@ -154,6 +158,7 @@ public final class TaskWriter {
         int partition = placement.partition(key);
         byte[] stored = target.patch() ? PackedValues.escapeForAnyBase(value) : coding.encode(value);
         if (compressed) {
+            formerChecksum.add((KeyHash.of(key) | 1) * KeyHash.of(value));
             rawChecksum.add(BlockTotals.term(key, value));
         }
         synchronized (locks[partition]) {
@@ -261,16 +266,14 @@ public final class TaskWriter {
                 written.add(new TaskResult.Written(partition, block.totals(), endOffsets.get(partition)));
             }
         }
-        long checksum = rawChecksum.sum()
-                + (compressed
-                        ? 0
-                        : written.stream()
-                                .mapToLong(part -> part.totals().checksum())
-                                .sum());
+        long plain = compressed
+                ? 0
+                : written.stream().mapToLong(part -> part.totals().checksum()).sum();
         return new TaskResult(
                 attempt,
                 compressed,
-                checksum,
+                plain + rawChecksum.sum(),
+                plain + formerChecksum.sum(),
                 erasedRows.sum(),
                 deletes.sum(),
                 sketch.toBytes().toByteArray(),

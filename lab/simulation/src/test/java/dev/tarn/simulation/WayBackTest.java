@@ -8,12 +8,18 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.client.VersionAdmin;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.SealPush;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.Sample;
+import dev.tarn.push.TaskResult;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.verify.history.Keys;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +65,46 @@ class WayBackTest {
             quiet.await(quiet.admin().rollBack(Rows.DATASET));
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(1);
         });
+    }
+
+    /** The first run is sealed with the checksum of release 0.4.0, as its own formula gives it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsARepeatOfTheLastReleasesPush(boolean compressed) {
+        Quiet.play(quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            quiet.await(quiet.admin().erasures(Rows.DATASET).erase(List.of(0L), new Session()));
+            for (boolean old : List.of(true, false)) {
+                PushJob job = quiet.begin(AsOf.NOW);
+                if (compressed) {
+                    quiet.await(job.compress(new Sample()));
+                }
+                List<TaskResult> tasks = quiet.write(job, 2).tasks();
+                if (old) {
+                    quiet.await(quiet.admin().sealPush(Rows.DATASET, oldSeal(job, tasks.getFirst())));
+                } else {
+                    quiet.await(job.seal(tasks));
+                }
+                quiet.await(job.awaitDone());
+            }
+
+            quiet.await(quiet.admin().rollBack(Rows.DATASET));
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(1);
+        });
+    }
+
+    private static SealPush oldSeal(PushJob job, TaskResult task) {
+        TaskResult.Written rows = task.partitions().getFirst();
+        long value = KeyHash.of(DatasetCodec.of(job.dataset()).values().fromJava(Rows.fields(2)));
+        long raw = LongStream.range(1, Rows.KEYS)
+                .map(key -> (KeyHash.of(Keys.bytes(key)) | 1) * value)
+                .sum();
+        SealPush.Builder seal = SealPush.newBuilder().setPushId(job.target().pushId());
+        seal.getManifestBuilder()
+                .addAttempts(task.attempt())
+                .addPartitions(rows.totals().toManifest(rows.endOffset()))
+                .setRowsChecksum(task.compressed() ? raw : rows.totals().checksum());
+        return seal.build();
     }
 
     @Test

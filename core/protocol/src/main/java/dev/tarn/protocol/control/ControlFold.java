@@ -147,6 +147,7 @@ public final class ControlFold {
             }
             if (format >= 5 && !States.inFormat(state, 5)) {
                 AbortReasons.dropEarlier(state);
+                Groups.dropWaysBackToNothing(state);
             }
             state.setRaisedFormat(format);
         }

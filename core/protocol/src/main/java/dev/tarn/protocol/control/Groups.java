@@ -288,6 +288,28 @@ public final class Groups {
         }
     }
 
+    /** For the record that starts format 5. Release 0.4.0 let a plain rollback of a group's first rollout empty its members. */
+    static void dropWaysBackToNothing(ClusterState.Builder state) {
+        state.build().getDatasetsMap().forEach((name, before) -> {
+            Dataset.Builder dataset = before.toBuilder();
+            for (int index = 0; index < before.getVersionsCount(); index++) {
+                Version version = before.getVersions(index);
+                if (version.getGroupNumber() != 0
+                        && States.pushBeneath(before, version.getPushId())
+                                .filter(push -> !push.getOverStream())
+                                .isPresent()
+                        && RollbackRules.previous(dataset, version)
+                                .filter(target -> !VersionRules.hasLayers(target))
+                                .isPresent()) {
+                    state.putDatasets(
+                            name,
+                            dataset.setVersions(index, version.toBuilder().clearPreviousPush())
+                                    .build());
+                }
+            }
+        });
+    }
+
     /** By dataset: the pushes that are served in one record with this one, itself included. */
     static Map<String, Push> together(ClusterStateOrBuilder state, DatasetOrBuilder dataset, Push push) {
         return push.getTogetherCount() == 0 || dataset.getGroup().isEmpty()

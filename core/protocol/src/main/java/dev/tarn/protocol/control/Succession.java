@@ -98,7 +98,8 @@ enum Succession {
         if (first == null || second == null || !later.hasPlace() || first.getId() == second.getId()) {
             return false;
         }
-        return sameRows(first, second)
+        boolean unknownDeltas = first.getRestored() && !first.hasDeltasChecksum();
+        return (unknownDeltas ? sameRows(first.getManifest(), second.getManifest()) : sameRows(first, second))
                 ? isRestore(second) || dataset.getGroup().isEmpty()
                 : second.getSchemasCount() == 0
                         && second.getSchemasOver()
@@ -120,8 +121,16 @@ enum Succession {
 
     /** A checksum of the rows covers the erased ones too, which the counts of keys leave out. */
     private static boolean sameRows(Manifest first, Manifest second) {
-        return rowsChecksum(first) == rowsChecksum(second)
-                && (second.hasRowsChecksum() || States.keys(first) == States.keys(second));
+        boolean sameKeys = States.keys(first) == States.keys(second);
+        return (rowsChecksum(first) == rowsChecksum(second) && (second.hasRowsChecksum() || sameKeys))
+                || (first.hasFormerRowsChecksum() != second.hasFormerRowsChecksum()
+                        && formerChecksum(first) == formerChecksum(second)
+                        && sameKeys);
+    }
+
+    /** For when one of two pushers is of release 0.4.0. */
+    private static long formerChecksum(Manifest manifest) {
+        return manifest.hasFormerRowsChecksum() ? manifest.getFormerRowsChecksum() : rowsChecksum(manifest);
     }
 
     /** Earlier releases recorded none, so their restores equal no other push. */

@@ -134,4 +134,19 @@ class GroupRulesTest {
         old.load("b", List.of(fresh, pushed));
         assertThat(List.of(old.served("a"), old.served("b"))).containsExactly("pushed backup", "fresh");
     }
+
+    /** That release gave every version of a group a way back. */
+    @Test
+    void norDoesAPlainRollbackEmptyAGroupThatTheLastReleaseRolledOut() {
+        Operator old = new Operator(4, DatasetSpec.newBuilder().addKeyColumns("id"));
+        old.createGroup();
+        old.rollOut("m1", 100);
+        Operator.MEMBERS.forEach(name -> old.edit(
+                name,
+                dataset -> dataset.getVersionsBuilder(dataset.getVersionsCount() - 1)
+                        .setPreviousPush(-1)));
+        old.upgradeTo(5);
+
+        assertThatThrownBy(() -> old.rollBack("a")).hasMessageContaining("no earlier push");
+    }
 }

@@ -83,6 +83,13 @@ final class Operator {
         return state.getDatasetsOrThrow(name);
     }
 
+    /** For a state that only an earlier release's rules make. */
+    void edit(String name, Consumer<Dataset.Builder> change) {
+        Dataset.Builder dataset = dataset(name).toBuilder();
+        change.accept(dataset);
+        state = state.toBuilder().putDatasets(name, dataset.build()).build();
+    }
+
     long version(String name) {
         return States.currentVersion(dataset(name)).getNumber();
     }
