@@ -10,4 +10,4 @@ The known issues admitted it, and the test below showed it.
 
 **Cost.** Such a file needs the saved ledger, or `--confirm=missing-erasures`, in another cluster. Its first line has 66 or 67 more bytes of white space.
 
-**Limits.** A file that was exported before the dataset's first erasure says nothing of later ones, in any format, so another cluster can't know of them. A tool that drops or moves the first line drops the name.
+**Limits.** A file that was exported before the dataset's first erasure says nothing of later ones, in any format, so another cluster can't know of them. A tool that drops the first line drops the name.

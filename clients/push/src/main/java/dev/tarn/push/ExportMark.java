@@ -66,6 +66,15 @@ public final class ExportMark {
         return Base64.getEncoder().encode(exported.toByteArray());
     }
 
+    /** A quick test of whether a line, without its line break, may end in a mark, or in one that names a dataset. */
+    public static boolean mayEnd(byte[] line, boolean naming) {
+        int blanks = naming ? 4 : 2;
+        return line.length >= blanks
+                && line[line.length - 1] == ' '
+                && line[line.length - 2] == '\t'
+                && Character.isWhitespace(line[line.length - blanks]);
+    }
+
     /** Reads the first line. */
     public static Optional<Exported> inJsonLines(InputStream text) throws IOException {
         StringBuilder blanks = new StringBuilder();

@@ -24,6 +24,7 @@ import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.write.Change;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,10 +57,14 @@ public final class Inheritance {
     private final Set<Long> doubted = new TreeSet<>();
     private ErasedKeys keys = ErasedKeys.NONE;
     private ErasedKeys inherited = ErasedKeys.NONE;
-    private SuspectKeys suspects;
+    private final Set<Exported> met = new HashSet<>();
+    private final boolean mayLack;
+    private volatile SuspectKeys suspects;
     private boolean waived;
 
-    private Inheritance(TarnClient client, Dataset dataset) {
+    private Inheritance(TarnClient client, Dataset dataset, Confirmed confirmed) {
+        // Scheduled jobs may pass a bare --confirm, and must not bring erased keys back by that.
+        mayLack = confirmed.has(Check.MISSING_ERASURES) && !confirmed.equals(Confirmed.ALL);
         this.client = client;
         state = client.admin().state();
         this.dataset = States.requireDataset(state, dataset.getSpec().getName(), dataset.getId());
@@ -77,10 +82,9 @@ public final class Inheritance {
      */
     public static Inheritance of(
             TarnClient client, Dataset dataset, List<Exported> exports, boolean isBackup, Confirmed confirmed) {
-        Inheritance found = new Inheritance(client, dataset);
-        // Scheduled jobs pass a bare --confirm, and must not bring erased keys back by that.
-        boolean mayLack = confirmed.has(Check.MISSING_ERASURES) && !confirmed.equals(Confirmed.ALL);
-        exports.forEach(export -> found.trace(export, isBackup, mayLack));
+        Inheritance found = new Inheritance(client, dataset, confirmed);
+        found.met.addAll(exports);
+        exports.forEach(export -> found.trace(export, isBackup));
         found.readSources();
         found.suspect(exports.stream()
                 .filter(export -> OtherLedgers.sourceOf(export) == 0)
@@ -99,11 +103,20 @@ public final class Inheritance {
         return found;
     }
 
+    /** For exported JSON Lines in the midst of a file. Call it before their rows are loaded. Any thread may call. */
+    public synchronized void meet(Exported lines) {
+        if (!met.contains(lines)) {
+            trace(lines, false);
+            suspect(List.of(lines));
+            met.add(lines);
+        }
+    }
+
     private static long namedBy(Exported export) {
         return export.getLinesOf() != 0 ? export.getLinesOf() : OtherLedgers.sourceOf(export);
     }
 
-    private void trace(Exported export, boolean isBackup, boolean mayLack) {
+    private void trace(Exported export, boolean isBackup) {
         long source = namedBy(export);
         boolean proven = export.getLinesOf() == 0;
         if (source == 0 || source == dataset.getId()) {
@@ -180,14 +193,16 @@ public final class Inheritance {
     }
 
     private void suspect(List<Exported> exports) {
-        Map<Long, ErasedKeys> byLedger = new TreeMap<>();
+        Map<Long, SuspectKeys.Suspect> byLedger = new TreeMap<>(suspects.byLedger());
         ledgers.forEach((id, spec) -> {
             if (id != dataset.getId()
                     && !dataset.getSettledLedgersList().contains(id)
-                    && OtherLedgers.fit(spec, dataset.getSpec())
+                    && !byLedger.containsKey(id)
+                    && OtherLedgers.spellKeysAlike(spec, dataset.getSpec())
                     && States.inFormat(state, 5)
                     && exports.stream().anyMatch(export -> mayBeOf(export, id, spec))) {
-                readIfAllowed(id).ifPresent(erased -> byLedger.put(id, erased));
+                readIfAllowed(id)
+                        .ifPresent(erased -> byLedger.put(id, new SuspectKeys.Suspect(KeyPlacement.of(spec), erased)));
             }
         });
         if (!byLedger.isEmpty()) {

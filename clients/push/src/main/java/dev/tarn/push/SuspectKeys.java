@@ -14,8 +14,11 @@ import java.util.Map;
  * @param erased the keys that the load leaves out anyway
  */
 @Internal
-public record SuspectKeys(KeyPlacement placement, Map<Long, ErasedKeys> byLedger, ErasedKeys erased)
+public record SuspectKeys(KeyPlacement placement, Map<Long, Suspect> byLedger, ErasedKeys erased)
         implements Serializable {
+    /** A key's print depends on how its own dataset is placed. */
+    public record Suspect(KeyPlacement placement, ErasedKeys keys) implements Serializable {}
+
     public boolean isEmpty() {
         return byLedger.isEmpty();
     }
@@ -24,7 +27,7 @@ public record SuspectKeys(KeyPlacement placement, Map<Long, ErasedKeys> byLedger
     public List<Long> ledgersOf(byte[] key) {
         return isEmpty() || erased.contains(placement, key)
                 ? List.of()
-                : List.copyOf(Maps.filterValues(byLedger, keys -> keys.contains(placement, key))
+                : List.copyOf(Maps.filterValues(byLedger, other -> other.keys().contains(other.placement(), key))
                         .keySet());
     }
 }

@@ -76,32 +76,29 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
         caller.require(right, name);
     }
 
-    /** The fold finds a command's dataset by its name, so the id can't reach another. */
     private void check(Caller caller, Command command) {
+        if (command.getTerm() != 0
+                || command.getBeginPush().hasCheckpointOf()
+                || command.getBeginPush().getMergesCount() > 0) {
+            caller.requireNode();
+        }
         for (long source : command.getSealPush().getInheritsList()) {
             caller.require(Right.ADMIN, command.getDataset());
             checkRead(caller, source);
         }
-        if (command.getMembersCount() > 0) {
-            command.getMembersList()
-                    .forEach(member -> caller.require(
-                            command.hasReleaseGroup() || command.hasAbortPush() ? Right.WRITE : Right.ADMIN, member));
-            if (command.hasCreateGroup()) {
-                // A group takes a name that no dataset can then have.
-                caller.require(Right.ADMIN, command.getDataset());
-            }
+        boolean isWriters = command.hasReleaseGroup() || command.hasAbortPush();
+        command.getMembersList().forEach(member -> caller.require(isWriters ? Right.WRITE : Right.ADMIN, member));
+        if (command.getMembersCount() > 0 && (isWriters || command.hasRollBackFrom() || command.hasDeleteGroup())) {
+            // Only creating a group needs a right on its name, which no dataset can then have.
             return;
         }
-        if (command.getBeginPush().hasCheckpointOf()
-                || command.getBeginPush().getMergesCount() > 0
-                || command.getTerm() != 0
-                || command.hasRetireFormer()
-                || command.hasAdvanceGrowth()
-                || command.hasResealPush()
-                || command.hasLossMarked()) {
-            caller.requireNode();
+        if (command.hasDeleteDataset() && datasetNames.apply(command.getDatasetId()) != null) {
+            // The stream's topic is found by the id alone.
+            check(caller, Right.ADMIN, command.getDatasetId());
         }
-        if (command.hasRestoredAsShown() || command.getBeginPush().getDeltasOf() != 0) {
+        if (command.hasRestoredAsShown()
+                || command.getBeginPush().getDeltasOf() != 0
+                || command.getBeginPush().getOfRestore()) {
             caller.require(Right.ADMIN, command.getDataset());
         }
         switch (command.getActionCase()) {
@@ -117,12 +114,22 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     RELEASE_PUSH,
                     TRY_PUSH,
                     ABORT_PUSH -> caller.require(Right.WRITE, command.getDataset());
-            case ADVANCE_LEDGER, TOOK_OVER, CARRIED_ERASURES, BEGIN_REWRITE, NOTE_MARKS -> caller.requireNode();
+            case ADVANCE_LEDGER,
+                    TOOK_OVER,
+                    CARRIED_ERASURES,
+                    BEGIN_REWRITE,
+                    NOTE_MARKS,
+                    RETIRE_FORMER,
+                    RETIRE_REPEATED,
+                    ADVANCE_GROWTH,
+                    RESEAL_PUSH,
+                    LOSS_MARKED -> caller.requireNode();
             case CREATE_DATASET -> {
                 caller.require(Right.ADMIN, command.getDataset());
                 caller.require(Right.ADMIN, command.getCreateDataset().getSpec().getName());
             }
             case DELETE_DATASET,
+                    CREATE_GROUP,
                     RENEW_REVISION,
                     RETIRE_BELOW,
                     ROLL_BACK_FROM,

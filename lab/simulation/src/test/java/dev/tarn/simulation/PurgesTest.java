@@ -8,7 +8,9 @@ import static dev.tarn.simulation.ErasuresTest.waitingFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.Cut;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.LedgerState;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import java.nio.file.Path;
@@ -39,6 +41,25 @@ class PurgesTest {
             holder.start();
             quiet.runFor(WITHIN_MS);
             assertThat(waitingFor(quiet, written)).isEmpty();
+        });
+    }
+
+    /** The command is what a controller sends after an upgrade. */
+    @Test
+    void writesThatAnEarlierReleaseDidNotNoteCountUntilTheyAreTrimmed() {
+        Quiet.play(quick(), quiet -> {
+            quiet.put(1, 10);
+            long number = erase(quiet, 1);
+            quiet.runFor(WITHIN_MS);
+            assertThat(waitingFor(quiet, number)).isEmpty();
+            quiet.await(quiet.admin()
+                    .submit(Command.newBuilder()
+                            .setDataset(Rows.DATASET)
+                            .setAdvanceLedger(LedgerState.newBuilder().putUnnotedBelow(0, quiet.logEnd()))
+                            .build()));
+            assertThat(waitingFor(quiet, number)).contains("after the erasure");
+            quiet.runFor(WITHIN_MS);
+            assertThat(waitingFor(quiet, number)).isEmpty();
         });
     }
 

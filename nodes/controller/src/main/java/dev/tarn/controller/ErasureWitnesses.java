@@ -119,8 +119,10 @@ final class ErasureWitnesses {
                     return writtenEnd(question, ends.get(inStream), TRIES).thenAccept(end -> {
                         if (end.isEmpty()) {
                             known.set(false);
-                        } else if (end.getAsLong() > dataset.getLedger().getDeletedBelowOrDefault(inStream, 0)) {
-                            written.merge(inStream, end.getAsLong(), Math::max);
+                        }
+                        long below = Math.max(end.orElse(0), dataset.getLedger().getUnnotedBelowOrDefault(inStream, 0));
+                        if (below > dataset.getLedger().getDeletedBelowOrDefault(inStream, 0)) {
+                            written.merge(inStream, below, Math::max);
                         }
                     });
                 }))

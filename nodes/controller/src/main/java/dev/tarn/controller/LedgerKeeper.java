@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,6 +98,9 @@ final class LedgerKeeper {
                     new Job("carry", topic),
                     () -> ErasureRules.awaitsMending(dataset) ? mend(dataset) : carry(dataset));
         }
+        if (dataset.getLedger().getAwaitsUnnoted()) {
+            term.once(new Job("bound unnoted writes", topic), () -> boundUnnotedWrites(dataset));
+        }
         boolean rewriteEnded =
                 progress.wasRewriting && Rewrites.running(dataset).isEmpty();
         progress.wasRewriting = Rewrites.running(dataset).isPresent();
@@ -108,6 +112,19 @@ final class LedgerKeeper {
                             .endOffsets(topic, 1)
                             .thenCompose(ends -> review(dataset, progress, ends.getFirst())));
         }
+    }
+
+    private CompletableFuture<Long> boundUnnotedWrites(Dataset dataset) {
+        return world.admin()
+                .endOffsets(Topic.stream(dataset.getId()), dataset.getSpec().getPartitions())
+                .thenComposeAsync(
+                        ends -> {
+                            LedgerState.Builder found = LedgerState.newBuilder();
+                            IntStream.range(0, ends.size())
+                                    .forEach(partition -> found.putUnnotedBelow(partition, ends.get(partition)));
+                            return erasures.advance(dataset, found);
+                        },
+                        world.loop());
     }
 
     /** An accepted loss may have taken the whole ledger. Then a new one replaces it, and the next tick goes on. */

@@ -112,7 +112,7 @@ final class Purges {
 
     private CompletableFuture<List<String>> laterWrites(Dataset dataset, long number, KeyPrints keys) {
         ClusterState state = erasures.control().state();
-        if (!States.inFormat(state, 5)) {
+        if (!States.inFormat(state, 5) || dataset.getLedger().getAwaitsUnnoted()) {
             return completedFuture(List.of("the end of the cluster's upgrade"));
         }
         if (!dataset.getStreamed()) {

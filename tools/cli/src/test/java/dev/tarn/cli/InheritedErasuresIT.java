@@ -11,15 +11,21 @@ import dev.tarn.proto.SavedLedger;
 import dev.tarn.protocol.control.OtherLedgers;
 import dev.tarn.push.ExportMark;
 import dev.tarn.testing.TestCluster;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterAll;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,13 +45,7 @@ class InheritedErasuresIT {
 
     @BeforeAll
     static void start() {
-        cluster = TestCluster.createOneRegion(1);
-        cluster.local().up();
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
+        cluster = TestCluster.sharedOneRegion();
     }
 
     @BeforeEach
@@ -194,6 +194,38 @@ class InheritedErasuresIT {
     }
 
     @Test
+    void jsonLinesStopUnderAnotherPlacementAndBehindOtherLines() throws IOException {
+        String key = "--key=" + keyColumn + ",n";
+        cluster.tarn("dataset", "create", "seen", key, "--partitions=1");
+        cluster.tarn("dataset", "create", "seen-joined", key, "--partitions=1");
+        cluster.tarn("dataset", "create", "seen-placed", key, "--place-by", keyColumn, "--partitions=1");
+        cluster.tarn("push", "seen", rows(KEYS));
+        String lines = export("seen", "jsonl");
+        cluster.tarn("erase", "seen", "a,1");
+        String joined = rows(List.of("e"));
+        Files.writeString(Path.of(joined), Files.readString(Path.of(lines)), StandardOpenOption.APPEND);
+        SoftAssertions.assertSoftly(each -> {
+            for (String command : List.of("push", "write")) {
+                each.assertThat(cluster.run(command, "seen-placed", lines).stderr())
+                        .contains("erase any that apply anew");
+                each.assertThat(cluster.run(command, "seen-joined", joined).stderr())
+                        .contains("--take-over");
+            }
+        });
+    }
+
+    /** Release 0.4.0 named no dataset in the mark of a batch. */
+    @Test
+    void aBackupThatDoesNotNameItsDatasetStopsAtAnErasedKey() throws IOException {
+        String backup = withoutId(export(load("unnamed"), "backup", "--batch=1"));
+        cluster.tarn("erase", "unnamed", "a");
+        String refusal = cluster.run("restore", create("unnamed-copy"), backup).stderr();
+        cluster.tarn("erase", "unnamed-copy", "--take-over", ledgerIn(refusal));
+        cluster.tarn("restore", "unnamed-copy", backup);
+        assertThat(served("unnamed-copy")).isEqualTo("bcd");
+    }
+
+    @Test
     void anotherClustersJsonLinesWaitForTheirErasures() throws IOException {
         cluster.tarn("erase", load("far"), "a");
         Path lines = Path.of(export("far", "jsonl"));
@@ -299,6 +331,24 @@ class InheritedErasuresIT {
                     (int) Files.size(file));
         }
         return export;
+    }
+
+    private static String withoutId(String export) throws IOException {
+        String copy = export + ".backup";
+        try (DataFileReader<Object> in = new DataFileReader<>(new File(export), new GenericDatumReader<>());
+                DataFileWriter<Object> out = new DataFileWriter<>(new GenericDatumWriter<>())) {
+            in.getMetaKeys().stream()
+                    .filter(key -> key.startsWith("tarn."))
+                    .forEach(key -> out.setMeta(key, in.getMeta(key)));
+            ExportMark.write(
+                    ExportMark.inAvro(in).orElseThrow().toBuilder()
+                            .clearDatasetId()
+                            .clearDatasetName()
+                            .build(),
+                    out);
+            out.create(in.getSchema(), new File(copy)).appendAllFrom(in, true);
+        }
+        return copy;
     }
 
     static String ledgerIn(String refusal) {

@@ -57,9 +57,9 @@ public final class Input {
                 .iterator();
         for (InputFile file : files.list()) {
             if (file.format() == Format.JSON_LINES) {
-                sources.add(file.textRows(known, InputFile::untyped).map(this::noteNames));
+                sources.add(file.textRows(known, InputFile::untyped, files::met).map(this::noteNames));
             } else if (file.format() == Format.CSV) {
-                sources.add(file.textRows(known, InputFile::untyped).map(Row.Json::new));
+                sources.add(file.textRows(known, InputFile::untyped, files::met).map(Row.Json::new));
             } else {
                 Schema schema = declared.next();
                 schemas.putIfAbsent(schema, file.name());
@@ -172,7 +172,9 @@ public final class Input {
         List<InputFile> text = textFiles(files);
         List<Shape> shapes = Stream.generate(Shape::ofRows).limit(threads()).toList();
         Scan.run(
-                text.stream().map(file -> file.textRows(known, CellGuess::of)).toList(),
+                text.stream()
+                        .map(file -> file.textRows(known, CellGuess::of, files::met))
+                        .toList(),
                 shapes.stream().<Receiver<JsonNode>>map(shape -> shape::add).toList(),
                 bytes -> {});
         Shape all = Shape.ofRows();

@@ -3,6 +3,7 @@ package dev.tarn.input;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.proto.Exported;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroTypes;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -36,9 +38,10 @@ record InputFile(
         @Nullable TextStream pipe) {
 
     /** A text file's rows, with what {@code typing} makes of each cell of CSV and each folder's value. */
-    InputSource<JsonNode> textRows(Columns columns, Function<@Nullable String, JsonNode> typing) {
-        InputSource<ObjectNode> plain =
-                new InputSource<>(name, () -> format == Format.CSV ? csv(columns) : new JsonLines(name, text()));
+    InputSource<JsonNode> textRows(
+            Columns columns, Function<@Nullable String, JsonNode> typing, Consumer<Exported> exports) {
+        InputSource<ObjectNode> plain = new InputSource<>(
+                name, () -> format == Format.CSV ? csv(columns) : new JsonLines(name, text(), exports));
         Map<String, @Nullable String> fromFolders = folderColumns(columns);
         return plain.map(row -> {
             if (format == Format.CSV) {

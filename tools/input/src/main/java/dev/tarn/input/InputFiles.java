@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -61,6 +62,7 @@ public final class InputFiles implements AutoCloseable {
     private final List<Path> copies = Collections.synchronizedList(new ArrayList<>());
     private long bytes;
     private boolean open;
+    private volatile Consumer<Exported> onExportedLines = _ -> {};
 
     /** Lists the files, and reads none. Refuses a path that doesn't exist, and a folder that isn't finished. */
     public InputFiles(List<Path> given, InputOptions options) {
@@ -206,6 +208,15 @@ public final class InputFiles implements AutoCloseable {
         return S3Files.lookAtEach(files, InputFile::path, ExportMarks::read).stream()
                 .flatMap(Optional::stream)
                 .toList();
+    }
+
+    /** Gives the action the marks of exported lines anywhere in a file, before their rows are handed on. */
+    public void onExportedLines(Consumer<Exported> action) {
+        onExportedLines = action;
+    }
+
+    void met(Exported lines) {
+        onExportedLines.accept(lines);
     }
 
     /** If files of {@code tarn export} are among those that are open, how recent the latest one's rows are. */

@@ -2,29 +2,36 @@ package dev.tarn.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.proto.Exported;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.ExportMark;
 import dev.tarn.records.Json;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts JSON Lines at line ends. It hands on the lines that have arrived, so a slow pipe's rows aren't held back. */
 final class JsonLines implements ChunkReader<ObjectNode> {
     private final String name;
     private final TextStream in;
+    private final Consumer<Exported> exports;
     private byte[] buffer = new byte[CHUNK_BYTES];
     private int filled;
     private long lines;
     private boolean afterReturn;
     private boolean hasRows;
+    private boolean hasExportedRows;
 
     private record Line(long number, byte[] text) {}
 
-    JsonLines(String name, TextStream in) {
+    JsonLines(String name, TextStream in, Consumer<Exported> exports) {
+        this.exports = exports;
         this.name = name;
         this.in = in;
     }
@@ -38,6 +45,12 @@ final class JsonLines implements ChunkReader<ObjectNode> {
         }
         if (found.isEmpty()) {
             return null;
+        }
+        for (Line line : found) {
+            if (ExportMark.mayEnd(line.text, hasExportedRows)) {
+                hasExportedRows = true;
+                ExportMark.inJsonLines(new ByteArrayInputStream(line.text)).ifPresent(exports);
+            }
         }
         return new Chunk<>(
                 found.stream().mapToLong(line -> line.text.length).sum(),

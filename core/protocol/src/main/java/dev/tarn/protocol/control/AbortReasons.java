@@ -29,20 +29,20 @@ public final class AbortReasons {
                 .build();
     }
 
-    /** For the record that starts format 5. Purges then wait until the control log has been trimmed past it. */
+    /** For the record that starts format 5. Purges then wait until the control log has been trimmed past it, since the state lists only the last few failures. */
     static void dropEarlier(ClusterState.Builder state) {
         state.build().getDatasetsMap().forEach((name, before) -> {
             Dataset.Builder dataset = before.toBuilder();
             for (Push.Builder push : dataset.getPushesBuilderList()) {
                 if (push.hasFailure() && !KEPT.contains(push.getFailure().getMessage())) {
                     push.setFailure(PushFailure.newBuilder().setMessage("It failed before the cluster was upgraded"));
-                    dataset.setQuotedBelow(state.getNextOffset());
                 }
             }
-            if (dataset.getQuotedBelow() > 0) {
-                state.putDatasets(
-                        name, dataset.setUnchangedFrom(state.getNextOffset()).build());
-            }
+            state.putDatasets(
+                    name,
+                    dataset.setQuotedBelow(state.getNextOffset())
+                            .setUnchangedFrom(state.getNextOffset())
+                            .build());
         });
     }
 }

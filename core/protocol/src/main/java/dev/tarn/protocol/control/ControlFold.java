@@ -148,6 +148,7 @@ public final class ControlFold {
             if (format >= 5 && !States.inFormat(state, 5)) {
                 AbortReasons.dropEarlier(state);
                 Groups.dropWaysBackToNothing(state);
+                ErasureRules.doubtEarlierWrites(state);
             }
             state.setRaisedFormat(format);
         }

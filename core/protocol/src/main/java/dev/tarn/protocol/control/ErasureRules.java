@@ -55,9 +55,23 @@ public final class ErasureRules {
         LedgerState.Builder ledger = dataset.getLedgerBuilder();
         ledger.setTrimmedThrough(Math.max(ledger.getTrimmedThrough(), given.getTrimmedThrough()))
                 .setPurgedThrough(Math.max(ledger.getPurgedThrough(), given.getPurgedThrough()));
+        if (given.getUnnotedBelowCount() > 0) {
+            ledger.clearAwaitsUnnoted().putAllUnnotedBelow(given.getUnnotedBelowMap());
+        }
         given.getDeletedBelowMap()
                 .forEach((partition, end) -> ledger.putDeletedBelow(
                         partition, Math.max(end, ledger.getDeletedBelowOrDefault(partition, 0))));
+    }
+
+    /** For the record that starts format 5. */
+    static void doubtEarlierWrites(ClusterState.Builder state) {
+        state.build().getDatasetsMap().forEach((name, before) -> {
+            if (before.hasLedger() && before.getStreamed()) {
+                Dataset.Builder dataset = before.toBuilder();
+                dataset.getLedgerBuilder().setAwaitsUnnoted(true);
+                state.putDatasets(name, dataset.build());
+            }
+        });
     }
 
     static void requireNoLossSince(DatasetOrBuilder dataset, CarriedErasures carried) {

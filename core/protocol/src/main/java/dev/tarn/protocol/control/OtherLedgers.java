@@ -38,8 +38,11 @@ public final class OtherLedgers {
 
     /** Whether a key has the same print in both. */
     public static boolean fit(DatasetSpec first, DatasetSpec second) {
+        return spellKeysAlike(first, second) && first.getPlacingColumns() == second.getPlacingColumns();
+    }
+
+    public static boolean spellKeysAlike(DatasetSpec first, DatasetSpec second) {
         return first.getKeyColumnsList().equals(second.getKeyColumnsList())
-                && first.getPlacingColumns() == second.getPlacingColumns()
                 && first.getCountsDurations() == second.getCountsDurations();
     }
 

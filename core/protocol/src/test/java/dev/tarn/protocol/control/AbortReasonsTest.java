@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LedgerState;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import java.nio.charset.StandardCharsets;
@@ -19,10 +20,13 @@ class AbortReasonsTest {
                 .setLogId(1)
                 .setRaisedFormat(4)
                 .setNextOffset(90)
+                .putDatasets("whose-failures-are-forgotten", Dataset.getDefaultInstance())
                 .putDatasets(
                         "d",
                         Dataset.newBuilder()
                                 .addPushes(Push.newBuilder().setFailure(failure))
+                                .setStreamed(true)
+                                .setLedger(LedgerState.getDefaultInstance())
                                 .build())
                 .build();
 
@@ -30,6 +34,9 @@ class AbortReasonsTest {
                 ControlFold.apply(before, 90, ControlFold.RAISE_FORMAT).state();
 
         assertThat(after.toByteString().toString(StandardCharsets.ISO_8859_1)).doesNotContain("Elm", "member-7");
+        assertThat(after.getDatasetsOrThrow("d").getLedger().getAwaitsUnnoted()).isTrue();
         assertThat(after.getDatasetsOrThrow("d").getQuotedBelow()).isEqualTo(91);
+        assertThat(after.getDatasetsOrThrow("whose-failures-are-forgotten").getQuotedBelow())
+                .isEqualTo(91);
     }
 }

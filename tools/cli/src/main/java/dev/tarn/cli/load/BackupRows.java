@@ -25,6 +25,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.migrate.DurationKeys;
 import dev.tarn.push.BackupIds;
 import dev.tarn.push.FilledColumns;
+import dev.tarn.push.Inheritance;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.Sample;
 import dev.tarn.push.TaskResult;
@@ -108,6 +109,16 @@ final class BackupRows {
             return true;
         });
         return await(ids.finish(export));
+    }
+
+    /** Reads the backup only if it doesn't name its dataset, and some erasure may apply. */
+    static void requireUnsuspected(BackupFile file, Inheritance erasures) {
+        if (!erasures.suspects().isEmpty()) {
+            file.readWhile(item -> {
+                erasures.requireUnsuspected(item.getKey().toByteArray());
+                return true;
+            });
+        }
     }
 
     boolean replacesNothing() {

@@ -67,7 +67,7 @@ final class DatasetRestore {
                     ErrorCode.CONFLICT, "A canary of " + name + " is running. Activate or abort it first");
         }
         // The push asks this again, but by then the feeds have stopped.
-        Inheritance.of(client, dataset, files.exports(), true, Confirmed.NONE);
+        BackupRows.requireUnsuspected(backup, Inheritance.of(client, dataset, files.exports(), true, Confirmed.NONE));
         // This retires nothing, but finds a lack of the admin right while the feeds still run.
         retireBelow(0);
     }

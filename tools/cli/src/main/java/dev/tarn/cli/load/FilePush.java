@@ -146,7 +146,9 @@ public final class FilePush {
                     PushJob.Option.of(options).confirmed());
             erasures.notice().ifPresent(notes);
             job.inherit(erasures);
+            files.onExportedLines(erasures::meet);
             if (backup.isPresent()) {
+                BackupRows.requireUnsuspected(backup.get(), erasures);
                 return restore(new BackupRows(backup.get(), job), files, erasures, options);
             }
             Input input = new Input(files, job.dataset());
@@ -204,16 +206,12 @@ public final class FilePush {
         DeleteFlag flag =
                 deleteIf == null ? null : new DeleteFlag(schemas.dataset(), deleteIf, input.declaredColumns());
         Function<Row, byte[]> value = flag == null ? row -> unserved.noteRow(row.value(encoding)) : flag::value;
-        List<TaskResult> results = write(
-                input,
-                files.bytes(),
-                codec,
-                erasures.suspects().isEmpty()
-                        ? value
-                        : row -> {
-                            erasures.requireUnsuspected(row.key(encoding));
-                            return value.apply(row);
-                        });
+        List<TaskResult> results = write(input, files.bytes(), codec, row -> {
+            if (!erasures.suspects().isEmpty()) {
+                erasures.requireUnsuspected(row.key(encoding));
+            }
+            return value.apply(row);
+        });
         files.requireUnchanged();
         columns.leaveUnserved(unserved.empty());
         if (flag != null && !confirmed.has(Check.DELETE_FLAG)) {

@@ -183,6 +183,7 @@ public final class FileWrite {
         }
         FileWrite write = new FileWrite(
                 input, dataset, rules, ids, flag, Inheritance.of(client, dataset, files.exports(), false, confirmed));
+        files.onExportedLines(write.erasures::meet);
         if (files.canBeReadAgain()) {
             write = write.checked(dataset, rules, client.admin().state());
             flag.requireNoDoubt();
