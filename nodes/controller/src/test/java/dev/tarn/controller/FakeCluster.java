@@ -200,7 +200,11 @@ final class FakeCluster implements Transport {
                         .setBehindMs(0)
                         .addAllErrors(clockErrors)
                         .build())),
-                Reflection.newProxy(Transport.class, (_, _, _) -> new CompletableFuture<>()),
+                Reflection.newProxy(
+                        Transport.class,
+                        (_, _, args) -> (args[1] instanceof Call call && call.hasAskErasures())
+                                ? CompletableFuture.completedFuture(Reply.getDefaultInstance())
+                                : new CompletableFuture<>()),
                 connection,
                 Reflection.newProxy(
                         LogAdmin.class,
