@@ -6,8 +6,8 @@
 
 **Fix.** It takes that proof, as servers do.
 
-**What is left.** Controllers that are frozen, and not dead, each cost the client a poll's timeout, since `StateFollower` leaves any source whose whole state is stale. The tester's script then
-gave a lag of 9.4 s, where it gave 13 s and growing before. Staying with a server that has the proof should end that, and was not tried. `OutagesIT` has an expected failure for it.
+**Frozen controllers** each cost the client a poll's timeout, since `StateFollower` left any source whose whole state was stale. The tester's script then
+gave a lag of 9.4 s. A client now stays with a server that has the proof, and asks the other sources beside its poll. `OutagesIT.anEmbeddedReadersLagStaysLowWhileTheControllersAreFrozen` tests that.
 
 **Cost.** None.
 

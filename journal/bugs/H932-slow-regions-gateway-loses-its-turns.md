@@ -6,7 +6,7 @@
 
 Kafka's backoff also let another request take the connection between two attempts, and an answer that came just after the 2 s timeout was lost. Either made a batch miss its turn.
 
-**Fix.** A batch that has been overtaken for 1 s gets its turn, so it needs three round trips. An overtaken batch is sent again at once. A node whose last answer was just in time gets up to 3 s for the next.
+**Fix.** A batch that has been overtaken for 1 s gets its turn, so it needs three round trips. An overtaken batch is sent again at once. A node whose last answer was just in time gets up to 3 s for the next. While a far batch is being put off, the writer doesn't ask for new leaders, since that request took the connection too.
 
 **What remains.** Other regions' batches with those keys still wait during the far gateway's turn. The argument in [S930](S930-closed-client-insists.md) shows that the only other choices are to starve the far gateway or to let an abandoned write undo a newer one.
 

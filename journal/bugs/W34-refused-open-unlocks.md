@@ -8,7 +8,7 @@
 
 **Fix.** `ServerDisk` keeps the real paths that this process has open, and looks there first.
 
-**Options.** None other. Two class loaders in one process still have a set each.
+**Options.** At first each class loader had a set of its own, so a second one still dropped the lock. The paths are now kept as system properties.
 
 **Cost.** None.
 

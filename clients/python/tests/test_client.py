@@ -190,6 +190,7 @@ def test_a_gateway_that_failed_rests_and_is_then_preferred_again(monkeypatch: py
         (timedelta(seconds=-1.5), "PT-1.500000000S"),
         (pd.Timedelta(-1, "ns"), "PT-0.000000001S"),
         (np.timedelta64(90, "ns"), "PT0.000000090S"),
+        ({"$bytes": "u1"}, {"$bytes": {"$bytes": "dTE="}}),
         (np.array([b"u1"]), [{"$bytes": "dTE="}]),
         ({b"k": np.float32(0.5), np.int64(7): np.bool_(True)}, {"k": 0.5, "7": True}),
     ],

@@ -229,14 +229,17 @@ def test_a_write_has_a_deadline_by_the_gateways_clock(
     started_ms = int(time.time() * 1000)
     gateway_ms = started_ms + 3_600_000
     late = b'{"error":{"code":"DEADLINE_PASSED","message":"Late"}}'
-    refusal = b"HTTP/1.1 408 Timeout\r\nTarn-Time: %d\r\ncontent-length: %d\r\n\r\n%b" % (gateway_ms, len(late), late)
+    clock = b"Tarn-Time: %d\r\nTarn-Clock: run:5\r\n" % gateway_ms
+    refusal = b"HTTP/1.1 408 Timeout\r\n%bcontent-length: %d\r\n\r\n%b" % (clock, len(late), late)
     server.script = [[refusal], [ok()]]
 
     connect(server.url, timeout=20, through_httpx=through_httpx)("delete", 1)
 
     took_ms = time.time() * 1000 - started_ms + 1
-    for head, clock_ms in zip(server.heads, (started_ms, gateway_ms), strict=True):
-        assert -1 <= int(head.split("tarn-deadline: ")[1].split()[0]) - clock_ms - 20_000 <= took_ms
+    first_ms, second_ms = (int(head.split("tarn-deadline: ")[1].split()[0]) for head in server.heads)
+    assert first_ms == 0
+    assert -1 <= second_ms - gateway_ms - 16_000 <= took_ms
+    assert "tarn-clock: run:5" in server.heads[1]
 
 
 @pytest.mark.parametrize("headers", [b"tarn-request: other\r\n", b"tarn-time: 1\r\n"])

@@ -31,6 +31,7 @@ class LaggingGateway:
         self.lock = threading.Lock()
         self.writes: list[Any] = []
         self.first_known = 0
+        self.most_keys = 10_000
         self.refusals: list[str] = []
 
     def __call__(self, request: httpx.Request) -> httpx.Response:
@@ -41,6 +42,8 @@ class LaggingGateway:
             return httpx.Response(400, json={"error": {"code": "INVALID", "message": message}})
         if self.refusals:
             return httpx.Response(400, json={"error": {"code": "INVALID", "message": self.refusals.pop()}})
+        if len(body.get("keys", [])) > self.most_keys:
+            return httpx.Response(413, json={"error": {"code": "TOO_LARGE", "message": "Too large"}})
         if "writes" in body:
             with suppress(threading.BrokenBarrierError):
                 self.together.wait(1)
@@ -128,3 +131,14 @@ def test_an_on_demand_view_stores_only_its_features(gateway: LaggingGateway) -> 
     values = {"clicks": Value(int64_val=1), "user": Value(int64_val=2)}
     Store().online_write_batch(CONFIG, view, [(entity(2), values, NOON, None)], None)
     assert set(gateway.writes[0]["value"]) == {"clicks", "_event_micros"}
+
+
+def test_a_read_that_is_too_large_for_one_answer_is_split(gateway: LaggingGateway) -> None:
+    store = Store()
+    for user in range(5):
+        store.write(user, user + 1)
+    gateway.most_keys = 2
+    assert store.clicks(*range(5)) == [1, 2, 3, 4, 5]
+    gateway.most_keys = 0
+    with pytest.raises(tarn.TarnError, match="large"):
+        store.clicks(0, 1)

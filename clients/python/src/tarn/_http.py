@@ -23,6 +23,8 @@ from ._credentials import Credentials
 CONNECT_S = 2.0
 _KEEP_S = 5.0
 _LONGEST_DEADLINE_S = 86_400.0
+# A time daemon may slew either machine's clock by a tenth.
+_SLOWEST_CLOCK = 0.8
 _READ_BYTES = 256 << 10
 _ASYNC_CONNECTIONS = 100
 
@@ -47,17 +49,20 @@ class Address:
         self.prefix = parts.path.rstrip("/")
         login = unquote(f"{parts.username}:{parts.password or ''}").encode()
         self.authorization = None if parts.username is None else f"Basic {base64.b64encode(login).decode()}"
-        # At least this far is the gateway's clock ahead of the monotonic one.
-        self._ahead_s: float | None = None
+        # The gateway's time, the setting of its clock, and the monotonic time at which both were heard.
+        self._heard: tuple[int, str, float] | None = None
 
-    def hear_time(self, header: str | bytes) -> None:
+    def hear_time(self, time_ms: str, setting: str) -> None:
         with suppress(ValueError):
-            self._ahead_s = int(header) / 1000 - time.monotonic()
+            self._heard = int(time_ms), setting, time.monotonic()
 
-    def deadline_ms(self, timeout_s: float) -> int:
-        """By the gateway's clock, or until that has answered by this machine's."""
-        now_s = time.time() if self._ahead_s is None else time.monotonic() + self._ahead_s
-        return int((now_s + min(timeout_s, _LONGEST_DEADLINE_S)) * 1000)
+    def deadline_headers(self, timeout_s: float) -> dict[str, str]:
+        """Without a recent time of the gateway the deadline has passed already, and the refusal tells the time."""
+        heard, timeout_s = self._heard, min(timeout_s, _LONGEST_DEADLINE_S)
+        if heard is None or (age_s := time.monotonic() - heard[2]) > timeout_s:
+            return {"tarn-deadline": "0"}
+        deadline = {"tarn-deadline": str(heard[0] + int(_SLOWEST_CLOCK * (age_s + timeout_s) * 1000))}
+        return deadline | {"tarn-clock": heard[1]} if heard[1] else deadline
 
 
 class Message(NamedTuple):
@@ -90,6 +95,7 @@ class _Answer:
         self._address = address
         self._pieces: list[bytes] = []
         self._status = 0
+        self._time_ms = self._setting = b""
         self.on_body = self._pieces.append
         self._parser = httptools.HttpResponseParser(self)
 
@@ -98,10 +104,13 @@ class _Answer:
             raise ConnectionError("A second response")
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        if name.lower() == b"tarn-time":
-            self._address.hear_time(value)
+        if (name := name.lower()) == b"tarn-time":
+            self._time_ms = value
+        elif name == b"tarn-clock":
+            self._setting = value
 
     def on_message_complete(self) -> None:
+        self._address.hear_time(self._time_ms.decode("latin-1"), self._setting.decode("latin-1"))
         self._status = self._parser.get_status_code()
         self.keep_alive = self._parser.should_keep_alive()
 
@@ -224,7 +233,8 @@ class _Pool(Generic[C]):
         authorization = self._credentials.authorization(address.url) if self._credentials else address.authorization
         login = f"authorization: {authorization}\r\n" if authorization else ""
         condition = f"if-match: {message.if_match}\r\n" if message.if_match else ""
-        deadline = f"tarn-deadline: {address.deadline_ms(self._timeout_s)}\r\n" if message.changes else ""
+        timing = address.deadline_headers(self._timeout_s) if message.changes else None
+        deadline = "".join(f"{name}: {value}\r\n" for name, value in timing.items()) if timing else ""
         head = (
             f"{message.method} {address.prefix}{message.path} HTTP/1.1\r\nhost: {address.authority}\r\n{login}"
             f"{condition}{deadline}"

@@ -108,13 +108,13 @@ def _arguments(address: Address, message: Message, timeout: httpx.Timeout) -> di
     if message.if_match:
         headers["if-match"] = message.if_match
     if message.changes:
-        headers["tarn-deadline"] = str(address.deadline_ms(timeout.read or math.inf))
+        headers |= address.deadline_headers(timeout.read or math.inf)
     return {"method": message.method, "url": address.url + message.path, "content": message.content, "headers": headers}
 
 
 def _own_answer(address: Address, response: httpx.Response) -> Response:
     """A gateway that tells its time also repeats the request's id, unless it has refused the request unread."""
-    address.hear_time(response.headers.get("tarn-time", ""))
+    address.hear_time(response.headers.get("tarn-time", ""), response.headers.get("tarn-clock", ""))
     repeats_id = _ID in response.headers or ("tarn-time" in response.headers and response.is_success)
     if repeats_id and response.headers.get(_ID) != response.request.headers[_ID]:
         mixed = ConnectionError("The answer is to another request. Was the httpx client used before a fork?")

@@ -21,6 +21,9 @@ def to_json(value: Any) -> Any:
         named = {_name(name): to_json(item) for name, item in value.items()}
         if len(named) < len(value):
             raise TypeError("Two of a map's keys have the same text, such as 7 and '7'")
+        if len(named) == 1 and isinstance(text := named.get("$bytes"), str):
+            # The gateway would take the whole map for bytes.
+            return {"$bytes": to_json(text.encode())}
         return named
     if _is_missing(value):
         return None

@@ -229,14 +229,24 @@ class TarnOnlineStore(OnlineStore):
         await asyncio.to_thread(self._fetch, config, gathering.take())
 
     def _fetch(self, config: RepoConfig, reads: list[_Read]) -> None:
-        link = self._link(config)
         for call in _calls(reads):
-            gets = [(_dataset(config, read.view), keys, [_TIME, *read.features]) for read, keys in call]
+            self._get(config, call)
+
+    def _get(self, config: RepoConfig, call: list[tuple[_Read, list[bytes]]]) -> None:
+        link = self._link(config)
+        gets = [(_dataset(config, read.view), keys, [_TIME, *read.features]) for read, keys in call]
+        try:
             batches = link.in_sessions([name for name, _, _ in gets], partial(link.get_many, gets))
-            for (read, _), batch in zip(call, batches, strict=True):
-                read.rows.extend([_row(record, read.features) for record in batch.values])
-                if (lags_ms := _lags_ms.get()) is not None:
-                    lags_ms.append(batch.lag_ms)
+        except TarnError as error:
+            if error.code != "TOO_LARGE" or sum(len(keys) for _, keys in call) == 1:
+                raise
+            for half in _halves(call):
+                self._get(config, half)
+            return
+        for (read, _), batch in zip(call, batches, strict=True):
+            read.rows.extend([_row(record, read.features) for record in batch.values])
+            if (lags_ms := _lags_ms.get()) is not None:
+                lags_ms.append(batch.lag_ms)
 
     def _define(self, config: RepoConfig, view: Any) -> None:
         fields: list[dict[str, Any]] = [
@@ -350,6 +360,13 @@ def _calls(reads: list[_Read]) -> Iterator[list[tuple[_Read, list[bytes]]]]:
             count += len(keys)
     if call:
         yield call
+
+
+def _halves(call: list[tuple[_Read, list[bytes]]]) -> list[list[tuple[_Read, list[bytes]]]]:
+    if len(call) > 1:
+        return [call[: len(call) // 2], call[len(call) // 2 :]]
+    read, keys = call[0]
+    return [[(read, keys[: len(keys) // 2])], [(read, keys[len(keys) // 2 :])]]
 
 
 def _row(record: Record | None, features: list[str]) -> Row:

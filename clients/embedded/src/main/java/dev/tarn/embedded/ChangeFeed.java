@@ -10,7 +10,6 @@ import dev.tarn.server.delta.Expiries;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.work.Activity;
-import dev.tarn.store.Checkpoint;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamEntry;
@@ -163,11 +162,8 @@ final class ChangeFeed implements Runnable {
 
     private static Expiries pastExpired(Serving serving, Layers layers, long ttlMs) {
         Expiries expiries = new Expiries(layers.lowestCut(), ttlMs);
-        Checkpoint over = layers.beneath().checkpoint();
-        if (over != null
-                && serving.view().dataset().getPushesList().stream()
-                        .anyMatch(push -> push.getRestoredDeltas() == over.mark())) {
-            expiries.addRestored(layers, new RowReader(layers, serving.view().codec(), ColdPagePolicy.MAP));
+        if (layers.beneath().checkpoint() != null) {
+            expiries.addCheckpoint(layers, new RowReader(layers, serving.view().codec(), ColdPagePolicy.MAP));
         }
         while (!expiries.peek(layers.stream()).isEmpty()) {
             expiries.drop();

@@ -3,8 +3,10 @@ package dev.tarn.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +29,15 @@ final class GroupRead {
     private static final long FIRST_PATIENCE_MS = 300;
 
     private final Dataset anyMember;
+    private final Supplier<Dataset> asKnownNow;
     private final LongSupplier nowMs;
     private final List<Member<?>> members = new ArrayList<>();
     private long deadlineMs;
     private long patienceMs = FIRST_PATIENCE_MS;
 
-    GroupRead(Dataset anyMember, LongSupplier nowMs) {
+    GroupRead(Dataset anyMember, Supplier<Dataset> asKnownNow, LongSupplier nowMs) {
         this.anyMember = anyMember;
+        this.asKnownNow = asKnownNow;
         this.nowMs = nowMs;
     }
 
@@ -59,9 +64,19 @@ final class GroupRead {
                 return CompletableFuture.completedFuture(null);
             }
             return attempt(versions.getMax())
-                    .thenCompose(newest -> attempt(versions.getMin()))
+                    .thenCompose(newest -> attempt(mayFallBack(versions) ? versions.getMin() : versions.getMax()))
                     .thenCompose(oldest -> agreed() ? CompletableFuture.completedFuture(null) : again(versions));
         });
+    }
+
+    /** Not past a rollback, to the push that it rejected. A version that isn't known yet may be one. */
+    private boolean mayFallBack(LongSummaryStatistics versions) {
+        Dataset known = asKnownNow.get();
+        return States.version(known, versions.getMax()).isPresent()
+                && known.getVersionsList().stream()
+                        .filter(Version::getRollback)
+                        .map(Version::getNumber)
+                        .noneMatch(number -> number > versions.getMin() && number <= versions.getMax());
     }
 
     private CompletableFuture<Void> again(LongSummaryStatistics versions) {

@@ -67,6 +67,10 @@ public final class LocalRead {
      * @param codings of the version's base, by partition
      */
     public @Nullable ValueViews result(GetReply reply, long version, long lagMs, IntFunction<Coding> codings) {
+        if (session != null && !Delivery.knowsHowToSpellKeys(dataset)) {
+            // The session may have written them under a schema that spells them otherwise.
+            return null;
+        }
         Answers answers = new Answers(version, batch.keys.length);
         for (int key = 0; key < batch.keys.length; key++) {
             Outcome outcome = reply.outcomes()[key];

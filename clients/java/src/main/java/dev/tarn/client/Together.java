@@ -47,7 +47,8 @@ public final class Together {
         Dataset known = datasets.apply(dataset);
         CompletableFuture<R> result = known.getGroup().isEmpty() || options.heldPush() != 0
                 ? read.apply(options)
-                : groups.computeIfAbsent(known.getGroup(), name -> new GroupRead(known, nowMs))
+                : groups.computeIfAbsent(
+                                known.getGroup(), name -> new GroupRead(known, () -> datasets.apply(dataset), nowMs))
                         .add(options, read);
         results.add(result);
         return result;

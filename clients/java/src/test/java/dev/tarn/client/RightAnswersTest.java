@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.session.SessionToken;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.get.GetReply;
 import dev.tarn.records.DatasetCodec;
 import java.time.Duration;
 import java.util.Collections;
@@ -49,6 +52,21 @@ class RightAnswersTest {
         assertThat(Vectors.of(empty, DatasetCodec.of(empty.dataset()).values().reader(), "v")
                         .label())
                 .isEqualTo("m42");
+    }
+
+    @Test
+    void aLocalReadThatSpeltItsKeysWithoutASchemaTellsASessionOfNoAbsence() {
+        Dataset schemaless = Dataset.newBuilder()
+                .setId(1)
+                .setSpec(DatasetSpec.newBuilder().addKeyColumns("id").setPartitions(1))
+                .build();
+        GetReply absent =
+                GetReply.of(0, 0, new GetReply.Outcome[] {GetReply.Outcome.ABSENT}, new byte[1][], new long[] {1});
+
+        assertThat(new LocalRead(schemaless, encode("A"), null, new Session()).result(absent, 0, 0, partition -> null))
+                .isNull();
+        assertThat(new LocalRead(schemaless, encode("A"), null, null).result(absent, 0, 0, partition -> null))
+                .isNotNull();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.Collections;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each member stands for servers that hold some versions, and fail a read of any other when its time is up. */
 class TogetherTest {
@@ -19,6 +22,9 @@ class TogetherTest {
             .setId(7)
             .setGroup("g")
             .setGroupFrom(3)
+            .addVersions(Version.newBuilder().setNumber(4))
+            .addVersions(Version.newBuilder().setNumber(5))
+            .addVersions(Version.newBuilder().setNumber(6).setRollback(true))
             .setSpec(DatasetSpec.newBuilder().setPartitions(1))
             .build();
 
@@ -44,6 +50,13 @@ class TogetherTest {
         session.observe(MEMBER, 5, new int[0], new long[0]);
         assertThatThrownBy(() -> read(List.of(4L, 5L), List.of(4L))).hasMessageContaining("no version in common");
         assertThat(nowMs).isEqualTo(ReadOptions.DEFAULT.timeout().toMillis());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {6, 7})
+    void norFromWhatIsOrMayBeARollback(long newest) {
+        assertThatThrownBy(() -> read(List.of(newest - 1, newest), List.of(newest - 1)))
+                .hasMessageContaining("no version in common");
     }
 
     @Test

@@ -138,7 +138,7 @@ final class Appender implements AutoCloseable {
                     // It would keep them in its buffer until they expire, if their topic is gone.
                     dropProducer();
                 }
-                if (producer != null) {
+                if (producer != null && !attempts.awaitsAFarTurn()) {
                     stalls.check(producer);
                 }
             }

@@ -1,8 +1,10 @@
 package dev.tarn.log;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,9 @@ public final class AttemptStamps {
 
     /** No attempt that is older meets its {@linkplain AppendDeadlines deadline}. */
     private static final long OLDEST_MS = Log.STREAM_PATIENCE_MS + 1_000;
+
+    private static final String CLOCK = "This node's clock shows ";
+    private static final Pattern TIME = Pattern.compile(CLOCK + "(\\d{1,10})$");
 
     private AttemptStamps() {}
 
@@ -51,27 +56,36 @@ public final class AttemptStamps {
         return nodeMs - sentMs(stamp, nodeMs) < graceMs;
     }
 
-    /**
-     * The answer to an attempt that must be made again.
-     *
-     * @param overtaken whether another writer has changed one of its keys. If not, it is that writer's turn
-     */
-    public record PutOff(long nodeMs, boolean overtaken) {
-        private static final String OVERTAKEN = "Another writer may have a newer write to one of these keys";
-        private static final String WAITS = "Another writer has its turn at one of these keys";
-        private static final String ADVICE = ", so send them again if they are still wanted. This node's clock shows ";
-        private static final Pattern MESSAGE =
-                Pattern.compile("(" + OVERTAKEN + "|" + WAITS + ")" + Pattern.quote(ADVICE) + "(\\d{1,10})");
+    /** How a node tells its time. With an attempt that it has taken, this is a note on the first record. */
+    public static String timeNote(long nodeMs) {
+        return CLOCK + Math.floorMod(nodeMs, PERIOD_MS);
+    }
 
-        public String message() {
-            return (overtaken ? OVERTAKEN : WAITS) + ADVICE + Math.floorMod(nodeMs, PERIOD_MS);
+    /** Of such a note, or of a {@link PutOff}'s message. */
+    public static OptionalLong timeIn(@Nullable String text) {
+        Matcher time = TIME.matcher(String.valueOf(text));
+        return time.find() ? OptionalLong.of(Long.parseLong(time.group(1))) : OptionalLong.empty();
+    }
+
+    /** Why an attempt must be made again. */
+    public enum PutOff {
+        OVERTAKEN("Another writer may have a newer write to one of these keys"),
+        OTHERS_TURN("Another writer has its turn at one of these keys");
+
+        private final String reason;
+
+        PutOff(String reason) {
+            this.reason = reason;
+        }
+
+        public String message(long nodeMs) {
+            return reason + ", so send them again if they are still wanted. " + timeNote(nodeMs);
         }
 
         public static Optional<PutOff> in(@Nullable String message) {
-            Matcher parts = MESSAGE.matcher(String.valueOf(message));
-            return parts.matches()
-                    ? Optional.of(new PutOff(Long.parseLong(parts.group(2)), OVERTAKEN.equals(parts.group(1))))
-                    : Optional.empty();
+            return Stream.of(values())
+                    .filter(why -> message != null && message.startsWith(why.reason))
+                    .findAny();
         }
     }
 }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * such keys asks for a grace, unless a caller of the batch can give up while the writer lives. Thread-safe.
  */
 final class Attempts {
-    /** Two machines' monotonic clocks differ by less than one part in so many. */
-    private static final long DRIFT = 1_000;
+    /** Two machines' monotonic clocks differ by less than one part in so many, though a time daemon may slew each by a tenth. */
+    private static final long DRIFT = 5;
 
     /** A writer that is put off twice within this time at one node is not just wrong about that node's clock. */
     private static final long AGAIN_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -44,12 +45,12 @@ final class Attempts {
     /** How much longer than an earlier attempt the next may take, and still count as prompt. */
     private static final long SLACK_MS = 250;
 
+    private static final long FAR_MS = 1_200;
+
     record Place(Uuid topic, int partition) {}
 
-    /** An attempt that was put off, and how long its answer took. */
-    private record Setback(long heardNanos, long tookMs) {}
-
-    private record Reading(long nodeMs, long heardNanos) {
+    /** @param tookMs how long the answer took that told it */
+    private record Reading(long nodeMs, long heardNanos, long tookMs) {
         long earliestNowMs() {
             long sinceMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos);
             return nodeMs + sinceMs - sinceMs / DRIFT;
@@ -57,10 +58,10 @@ final class Attempts {
     }
 
     private final Map<String, Reading> clocks = new HashMap<>();
-    private final Map<String, Setback> setbacks = new HashMap<>();
-    private final Map<String, Long> lastTookMs = new HashMap<>();
+    private final Map<String, Long> putOffNanos = new HashMap<>();
     private final AtomicLong inDoubt = new AtomicLong();
     private long sharesKeysUntilNanos = System.nanoTime();
+    private long farTurnUntilNanos = System.nanoTime();
 
     /** How many may have been saved though they failed. Kafka reports only a record's last failure. */
     long inDoubt() {
@@ -74,18 +75,23 @@ final class Attempts {
 
     private synchronized int stamp(String node, boolean mayBeGivenUp) {
         Reading clock = clocks.get(node);
-        Setback last = setbacks.get(node);
-        if (clock == null || last == null) {
+        if (clock == null) {
             return AttemptStamps.UNTIMED;
         }
         boolean hasGrace = !mayBeGivenUp && System.nanoTime() - sharesKeysUntilNanos < 0;
-        return AttemptStamps.of(clock.earliestNowMs(), hasGrace ? last.tookMs + SLACK_MS : 0);
+        return AttemptStamps.of(clock.earliestNowMs(), hasGrace ? clock.tookMs + SLACK_MS : 0);
     }
 
     /** A node that answers just in time gets up to half as long again, since a batch that misses an answer misses its turn. */
     synchronized int timeoutMs(String node, int usualMs) {
-        long neededMs = lastTookMs.getOrDefault(node, 0L) + 2 * SLACK_MS;
+        Reading clock = clocks.get(node);
+        long neededMs = clock == null ? 0 : clock.tookMs + 2 * SLACK_MS;
         return (int) Longs.constrainToRange(neededMs, usualMs, usualMs * 3L / 2);
+    }
+
+    /** Whether a far node has just put a batch off. Any other request to it could then make that batch miss its turn. */
+    synchronized boolean awaitsAFarTurn() {
+        return System.nanoTime() - farTurnUntilNanos < 0;
     }
 
     /**
@@ -98,40 +104,49 @@ final class Attempts {
             inDoubt.incrementAndGet();
             return Set.of();
         }
-        lastTookMs.put(node, tookMs);
         Map<Place, PutOff> putOff = new HashMap<>();
+        String told = null;
         for (TopicProduceResponse topic : answer.data().responses()) {
             for (PartitionProduceResponse partition : topic.partitionResponses()) {
                 if (Errors.forCode(partition.errorCode()).exception() instanceof RetriableException) {
-                    PutOff.in(partition.errorMessage())
-                            .ifPresentOrElse(
-                                    why -> putOff.put(new Place(topic.topicId(), partition.index()), why),
-                                    inDoubt::incrementAndGet);
+                    Optional<PutOff> why = PutOff.in(partition.errorMessage());
+                    if (why.isPresent()) {
+                        putOff.put(new Place(topic.topicId(), partition.index()), why.get());
+                        heard(node, partition.errorMessage(), tookMs);
+                    } else {
+                        inDoubt.incrementAndGet();
+                    }
+                } else if (!partition.recordErrors().isEmpty()) {
+                    told = partition.recordErrors().get(0).batchIndexErrorMessage();
                 }
             }
         }
-        putOff.values().stream().mapToLong(PutOff::nodeMs).max().ifPresent(nodeMs -> {
-            heard(node, nodeMs);
-            setBack(node, tookMs);
-        });
-        return Maps.filterValues(putOff, PutOff::overtaken).keySet();
+        heard(node, told, tookMs);
+        if (!putOff.isEmpty()) {
+            wasPutOff(node, tookMs);
+        }
+        return Maps.filterValues(putOff, PutOff.OVERTAKEN::equals).keySet();
     }
 
-    private void setBack(String node, long tookMs) {
+    private void wasPutOff(String node, long tookMs) {
         long nowNanos = System.nanoTime();
-        Setback before = setbacks.put(node, new Setback(nowNanos, tookMs));
-        if (before != null && nowNanos - before.heardNanos < AGAIN_NANOS) {
+        Long beforeNanos = putOffNanos.put(node, nowNanos);
+        if (beforeNanos != null && nowNanos - beforeNanos < AGAIN_NANOS) {
             sharesKeysUntilNanos = nowNanos + SHARING_NANOS;
         }
+        if (tookMs >= FAR_MS) {
+            farTurnUntilNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(2 * tookMs + SLACK_MS);
+        }
     }
 
-    private void heard(String node, long nodeMs) {
-        // An answer waits for all its partitions, so an earlier reading may be the better one.
-        Reading known = clocks.get(node);
-        long aheadMs = known == null ? -1 : known.earliestNowMs() - nodeMs;
-        if (aheadMs < 0 || aheadMs > TrafficClass.LIVE.requestTimeoutMs) {
-            clocks.put(node, new Reading(nodeMs, System.nanoTime()));
-        }
+    private void heard(String node, @Nullable String text, long tookMs) {
+        AttemptStamps.timeIn(text).ifPresent(nodeMs -> {
+            // An answer waits for the save, so an earlier reading may be the better one, unless this one disproves it.
+            Reading known = clocks.get(node);
+            long aheadMs = known == null ? 0 : known.earliestNowMs() - nodeMs;
+            long bestMs = aheadMs > 0 && aheadMs <= tookMs ? nodeMs + aheadMs : nodeMs;
+            clocks.put(node, new Reading(bestMs, System.nanoTime(), tookMs));
+        });
     }
 
     /**

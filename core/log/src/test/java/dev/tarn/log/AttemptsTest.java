@@ -2,6 +2,7 @@ package dev.tarn.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import dev.tarn.known.KnownBug;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +59,22 @@ class AttemptsTest {
     }
 
     @Test
+    void aStampIsNotAheadThoughBothClocksAreSlewed() throws InterruptedException {
+        Stopwatch since = Stopwatch.createStarted();
+        putOff(0, 1);
+        Thread.sleep(300);
+        assertThat(stampedMs()).isLessThan(since.elapsed().toMillis() * 9 / 11);
+    }
+
+    @Test
+    void aFigureThatAnAnswerDisprovesIsDropped() {
+        putOff(1_000, 10);
+        Stopwatch sinceStart = Stopwatch.createStarted();
+        putOff(700, 10);
+        assertThat(stampedMs() - sinceStart.elapsed().toMillis()).isLessThanOrEqualTo(700);
+    }
+
+    @Test
     void anAttemptThatIsPutOffIsNotInDoubt() {
         putOff();
         assertThat(attempts.inDoubt()).isZero();
@@ -70,14 +87,22 @@ class AttemptsTest {
         return AttemptStamps.isWithinGrace(stamp, AttemptStamps.sentMs(stamp, 15_000) + ms);
     }
 
+    private long stampedMs() {
+        return AttemptStamps.sentMs(attempts.stamp("1", List.of(REMOTE)), 15_000);
+    }
+
     private Set<Attempts.Place> putOff() {
+        return putOff(5, TOOK_MS);
+    }
+
+    private Set<Attempts.Place> putOff(long nodeMs, long tookMs) {
         ProduceResponseData answer = new ProduceResponseData();
         answer.responses()
                 .add(new TopicProduceResponse()
                         .setTopicId(TOPIC)
                         .setPartitionResponses(List.of(new PartitionProduceResponse()
                                 .setErrorCode(Errors.NOT_ENOUGH_REPLICAS.code())
-                                .setErrorMessage(new AttemptStamps.PutOff(5, true).message()))));
-        return attempts.ended("1", new ProduceResponse(answer), TOOK_MS);
+                                .setErrorMessage(AttemptStamps.PutOff.OVERTAKEN.message(nodeMs)))));
+        return attempts.ended("1", new ProduceResponse(answer), tookMs);
     }
 }

@@ -2,9 +2,11 @@ package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.client.ReadOptions;
 import dev.tarn.embedded.ChangeListener;
 import dev.tarn.embedded.Row;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Push;
 import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Change;
 import dev.tarn.verify.history.Keys;
@@ -72,6 +74,24 @@ class EmbeddedAnswersTest {
             quiet.runFor(2_000);
             runListeners(quiet, calls);
             assertThat(told).containsOnly(1L);
+        });
+    }
+
+    @Test
+    void aNewListenerIsToldWhenACheckpointsValuesExpire() {
+        Quiet.play(DatasetSpec.newBuilder().setTtlMs(60_000).setCheckpointMs(4_000), quiet -> {
+            KEYS.forEach(key -> quiet.put(key, 1));
+            // The checkpoint goes by that clock, but nothing expires by it.
+            quiet.world.log.setClockSkewMs(70_000);
+            quiet.runFor(15_000);
+            quiet.world.log.setClockSkewMs(0);
+            SimApplication application = ready(quiet);
+            assertThat(quiet.dataset().getPushesList()).anyMatch(Push::hasCheckpointOf);
+            assertThat(quiet.read(0, ReadOptions.DEFAULT)).isOne();
+
+            quiet.runFor(60_000);
+            assertThat(quiet.read(0, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
+            assertThat(application.behind()).isEmpty();
         });
     }
 

@@ -84,7 +84,11 @@ final class HttpConnection extends CallerConnection<HttpConnection.Request> {
             return completedFuture(HttpReply.error(
                     Inputs.invalid("Tarn-Deadline takes milliseconds since 1970, not " + Inputs.quote(deadline))));
         }
-        peer.setDeadline(deadline == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(deadline)));
+        peer.setDeadline(
+                deadline == null
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(GatewayClock.corrected(
+                                Long.parseLong(deadline), head.headers().get(GatewayClock.SETTING))));
         return router.answer(head, body);
     }
 

@@ -73,7 +73,7 @@ record HttpReply(HttpResponseStatus status, String type, String extraHeaders, By
                 + "x-content-type-options: nosniff\r\n"
                 + "content-length: " + body.readableBytes() + "\r\n"
                 + "connection: " + (keepAlive ? "keep-alive" : "close") + "\r\n"
-                + "tarn-time: " + System.currentTimeMillis() + "\r\n"
+                + GatewayClock.headers()
                 + extraHeaders + "\r\n";
         // A head on the heap would make Netty copy the body too.
         ByteBuf start = ByteBufUtil.writeAscii(ByteBufAllocator.DEFAULT, head);

@@ -70,7 +70,15 @@ record ScoreCall(
                                             != result.dataset().getId())) {
                         return run(tries - 1);
                     }
-                    ReadResult<byte[]> staler = !wanted.isEmpty() && second.lagMs() > result.lagMs() ? second : result;
+                    ReadResult<byte[]> staler = wanted.isEmpty()
+                            ? result
+                            : new ReadResult<>(
+                                    result.values(),
+                                    result.version(),
+                                    Math.max(result.lagMs(), second.lagMs()),
+                                    Math.max(result.streamLagMs(), second.streamLagMs()),
+                                    result.dataset(),
+                                    result.label());
                     return completedFuture(out -> write(staler, scores, top, values, out));
                 });
     }

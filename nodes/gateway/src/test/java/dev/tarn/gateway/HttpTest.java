@@ -13,6 +13,7 @@ import dev.tarn.records.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,22 @@ class HttpTest {
         assertThat(gateway.http(post("members/write", write)))
                 .startsWith("HTTP/1.1 400")
                 .contains("valid Unicode");
+    }
+
+    @Test
+    void scoresWithFieldsGiveTheWorseStreamLagOfTheirTwoReads() throws IOException {
+        gateway.datasets.streamLagMs = LongStream.of(10, 30).iterator()::nextLong;
+        assertThat(gateway.http(post(
+                        "members/score",
+                        "{'keys':[1],'field':'embedding','query':[1],'metric':'dot','fields':['name']}")))
+                .contains("'stream_lag_ms':30");
+    }
+
+    @Test
+    void aMapWhoseOnlyKeyIsTheTagOfBytesCanBeWritten() throws IOException {
+        gateway.datasets.putDataset("d", "{'name':'m','type':['string',{'type':'map','values':'string'}]}");
+        gateway.http(post("d/write", "{'writes':[{'key':1,'value':{'m':{'$bytes':{'$bytes':'dTE='}}}}]}"));
+        assertThat(gateway.http(post("d/get", "{'keys':[1]}"))).contains("{'m':{'$bytes':'u1'}}");
     }
 
     @Test

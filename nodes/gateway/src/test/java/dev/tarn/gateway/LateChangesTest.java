@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,22 @@ class LateChangesTest {
                 .contains("DEADLINE_PASSED", "tarn-time: ");
         assertThat(gateway.datasets.writeSessions).isEmpty();
         assertThat(withDeadline(60_000, request)).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void aDeadlineFollowsAStepOfTheClockByWhichItWasCounted() throws IOException {
+        String[] clock =
+                call("GET", "members", null).split("tarn-clock: ", -1)[1].split("[:\r]", 3);
+        String anHourFast = ":" + (Long.parseLong(clock[1]) + 3_600_000);
+        Function<String, String> write = setting -> post(
+                "blobs/write",
+                "{'writes':[{'key':'k','value':'eA=='}]}",
+                "Connection: close",
+                "Tarn-Clock: " + setting);
+
+        assertThat(withDeadline(3_599_000, write.apply(clock[0] + anHourFast))).startsWith("HTTP/1.1 408");
+        assertThat(withDeadline(3_660_000, write.apply(clock[0] + anHourFast))).startsWith("HTTP/1.1 200");
+        assertThat(withDeadline(60_000, write.apply("another" + anHourFast))).startsWith("HTTP/1.1 200");
     }
 
     @Test

@@ -55,6 +55,7 @@ final class MemoryDatasets implements Datasets, Management {
     final List<Session> writeSessions = new CopyOnWriteArrayList<>();
 
     volatile CallerSocket lastWriter;
+    volatile LongSupplier streamLagMs = () -> 40;
     volatile long readMs;
     volatile ErrorCode failure;
     volatile int maxValueBytes = Integer.MAX_VALUE;
@@ -139,7 +140,7 @@ final class MemoryDatasets implements Datasets, Management {
             throw new TarnException(ErrorCode.TOO_LARGE, "A row is too large");
         }
         batchSizes.add(found.size());
-        return new ReadResult<>(found, version.getAsLong(), 40, dataset);
+        return new ReadResult<>(found, version.getAsLong(), 40, streamLagMs.getAsLong(), dataset);
     }
 
     @Override

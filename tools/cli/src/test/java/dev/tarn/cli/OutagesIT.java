@@ -124,7 +124,6 @@ class OutagesIT {
     }
 
     @Test
-    @KnownBug(value = "H694", failsWith = "the reader's lag", racy = true)
     void anEmbeddedReadersLagStaysLowWhileTheControllersAreFrozen(@TempDir Path dir) {
         create("embedded", 1);
         try (EmbeddedReader reader =

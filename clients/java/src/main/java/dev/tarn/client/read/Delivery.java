@@ -57,9 +57,14 @@ public final class Delivery {
         return namesSchemas ? answers.schemaNamed(base) : 0;
     }
 
+    /** Not before its first schema, if it has key columns. */
+    public static boolean knowsHowToSpellKeys(Dataset dataset) {
+        return dataset.getSpec().getKeyColumnsCount() == 0 || PushSchemas.newestShown(dataset) > 0;
+    }
+
     void deliver(ReadRequest<?> request, Route route, Batch batch, Answers answers) {
         Dataset spelt = batch.dataset;
-        if (spelt.getSpec().getKeyColumnsCount() == 0 || PushSchemas.newestShown(spelt) > 0) {
+        if (knowsHowToSpellKeys(spelt)) {
             decode(request, route, batch, answers);
             return;
         }

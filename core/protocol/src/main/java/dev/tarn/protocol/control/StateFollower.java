@@ -227,10 +227,14 @@ public final class StateFollower implements AutoCloseable {
         lastFailure = null;
         failuresInARow = 0;
         timeoutMs = TIMEOUT_MS;
-        if (!fresh) {
+        // A client that left a server with this proof would lose it for as long as the next sources are silent.
+        boolean proves = prefersDatasets && !fresh && datasetsFreshness().asOfMs() > loop.nowMs() - STALE_MS;
+        if (!fresh && !proves) {
             moveOn(asked);
         }
-        if (!fresh || loop.nowMs() - freshness().asOfMs() > ROUNDABOUT_MS) {
+        if (proves) {
+            probe(Integer.MAX_VALUE);
+        } else if (!fresh || loop.nowMs() - freshness().asOfMs() > ROUNDABOUT_MS) {
             probePreferred(asked, PROBED_WHILE_STALE);
         } else if (loop.nowMs() - lastProbeMs >= PROBE_MS) {
             probePreferred(asked, Integer.MAX_VALUE);
@@ -272,11 +276,15 @@ public final class StateFollower implements AutoCloseable {
 
     /** Asks beside the running poll, so that a source that is still silent costs no freshness. */
     private void probePreferred(String current, int amongFirst) {
+        int rank = sources.get().indexOf(current);
+        probe(rank < 0 ? amongFirst : Math.min(rank, amongFirst));
+    }
+
+    private void probe(int amongFirst) {
         lastProbeMs = loop.nowMs();
         List<String> all = sources.get();
-        int rank = all.contains(current) ? all.indexOf(current) : all.size();
-        if (rank > 0) {
-            String preferred = all.get(Math.floorMod(probes++, Math.min(rank, amongFirst)));
+        if (amongFirst > 0 && !all.isEmpty()) {
+            String preferred = all.get(Math.floorMod(probes++, Math.min(all.size(), amongFirst)));
             sync(preferred, 0).thenAccept(fresh -> {
                 if (fresh) {
                     source = preferred;

@@ -89,7 +89,6 @@ public final class SyncedReplication extends ReplicaManager {
     private final GuardedBroker broker;
     private final Syncer syncer;
     private final BrokerRules rules;
-
     private final Time time;
     private final WaitingFetches fetches;
 
@@ -120,7 +119,6 @@ public final class SyncedReplication extends ReplicaManager {
         this.broker = broker;
         this.syncer = syncer;
         this.rules = rules;
-
         time = broker.time();
         fetches = (WaitingFetches) (DelayedOperationPurgatory<?>) delayedFetchPurgatory();
     }
@@ -191,7 +189,6 @@ public final class SyncedReplication extends ReplicaManager {
     @Override
     public Option<Tuple2<Partition, Object>> getOrCreatePartition(
             TopicPartition name, TopicsDelta delta, Uuid topicId) {
-
         if (!KafkaLayout.isGuarded(name) || !(getPartition(name) instanceof HostedPartition.None)) {
             return super.getOrCreatePartition(name, delta, topicId);
         }
@@ -225,6 +222,8 @@ public final class SyncedReplication extends ReplicaManager {
             // So that the partitions don't wait for theirs in turn.
             var _ = guarded(partition.topicPartition()).map(GuardedPartition::writeEpoch);
         });
+        var stamped =
+                List.copyOf(Maps.filterValues(fitting, WriteOrder::isStamped).keySet());
         results.putAll(CollectionConverters.asJava(super.appendRecordsToLeader(
                 acks,
                 internal,
@@ -234,6 +233,7 @@ public final class SyncedReplication extends ReplicaManager {
                 actions,
                 verifications,
                 transactionVersion)));
+        stamped.forEach(name -> results.computeIfPresent(name, (_, result) -> WriteOrder.withTime(result)));
         return CollectionConverters.asScala(results);
     }
 

@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,9 @@ import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ProduceResponse.RecordError;
+import org.apache.kafka.server.LogAppendResult;
+import org.apache.kafka.server.LogAppendResult.LogAppendSummary;
 
 /**
  * Keeps a write whose caller has gone from landing on top of a later one, in one partition that this node leads.
@@ -75,11 +79,39 @@ final class WriteOrder {
     private long othersForgottenMs = NEVER;
 
     WriteOrder() {
-        this(() -> CLOCK_BASE_MS + TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        this(WriteOrder::nodeMs);
     }
 
     WriteOrder(LongSupplier clockMs) {
         this.clockMs = clockMs;
+    }
+
+    static long nodeMs() {
+        return CLOCK_BASE_MS + TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    /** Ask before the append, which overwrites the stamp. */
+    static boolean isStamped(MemoryRecords records) {
+        return records.firstBatch() instanceof DefaultRecordBatch batch
+                && AttemptStamps.isStamp(batch.partitionLeaderEpoch());
+    }
+
+    /** Adds this node's time as a record's error, which a producer ignores if the batch has none. */
+    static LogAppendResult withTime(LogAppendResult result) {
+        LogAppendSummary summary = result.logAppendSummary();
+        return result.exception().isPresent()
+                ? result
+                : new LogAppendResult(
+                        new LogAppendSummary(
+                                summary.firstOffset(),
+                                summary.lastOffset(),
+                                summary.logAppendTime(),
+                                summary.logStartOffset(),
+                                summary.recordValidationStats(),
+                                List.of(new RecordError(0, AttemptStamps.timeNote(nodeMs()))),
+                                summary.leaderHwChange()),
+                        Optional.empty(),
+                        false);
     }
 
     /** Another leader may have appended anything until now. */
@@ -93,7 +125,7 @@ final class WriteOrder {
 
     /** Why the attempt must be made again, if it must. The error is one that producers retry without asking who leads. */
     Optional<ApiException> objection(MemoryRecords records) {
-        return judge(records, false).map(why -> new NotEnoughReplicasException(why.message()));
+        return judge(records, false).map(why -> new NotEnoughReplicasException(why.message(clockMs.getAsLong())));
     }
 
     /** Call it with no other append between this and the records' own, since one may have come after {@link #objection}. */
@@ -146,7 +178,7 @@ final class WriteOrder {
                 && mayBeOvertaken(batch, AttemptStamps.sentMs(stamp, nowMs));
         if (overtaken || wouldOvertake(batch)) {
             putOff.put(id.writer, new Batch(id, keys, batch.arrivedMs, nowMs, batch.overtaken + (overtaken ? 1 : 0)));
-            return Optional.of(new PutOff(nowMs, overtaken));
+            return Optional.of(overtaken ? PutOff.OVERTAKEN : PutOff.OTHERS_TURN);
         }
         if (appends) {
             putOff.remove(id.writer);

@@ -44,14 +44,14 @@ public final class Expiries {
         this.ttlMs = ttlMs;
     }
 
-    /** Adds what a restored backup has of expiring writes. */
-    public void addRestored(Layers layers, RowReader reader) {
-        Checkpoint restored = Objects.requireNonNull(layers.beneath().checkpoint());
-        BaseScan scan = new BaseScan(restored.rows());
+    /** Adds the checkpoint's values that have yet to expire. It has some if it is a backup's, or expiry was late. */
+    public void addCheckpoint(Layers layers, RowReader reader) {
+        Checkpoint over = Objects.requireNonNull(layers.beneath().checkpoint());
+        BaseScan scan = new BaseScan(over.rows());
         BiConsumer<byte[], byte[]> add = (key, stored) -> {
-            Delta delta = Checkpoint.isPartKey(restored.mark(), key)
+            Delta delta = Checkpoint.isPartKey(over.mark(), key)
                     ? Delta.getDefaultInstance()
-                    : reader.delta(restored.entry(key, stored));
+                    : reader.delta(over.entry(key, stored));
             if (delta.hasExpiresAtMs()) {
                 postdated.add(new Due(
                         key,

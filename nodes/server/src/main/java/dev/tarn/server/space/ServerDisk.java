@@ -31,10 +31,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
@@ -59,11 +57,15 @@ public final class ServerDisk implements AutoCloseable {
     private static final Pattern LOSSES_FILE = Pattern.compile("losses-([0-9]{1,9})");
     private static final Pattern HALT_FILE = Pattern.compile("(halted|refusing)-[1-9][0-9]{0,8}");
 
-    /** By real path. A second descriptor of a lock's file would drop this process's lock as it is closed. */
-    private static final Map<Path, ServerDisk> OPEN = new HashMap<>();
+    /**
+     * With a real path, it names the system property that marks a directory as open, which all class loaders see. A second
+     * descriptor of a lock's file would drop this process's lock as it is closed.
+     */
+    private static final String OPEN = "tarn.open.directory:";
 
     private final Path dir;
     private final FileChannel lock;
+    private final String openProperty;
     private final Object noteLock = new Object();
     private volatile Optional<LogNote> logNote;
     private volatile long limitBytes;
@@ -73,7 +75,8 @@ public final class ServerDisk implements AutoCloseable {
 
     record Space(long totalBytes, long freeBytes) {}
 
-    private ServerDisk(Path dir, FileChannel lock) {
+    private ServerDisk(Path dir, FileChannel lock, String openProperty) {
+        this.openProperty = openProperty;
         this.dir = dir;
         this.lock = lock;
         logNote = readNote();
@@ -106,13 +109,13 @@ public final class ServerDisk implements AutoCloseable {
     }
 
     private static ServerDisk openOnce(Path dir) throws IOException {
-        Path real = dir.toRealPath();
-        synchronized (OPEN) {
-            if (OPEN.containsKey(real) && Files.exists(dir.resolve("lock"))) {
+        String property = OPEN + dir.toRealPath();
+        synchronized (System.getProperties()) {
+            if (System.getProperty(property) != null && Files.exists(dir.resolve("lock"))) {
                 throw inUse(dir);
             }
-            ServerDisk disk = new ServerDisk(dir, FileChannel.open(dir.resolve("lock"), CREATE, WRITE));
-            OPEN.put(real, disk);
+            ServerDisk disk = new ServerDisk(dir, FileChannel.open(dir.resolve("lock"), CREATE, WRITE), property);
+            System.setProperty(property, disk.lock.toString());
             return disk;
         }
     }
@@ -449,9 +452,7 @@ public final class ServerDisk implements AutoCloseable {
         } catch (IOException e) {
             throw failure("unlock", dir, e);
         } finally {
-            synchronized (OPEN) {
-                OPEN.values().remove(this);
-            }
+            System.getProperties().remove(openProperty, lock.toString());
         }
     }
 

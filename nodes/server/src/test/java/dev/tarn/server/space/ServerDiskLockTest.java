@@ -3,9 +3,16 @@ package dev.tarn.server.space;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
+import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -22,6 +29,25 @@ class ServerDiskLockTest {
             assertThat(descriptorInfo(data.resolve("lock").toRealPath())).contains("POSIX");
         }
         ServerDisk.open(data, "cluster", "node").close();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void soDoesOneFromAnotherClassLoader(@TempDir Path dir) throws Exception {
+        List<URL> classPath = new ArrayList<>();
+        for (String entry : Splitter.on(File.pathSeparator).split(System.getProperty("java.class.path"))) {
+            classPath.add(Path.of(entry).toUri().toURL());
+        }
+        try (var _ = ServerDisk.open(dir, "cluster", "node");
+                URLClassLoader other =
+                        new URLClassLoader(classPath.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+            Method open = other.loadClass(ServerDisk.class.getName())
+                    .getMethod("open", Path.class, String.class, String.class);
+            assertThatThrownBy(() -> open.invoke(null, dir, "cluster", "node"))
+                    .cause()
+                    .hasMessageContaining("is using");
+            assertThat(descriptorInfo(dir.resolve("lock").toRealPath())).contains("POSIX");
+        }
     }
 
     /** The kernel lists the locks that a descriptor holds. */

@@ -85,12 +85,16 @@ public final class GatewayFixture implements AutoCloseable {
         return send("POST", region, path, body);
     }
 
-    Answer send(String method, String region, String path, String body) {
-        HttpRequest request = HttpRequest.newBuilder(cluster.gateway(region).resolve("/v1/datasets/" + path))
-                .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
-                .build();
-        HttpResponse<byte[]> response =
-                HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+    /** The path is absolute, or else under /v1/datasets. Headers are names and values in turn. */
+    Answer send(String method, String region, String path, String body, String... headers) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        cluster.gateway(region).resolve(path.startsWith("/") ? path : "/v1/datasets/" + path))
+                .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+        if (headers.length > 0) {
+            request.headers(headers);
+        }
+        HttpResponse<byte[]> response = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                .join();
         return new Answer(response.statusCode(), Json.parse(response.body()));
     }
 
