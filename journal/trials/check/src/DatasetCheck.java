@@ -254,6 +254,11 @@ final class DatasetCheck {
 
     // The versions against the commands
 
+    /** The versions before the second that have the first's base. */
+    private List<Long> servings(long number, long before) {
+        return versions.keySet().stream().filter(old -> old < before && versions.get(old).base == versions.get(number).base).toList();
+    }
+
     private void versions() {
         Map<Long, JsonNode> pushes = new HashMap<>();
         of("push-seen").forEach(event -> {
@@ -292,7 +297,10 @@ final class DatasetCheck {
         of("acted", "rollback").forEach(event -> {
             long number = event.get("version").asLong(), target = event.get("target").asLong();
             if (target < 0 && versions.containsKey(number - 1)) {
-                target = versions.entrySet().stream().filter(old -> old.getValue().base == versions.get(number - 1).base).findFirst().orElseThrow().getKey() - 1;
+                target = number - 1;
+                // A push that a rollback left is rejected, until it is served again.
+                do target = servings(target, number).getFirst() - 1;
+                while (versions.containsKey(target) && versions.get(servings(target, number).getLast() + 1) instanceof Version next && next.rollback);
             }
             long expected = target;
             if (!sameBase(number, expected)) violation(31, "a rollback serves another base", Check.at(event), () -> event + ", expected that of version " + expected);
