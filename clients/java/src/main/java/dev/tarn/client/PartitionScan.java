@@ -16,6 +16,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.records.StreamRecords;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -70,6 +71,7 @@ public final class PartitionScan {
         // Those that count as down too, since without controllers nobody would say that they are back.
         replicas = Placements.replicas(state, dataset, partition);
         probe = ScanRows.newBuilder()
+                .setRecordFormat(StreamRecords.FORMAT)
                 .setDatasetId(dataset.getId())
                 .setPartition(partition)
                 .setVersion(version)

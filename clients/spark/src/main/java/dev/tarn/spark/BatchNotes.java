@@ -113,6 +113,8 @@ final class BatchNotes {
     private final long batch;
     private final boolean mayRepeat;
     private final Noted own;
+    /** The batch was begun in another dataset, and the user has accepted that. */
+    private boolean resumesElsewhere;
 
     /** @param mayRepeat whether rows may be written that a batch has written which Spark no longer knows */
     BatchNotes(String checkpoint, Configuration hadoop, String query, long batch, boolean mayRepeat)
@@ -256,6 +258,7 @@ final class BatchNotes {
                             + " lacks. Or accept that, and run once with " + Check.EARLIER_DATASET.sparkOption());
         }
         if (moved) {
+            resumesElsewhere = own.wrote();
             // This dataset's log knows nothing of those attempts.
             forget("(?!is-|rows-).*");
             own.attempts.clear();
@@ -310,6 +313,13 @@ final class BatchNotes {
                             + " Additions and appends that Spark reads again would count twice. Use the latest checkpoint, or start a new one at the first rows that the"
                             + " dataset lacks. Or accept that, and run once with "
                             + Check.REPEATED_BATCH.sparkOption());
+        }
+    }
+
+    /** The same for the highest mark of a backup that was pushed. A batch that has begun has passed this before. */
+    void requirePastPush(List<Long> mark) throws IOException {
+        if (!mark.isEmpty() && !hasRound() && !(resumesElsewhere && mark.get(1) == batch)) {
+            requirePast(mark);
         }
     }
 

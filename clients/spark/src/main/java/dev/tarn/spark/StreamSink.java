@@ -12,6 +12,7 @@ import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.push.Inheritance;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.feed.FeedEpoch;
@@ -105,7 +106,7 @@ final class StreamSink implements Sink {
                 ExportedInputs.check(
                         entries, patiently(target, client -> Inheritance.ofJob(client, dataset, exports, confirmed)));
             }
-            write(spark, entries, rows, notes, "spark-" + query, batchId);
+            write(spark, entries, rows, notes, FeedRules.SPARK_PREFIX + query, batchId);
             notes.savedBy(logTimeMs(rows));
             notes.markSaved();
         } catch (IOException e) {
@@ -195,6 +196,7 @@ final class StreamSink implements Sink {
         if (!confirmed.has(Check.EARLIER_DATASET)) {
             notes.requireInBackup(feed);
         }
+        notes.requirePastPush(feed.feed().getPushedMarkList());
         boolean isLost = feed.feed().getTrust() == Feed.Trust.LOST;
         if (feed.feed().getRounds() > 0) {
             FeedMarks marks = patiently(target, client -> FeedMarks.ask(client.admin(), rows.dataset(), feed));

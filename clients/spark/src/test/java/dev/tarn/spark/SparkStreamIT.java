@@ -199,6 +199,32 @@ class SparkStreamIT {
     }
 
     @Test
+    void aCheckpointThatIsBehindAPushedBackupStops() throws Exception {
+        create("stream-behind-push");
+        String backup = dir.resolve("later.backup").toString();
+        arrive(2);
+        run(adding(events()));
+        FileUtils.copyDirectory(
+                dir.resolve("checkpoint").toFile(), dir.resolve("copy").toFile());
+        arrive(20);
+        run(adding(events()));
+        backUp(backup);
+        cluster.tarn("dataset", "delete", name, "--confirm");
+        cluster.tarn("dataset", "restore", backup);
+        cluster.tarn("push", name, backup);
+        Files.move(dir.resolve("checkpoint"), dir.resolve("latest"));
+        Files.move(dir.resolve("copy"), dir.resolve("checkpoint"));
+
+        assertThatThrownBy(() -> run(adding(events()))).hasMessageContaining("put back from a copy");
+
+        FileUtils.deleteDirectory(dir.resolve("checkpoint").toFile());
+        Files.move(dir.resolve("latest"), dir.resolve("checkpoint"));
+        arrive(2);
+        run(adding(events()));
+        assertViews(12, 12);
+    }
+
+    @Test
     void aQueryGoesOnOnlyFromABackupThatHasItsEarlierBatches() throws Exception {
         create("stream-restored");
         String backup = dir.resolve("all.backup").toString();

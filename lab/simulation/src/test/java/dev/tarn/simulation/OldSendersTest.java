@@ -9,15 +9,10 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
-import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.PutFeed;
-import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.protocol.control.Lineage;
-import dev.tarn.protocol.control.Snapshots;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.junit.jupiter.api.Test;
 
 /** Senders of release 0.4.0 don't look whether a feed's marks are lost, so the cluster refuses them. */
@@ -106,15 +101,6 @@ class OldSendersTest {
     }
 
     private static Dataset asOldSenderSees(Quiet quiet) {
-        SyncState.Builder poll =
-                SyncState.newBuilder().setPosition(LogPosition.newBuilder().setKnownFormat(4));
-        try {
-            return Snapshots.decode(quiet.callServer(Call.newBuilder().setSyncState(poll))
-                            .getStateUpdate()
-                            .getSnapshot())
-                    .getDatasetsOrThrow(Rows.DATASET);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return quiet.stateOfLastRelease().getDatasetsOrThrow(Rows.DATASET);
     }
 }

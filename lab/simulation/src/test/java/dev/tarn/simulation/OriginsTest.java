@@ -215,7 +215,7 @@ class OriginsTest {
             readOn.run();
 
             send(quiet, Sender.IDS, 0, 1);
-            assertThatThrownBy(readOn::run).hasStackTraceContaining("An embedded reader of release 0.4.0");
+            assertThatThrownBy(readOn::run).hasStackTraceContaining("A program of release 0.4.0");
         });
     }
 

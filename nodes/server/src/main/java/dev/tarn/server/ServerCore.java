@@ -130,7 +130,9 @@ public final class ServerCore implements CallHandler {
         room = new Room(disk, resources.machine().indexBytes(), resources.loop()::nowMs);
         activity = new Activity(resources.loop());
         List<String> sources = StateSources.of(cluster, node);
-        control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, disk.savedState());
+        ClusterState saved = disk.savedState();
+        disk.discardMisreadStreams(saved);
+        control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, saved);
         readRate = new ReadRate(resources.meters(), resources.loop());
         logTurn = new LogTurn(resources.loop(), readRate::keysPerSecond, this::reportSoon);
         reporter = new Reporter(

@@ -3,7 +3,9 @@ package dev.tarn.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.testing.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +29,28 @@ class BackupIdsIT {
 
         assertThat(Exports.rows(cluster, "ids-restored")).containsExactly("{'id':'k','n':11}");
         assertThat(cluster.tarn("explain", "ids-restored", "k").toString()).contains("repeat");
+
+        cluster.tarn("push", "ids-restored", backup, "--as-of=now", "--confirm");
+        add("ids-restored", 1);
+        assertThat(Exports.rows(cluster, "ids-restored")).containsExactly("{'id':'k','n':1}");
+    }
+
+    @Test
+    void aSecondPushedBackupBringsItsInputsToo(@TempDir Path dir) throws Exception {
+        String input = Files.writeString(dir.resolve("hour.csv"), "id,n\nk,1\n").toString();
+        for (String name : List.of("inputs", "inputs-copy")) {
+            cluster.tarn("dataset", "create", name, "--key=id", "--partitions=1", "--schema", SCHEMA);
+        }
+        for (String run : List.of("first", "second")) {
+            String backup = dir.resolve(run + ".backup").toString();
+            cluster.tarn("write", "inputs", input, "--add=n", "--feed=hourly", "--run", run);
+            cluster.tarn("export", "inputs", backup);
+            cluster.tarn("push", "inputs-copy", backup);
+        }
+
+        assertThat(cluster.run("write", "inputs-copy", input, "--add=n", "--feed=hourly", "--run=second")
+                        .stderr())
+                .contains("has had this input before");
     }
 
     private void add(String dataset, int amount) throws Exception {

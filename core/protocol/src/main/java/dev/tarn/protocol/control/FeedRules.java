@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 /** The rules for a dataset's feeds. Marks outlive the stream, so it is trimmed only to where they have been noted. */
 public final class FeedRules {
     public static final int MOST_FEEDS = 256;
+    /** Of the name of a Spark query's feed. */
+    public static final String SPARK_PREFIX = "spark-";
     /** Begins the names that {@code tarn write} makes up for its inputs. */
     public static final String UNNAMED = "unnamed:";
 

@@ -99,7 +99,9 @@ public final class StateFeed {
         ControlFold.checkFormat(initial.getFormat());
         this.loop = loop;
         this.fold = fold;
-        this.state = initial.getPartial() ? ControlFold.EMPTY : DurationKeys.marked(initial);
+        this.state = initial.getPartial() || OldPrograms.wasAltered(initial)
+                ? ControlFold.EMPTY
+                : DurationKeys.marked(initial);
         this.tailStart = state.getNextOffset();
         this.notableOffset = state.getNextOffset();
         this.changedOffset = state.getNextOffset();
@@ -234,6 +236,11 @@ public final class StateFeed {
     /** Jumps to a snapshot from another node, and keeps it for those who ask this one next. */
     void receive(ByteString snapshot) throws IOException {
         ClusterState received = Snapshots.decode(snapshot);
+        if (OldPrograms.wasAltered(received)) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "The state comes from a server of release 0.4.0, which has missed the upgrade");
+        }
         reset(received);
         share(new Snapshot(snapshot, received.getNextOffset()));
     }

@@ -16,6 +16,7 @@ import dev.tarn.proto.StreamFeed;
 import dev.tarn.proto.WriteCheckpoint;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.host.Halt;
@@ -113,7 +114,6 @@ public final class FeedServer {
         }
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
 
-        OldReaders.check(fetch, replica.dataset());
         StreamFeed.Builder feed = fetch.getLossesAccepted() == replica.lossesAccepted()
                 ? standing(replica, arrivedMs)
                 : StreamFeed.newBuilder().setIncomplete(true);
@@ -126,7 +126,6 @@ public final class FeedServer {
     HostedReplica feeder(FetchStream fetch) {
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
 
-        OldReaders.check(fetch, replica.dataset());
         checkOffset(fetch.getFrom());
         if (fetch.getLossesAccepted() != replica.lossesAccepted()) {
             throw lacks("the stream as it is after the same accepted losses");
@@ -179,7 +178,7 @@ public final class FeedServer {
 
     public CompletableFuture<Reply> answer(FetchBase fetch) {
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
-        OldReaders.check(fetch, replica.dataset());
+        OldReaders.check(fetch.getRecordFormat(), replica.dataset(), fetch.getPushId());
         long from = checkOffset(fetch.getFrom());
         HostedBase hosted = replica.base(fetch.getPushId()).orElseThrow(() -> lacks("that base"));
         Base base = hosted.store().orElseThrow(() -> lacks("that base"));
@@ -230,7 +229,13 @@ public final class FeedServer {
     }
 
     public CompletableFuture<Reply> answer(ScanRows scan) {
-        return scans.answer(find(scan.getDatasetId(), scan.getPartition()), scan)
+        HostedReplica replica = find(scan.getDatasetId(), scan.getPartition());
+        if (scan.getScanId() != 0 && scan.getDeletesTo() == 0) {
+            States.version(replica.dataset(), scan.getVersion())
+                    .ifPresent(version ->
+                            OldReaders.check(scan.getRecordFormat(), replica.dataset(), version.getPushId()));
+        }
+        return scans.answer(replica, scan)
                 .thenApply(page -> Reply.newBuilder().setRowPage(page).build());
     }
 

@@ -1,7 +1,6 @@
 package dev.tarn.server.feed;
 
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.FetchBase;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
@@ -10,24 +9,25 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses an embedded reader of release 0.4.0 what it would misread. It is known by the format of records that it names. */
+/** Refuses an embedded reader or an export of release 0.4.0 what it would misread. It is known by the format of records that it names. */
 final class OldReaders {
     private static final int FORMAT = 5;
 
     private OldReaders() {}
 
-    static void check(FetchBase fetch, Dataset dataset) {
-        if (fetch.getRecordFormat() < FORMAT) {
-            requireNoEventNotes(dataset);
-        }
-    }
-
-    static void check(FetchStream fetch, Dataset dataset) {
-        if (fetch.getRecordFormat() < FORMAT) {
-            requireNoEventNotes(dataset);
+    /** Before a caller gets the rows of that push, checkpoint or rewrite. */
+    static void check(int knownFormat, Dataset dataset, long pushId) {
+        if (knownFormat < FORMAT
+                && States.pushBeneath(dataset, pushId)
+                        .flatMap(push ->
+                                push.getRewrites() == 0 ? Optional.of(push) : States.push(dataset, push.getRewrites()))
+                        .filter(Push::hasEventsNotedBeforeMs)
+                        .isPresent()) {
+            throw refusal(dataset, "a restored backup whose keys have event times of their own");
         }
     }
 
@@ -44,16 +44,10 @@ final class OldReaders {
         return chunk;
     }
 
-    private static void requireNoEventNotes(Dataset dataset) {
-        if (States.neededPushes(dataset).stream().anyMatch(Push::hasEventsNotedBeforeMs)) {
-            throw refusal(dataset, "a restored backup whose keys have event times of their own");
-        }
-    }
-
     private static TarnException refusal(Dataset dataset, String what) {
         return new TarnException(
-                ErrorCode.NEWER_FORMAT,
-                "An embedded reader of release 0.4.0 would misread "
-                        + dataset.getSpec().getName() + ", which has " + what + ". Upgrade it");
+                ErrorCode.INVALID,
+                "A program of release 0.4.0 would misread " + dataset.getSpec().getName() + ", which has " + what
+                        + ". Upgrade it");
     }
 }

@@ -411,6 +411,16 @@ public final class ServerDisk implements AutoCloseable {
         }
     }
 
+    /** A server of release 0.4.0 that has missed the upgrade runs on, and judges writes by its own rules. A halted replica may be the only copy. */
+    public void discardMisreadStreams(ClusterState saved) {
+        saved.getDatasetsMap().values().stream()
+                .filter(Dataset::getPastLastRelease)
+                .forEach(dataset -> discard(replicas().stream()
+                        .filter(stored -> stored.id().datasetId() == dataset.getId() && !stored.halted())
+                        .map(stored -> streamDir(stored.id()))
+                        .toList()));
+    }
+
     /** For an embedded reader, whose files are never the only copy. None of them may be open. */
     public void discardReplicas() {
         discard(replicas().stream().map(stored -> replicaDir(stored.id())).toList());

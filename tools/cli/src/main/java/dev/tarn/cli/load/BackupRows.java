@@ -6,6 +6,7 @@ import dev.tarn.cli.erase.LedgerCopy;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.Input;
+import dev.tarn.input.InputFiles;
 import dev.tarn.log.Ledger;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -52,6 +53,7 @@ final class BackupRows {
     private final KeyEventTimes eventTimes;
     private final Set<KeyPrint> erased = ConcurrentHashMap.newKeySet();
     private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
+    private final BackupQueries queries = new BackupQueries();
     private final LongAdder keys = new LongAdder();
     private final LongAdder rows = new LongAdder();
     /** The stored deltas differ with each restore, so the backup's own bytes tell a repeat. */
@@ -121,6 +123,18 @@ final class BackupRows {
         }
     }
 
+    /** For a push, which must not open a dataset's stream. */
+    static Exported carryIdsIfStreamed(TarnClient client, String name, InputFiles files, Exported export) {
+        Dataset dataset = await(client.admin().describe(name));
+        return files.backup()
+                .filter(_ -> dataset.getStreamed())
+                .map(file -> {
+                    requireFit(file, dataset);
+                    return carryIds(client, dataset, file, export);
+                })
+                .orElse(export);
+    }
+
     boolean replacesNothing() {
         return !job.dataset().getStreamed()
                 && States.currentVersion(job.dataset()).getPushId() == 0;
@@ -163,6 +177,10 @@ final class BackupRows {
         return feeds.values();
     }
 
+    BackupQueries queries() {
+        return queries;
+    }
+
     private void write(List<KeptKey> run, TaskWriter task, FilledColumns columns) {
         boolean hasDurations = DurationKeys.speltAsText(job.dataset());
         KeyCodec codec = DatasetCodec.of(job.dataset()).keys();
@@ -176,6 +194,9 @@ final class BackupRows {
                     .getFeedsList()
                     .forEach(feed -> feeds.merge(
                             feed.getName(), feed, BinaryOperator.maxBy(Comparator.comparingLong(Feed::getEpoch))));
+            if (key.hasMarks()) {
+                queries.add(key.getMarks());
+            }
             if (key.hasEventsFromMs()) {
                 eventTimes.add(key);
                 continue;

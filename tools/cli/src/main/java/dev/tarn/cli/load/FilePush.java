@@ -264,6 +264,7 @@ public final class FilePush {
                         export.getWrites().getDatasetId() != job.dataset().getId())
                 .isPresent()) {
             BackupFeeds.noteInputs(admin, job.dataset(), rows.feeds());
+            rows.queries().noteIn(admin, job.dataset());
         }
         sealing = true;
         PushResult done = awaitDone(job.commit(results, sealWith));

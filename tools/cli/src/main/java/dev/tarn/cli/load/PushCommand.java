@@ -212,7 +212,7 @@ public final class PushCommand extends Subcommand {
                     files,
                     files.open(false)
                             .exported()
-                            .flatMap(export -> ageOf(export, given))
+                            .flatMap(export -> ageOf(client, files, export, given))
                             .orElse(given));
         }
         // The rows may be as old as this moment, so the cut can't wait until they are read.
@@ -229,17 +229,18 @@ public final class PushCommand extends Subcommand {
         }
         Push begun = States.push(job.dataset(), job.target().pushId()).orElseThrow();
         return newPush(client, job)
-                .giveWayToBackup(files, export -> ageOf(export, given.asBegun(job.dataset(), begun)))
+                .giveWayToBackup(files, export -> ageOf(client, files, export, given.asBegun(job.dataset(), begun)))
                 .map(age -> beginAt(client, files, age))
                 .orElse(job);
     }
 
     /** Empty if the export adds nothing to what was given, as a batch in JSON Lines doesn't. */
-    private Optional<AsOf> ageOf(Exported export, AsOf given) {
+    private Optional<AsOf> ageOf(TarnClient client, InputFiles files, Exported export, AsOf given) {
         return asOf == null
                 ? Optional.of(AsOf.exported(export))
                 : Optional.of(export)
                         .filter(kind -> kind.hasAsOfMs() || kind.hasWrites())
+                        .map(kind -> BackupRows.carryIdsIfStreamed(client, name, files, kind))
                         .map(given::withEventsOf);
     }
 
