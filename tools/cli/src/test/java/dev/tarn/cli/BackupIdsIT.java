@@ -2,10 +2,13 @@ package dev.tarn.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.client.RecordWrite;
+import dev.tarn.client.TarnClient;
 import dev.tarn.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,9 +56,10 @@ class BackupIdsIT {
                 .contains("has had this input before");
     }
 
-    private void add(String dataset, int amount) throws Exception {
-        String row = "{\"id\": \"k\", \"n\": %d, \"event\": \"e%d\"}".formatted(amount, amount);
-        var write = cluster.runWithInput(row, "write", dataset, "-", "--add=n", "--id=event");
-        assertThat(write.exitCode()).as("%s", write).isZero();
+    private void add(String dataset, int amount) {
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            client.records(dataset)
+                    .write(List.of(RecordWrite.add("k", Map.of("n", amount)).withId("e" + amount)));
+        }
     }
 }
