@@ -22,6 +22,7 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.Patches;
+import dev.tarn.protocol.control.Restores;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.write.StreamScan;
 import java.time.Instant;
@@ -99,7 +100,14 @@ public final class HiddenWrites {
                 inputMs = writtenMs + ahead.errorMs() + SLACK_MS;
             }
         });
-        if (!dataset.getStreamed() || (!counts && inputMs >= push.getAsOfMs())) {
+        if (!counts && inputMs >= push.getAsOfMs()) {
+            return;
+        }
+        servedPush()
+                .filter(Restores::holdsStreamedWrites)
+                .ifPresent(
+                        restored -> leaveUnread(exportedMs(restored), "those in a restored export can't be searched"));
+        if (!dataset.getStreamed()) {
             return;
         }
         try {
@@ -120,8 +128,19 @@ public final class HiddenWrites {
                 && (!served.getManifest().hasInputMs() || served.getManifest().getInputMs() > inputMs);
     }
 
+    private Optional<Push> servedPush() {
+        return States.pushBeneath(dataset, States.currentVersion(dataset).getPushId());
+    }
+
+    /** A restore over a stream is dated by itself, and not by its export. */
+    private static long exportedMs(Push restored) {
+        return restored.getOverStream() && restored.getRestoredWrites().getBeforeMs() > 0
+                ? restored.getRestoredWrites().getBeforeMs()
+                : restored.getAsOfMs();
+    }
+
     private boolean isOvertaken() {
-        return States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
+        return servedPush()
                 .filter(Push::getOverStream)
                 .filter(this::isNewerThanInput)
                 .isPresent();

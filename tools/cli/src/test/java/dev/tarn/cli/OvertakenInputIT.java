@@ -76,6 +76,22 @@ class OvertakenInputIT {
         assertThat(Exports.rows(cluster, "trimmed-since")).containsExactly("{'id':1,'n':3}");
     }
 
+    @Test
+    void itUndoesNoWriteThatARestoredBackupHas() throws IOException {
+        String stale = begin("backed-up");
+        String backup = dir.resolve("rows.backup").toString();
+        cluster.tarn("write", "backed-up", row(2).toString());
+        cluster.tarn("export", "backed-up", backup);
+        cluster.tarn("dataset", "delete", "backed-up", "--confirm");
+        cluster.tarn("dataset", "restore", backup);
+        cluster.tarn("restore", "backed-up", backup, "--confirm");
+
+        assertThat(cluster.run("push", "backed-up", stale, "--as-of=now").stderr())
+                .contains("may hide some", "run the job again");
+        assertThat(Exports.rows(cluster, "backed-up")).containsExactly("{'id':1,'n':2}");
+        cluster.tarn("push", "backed-up", row(3).toString(), "--as-of=now");
+    }
+
     /** Returns the slow job's file. */
     private String begin(String name) throws IOException {
         cluster.tarn("dataset", "create", name, "--key=id", "--partitions=1");
