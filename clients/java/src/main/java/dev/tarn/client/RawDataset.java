@@ -131,7 +131,7 @@ public final class RawDataset {
      * @param writes encodes the batch. If it throws, it is called again with a dataset that is up to date.
      */
     public CompletableFuture<WriteResult> writeAsync(Function<Dataset, List<Write>> writes, @Nullable Session session) {
-        return writer.write(name, List.of(), writes, session);
+        return WriteFuture.of(writer.write(name, List.of(), writes, session));
     }
 
     /**

@@ -223,7 +223,7 @@ public final class RecordDataset {
                     .map(new Write.Room(Limits.REQUEST_BYTES)::take)
                     .toList();
         };
-        return writer.write(name, schemas, encoder, session);
+        return WriteFuture.of(writer.write(name, schemas, encoder, session));
     }
 
     private DatasetCodec codec(Dataset dataset) {

@@ -186,6 +186,9 @@ public final class TarnClient implements AutoCloseable {
     /** Waits for any of the client's futures, and throws its failure as a TarnException. */
     public static <T> T await(CompletableFuture<T> future) {
         try {
+            if (future instanceof WriteFuture) {
+                future.handle((result, failure) -> true).join();
+            }
             return future.get();
         } catch (ExecutionException e) {
             throw TarnException.from(e);

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.FakeCluster;
 import dev.tarn.client.RawDataset;
+import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
 import dev.tarn.log.Topic;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class WriteStallTest {
@@ -52,6 +54,22 @@ class WriteStallTest {
 
         assertThat(plain).isCompletedWithValueMatching(WriteResult::saved);
         assertThat(withId.join().outcome()).isEqualTo(WriteResult.Outcome.REFUSED);
+    }
+
+    @Test
+    void anInterruptedCallerStillGetsItsWritesOutcome() throws Exception {
+        var write = dataset.writeAsync(List.of(FIRST_ID));
+        FutureTask<Boolean> call = new FutureTask<>(() -> {
+            Thread.currentThread().interrupt();
+            return TarnClient.await(write).saved() && Thread.interrupted();
+        });
+        Thread caller = new Thread(call);
+        caller.start();
+        caller.join(200);
+
+        cluster.nodes("controller").forEach(node -> node.silent = false);
+        cluster.await(write);
+        assertThat(call.get()).isTrue();
     }
 
     @Test
