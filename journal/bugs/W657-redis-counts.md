@@ -10,6 +10,12 @@
 
 **Cost.** More reads, and only where two commands would count the same key.
 
-**What remains.** Commands at two gateways can still both count one change, and a count can miss a `SET` or an HTTP write that comes in between. An exact count would have to come from the replica that applies the write.
+**What remains.** Commands at two gateways can still both count one change, and a count can miss a `SET` or an HTTP write that comes in between. A fix is possible, but none has been built:
+
+| Option | What it needs |
+|---|---|
+| The replica that applies the write reports what the key had before | A new call, and replicas that keep that answer for each recent write |
+| The gateway reads the log between its heartbeat and its write | Each gateway follows the partitions that it counts in, and repeats the servers' rules on ids, labels and order |
+| The leader refuses the write if the key has changed since the read | A verdict for each record in place of each batch, and a way to keep a pipeline's order when one write goes again |
 
 **Test.** `RedisCountsTest`, whose `soItIsAtTwoGateways` is an expected failure.
