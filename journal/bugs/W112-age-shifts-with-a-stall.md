@@ -8,10 +8,10 @@
 
 **Fix.** After a heartbeat that took over 500 ms it sends another, up to three in all. Each gives a time that is not late, so the latest counts.
 
-**Options.** Refusing the push after three slow ones would refuse every push on a log that is merely slow.
+If the third also takes over a second, which is as far as the controller looks for additions, a streamed dataset refuses the push. That was first declined, since it refuses every such push on a log that is merely slow. But a time or the rewind still works then.
 
-**Cost.** Up to two more round trips on a slow log. If all three are slow, the time is still early by up to the quickest.
+**Cost.** Up to two more round trips on a slow log, and that refusal.
 
-**Test.** `CutTest`, which fails with one try.
+**Test.** `CutTest`, which fails with one try, and failed without the refusal.
 
 **Rerun.** With each log node paused in turn, the tester's script gave 9 to 22 ms.

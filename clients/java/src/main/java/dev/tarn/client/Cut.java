@@ -39,6 +39,9 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
     private static final int PARTITIONS_ASKED_THE_TIME = 3;
 
     private static final long PROMPT_MS = 500;
+    /** A controller looks this far around a push's time for additions that could count twice. */
+    private static final long DOUBT_MS = 1_000;
+
     private static final int TRIES_FOR_A_PROMPT_TIME = 3;
 
     public Cut {
@@ -140,6 +143,11 @@ public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAc
         long askedMs = client.loop.nowMs();
         return logTime(client, dataset).thenCompose(time -> {
             long answeredMs = client.loop.nowMs();
+            if (tries == 1 && answeredMs - askedMs > DOUBT_MS && dataset.getStreamed()) {
+                throw new TarnException(
+                        ErrorCode.UNAVAILABLE,
+                        "The log is too slow to tell its time, so an age could count additions twice. Try again, or give --as-of a time");
+            }
             Instant atLeast = time.minusMillis(answeredMs - calledMs);
             return answeredMs - askedMs <= PROMPT_MS || tries == 1
                     ? CompletableFuture.completedFuture(atLeast)
