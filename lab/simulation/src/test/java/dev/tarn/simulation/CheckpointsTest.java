@@ -82,7 +82,6 @@ class CheckpointsTest {
             quiet.push(AsOf.NOW, 1);
             quiet.put(0, 77);
             quiet.runFor(5_000);
-            quiet.world.scheduler.plantedErrors.add("reads otherwise");
             long trim = quiet.dataset().getTrim(0);
             long id = quiet.admin().newId();
             quiet.await(quiet.admin()

@@ -9,6 +9,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.Part;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
@@ -102,6 +103,30 @@ class PatchDeletesTest {
         });
     }
 
+    @Test
+    void noCheckpointBringsItBackOnceAPushedBackupHadTheKey() {
+        Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole").setTtlMs(5_000).setCheckpointMs(5_000), quiet -> {
+            quiet.push(AsOf.DEFAULT, 1);
+            delete(quiet, beginPatch(quiet));
+            ByteString row = ByteString.copyFrom(
+                    DatasetCodec.of(quiet.dataset()).values().fromJava(Rows.fields(OLDER)));
+            pushBackup(
+                    quiet,
+                    AsOf.DEFAULT,
+                    Delta.newBuilder()
+                            .setHidesBase(true)
+                            .setOrder(OLDER)
+                            .setRow(Part.newBuilder().setInline(row).setSize(row.size()))
+                            .setExpiresAtMs(World.EPOCH_MS + quiet.world.scheduler.nowMs() + 5_000));
+            quiet.runFor(40_000);
+            quiet.put(KEY + 1, 3);
+            long written = quiet.logEnd();
+            quiet.runFor(40_000);
+
+            assertThat(quiet.dataset().getTrim(0)).as("the stream's start").isGreaterThanOrEqualTo(written);
+        });
+    }
+
     private static void assertOlderPutReads(long expected, Consumer<Quiet> steps) {
         Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
             quiet.push(AsOf.DEFAULT, 1);
@@ -135,6 +160,13 @@ class PatchDeletesTest {
     }
 
     private static void pushBackupWithDelete(Quiet quiet, AsOf asOf, long order) {
+        pushBackup(
+                quiet,
+                asOf,
+                Delta.newBuilder().setHidesBase(true).setOrder(order).setDeletedOrder(order));
+    }
+
+    private static void pushBackup(Quiet quiet, AsOf asOf, Delta.Builder delta) {
         PushJob backup = quiet.begin(asOf);
         PushJob layer = quiet.await(backup.beginDeltas());
         TaskWriter task = layer.newTask(1 << 20);
@@ -144,7 +176,7 @@ class PatchDeletesTest {
                 task::putStored);
         deltas.add(KeptKey.newBuilder()
                 .setKey(ByteString.copyFrom(Keys.bytes(KEY)))
-                .setDelta(Delta.newBuilder().setHidesBase(true).setOrder(order).setDeletedOrder(order))
+                .setDelta(delta)
                 .build());
         deltas.finish();
         quiet.await(layer.seal(List.of(quiet.await(task.finish())), PushJob.Option.CONFIRM));

@@ -39,8 +39,6 @@ final class Scheduler {
 
     /** Those whose streams the script has cut short on purpose. */
     final Set<Long> datasetsWithLosses = new HashSet<>();
-    /** Parts of the errors that a script means Tarn to log. */
-    final Set<String> plantedErrors = new HashSet<>();
 
     private static final class Event implements Loop.Timer, Comparable<Event> {
         final long dueMs;

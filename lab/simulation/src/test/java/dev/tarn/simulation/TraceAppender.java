@@ -14,8 +14,7 @@ public final class TraceAppender extends UnsynchronizedAppenderBase<ILoggingEven
         String message = event.getFormattedMessage();
         Scheduler scheduler = SCHEDULER.get();
         scheduler.note(() -> event.getLevel() + " " + message);
-        boolean foreseen = (!scheduler.datasetsWithLosses.isEmpty() && message.contains("The log has lost records"))
-                || scheduler.plantedErrors.stream().anyMatch(message::contains);
+        boolean foreseen = !scheduler.datasetsWithLosses.isEmpty() && message.contains("The log has lost records");
         scheduler.check(
                 (foreseen || !event.getLevel().equals(Level.ERROR)) && !message.contains("java.lang."),
                 () -> "Tarn logged: " + message + " " + ThrowableProxyUtil.asString(event.getThrowableProxy()));

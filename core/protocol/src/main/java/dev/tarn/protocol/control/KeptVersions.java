@@ -184,8 +184,9 @@ public final class KeptVersions {
                 && dataset.getVersionsCount() > 1
                 && !alike(dataset, start, States.currentVersion(dataset))
                 && dataset.getVersionsList().stream()
-                        .noneMatch(
-                                version -> version.hasPreviousPush() && version.getPreviousPush() == identity(start));
+                        .noneMatch(version -> (version.hasPreviousPush()
+                                        && version.getPreviousPush() == identity(start))
+                                || RollbackRules.previousPush(dataset, version).equals(Optional.of(start)));
     }
 
     private static void dropForNewer(Dataset.Builder dataset, long number) {

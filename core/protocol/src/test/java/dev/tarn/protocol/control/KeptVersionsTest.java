@@ -232,6 +232,17 @@ class KeptVersionsTest {
     }
 
     @Test
+    void patchesAndACheckpointLeaveTheStreamedRowsThatAFirstPushReplaced() {
+        tarn.run("a", Command.newBuilder().setOpenStream(Operator.NOTHING));
+        tarn.push("a", "bad", 200);
+        patch(3);
+        tarn.checkpoint("a", 300);
+
+        tarn.rollBack("a", command -> command.setRollBackTo(0));
+        assertThat(tarn.dataset("a").getTrim(0)).isZero();
+    }
+
+    @Test
     void aFirstRestoreOfTheServedRowsEvictsNoPush() {
         pushGoodAndBad();
         for (int run = 0; run < 3; run++) {

@@ -128,7 +128,8 @@ public final class CheckpointRows implements LayerRows {
         boolean hidesRow = pushed && delta.getHidesBase();
         addedKeys += owner.patch() ? 0 : holdsData ? (pushed ? 0 : 1) : (hidesRow ? -1 : 0);
         // Even an empty delta must stay if the stream has writes of the key from the cut on, be they only late ones.
-        if (holdsData || hidesRow || found.hasOrder() || found.getOffset() >= cut) {
+        // So must one that hides a carried delete, which a pushed backup's row has ended.
+        if (holdsData || hidesRow || found.hasOrder() || found.getOffset() >= cut || reader.carried(key) != null) {
             output.accept(key, deltas.value(key, stamped.build()));
         }
     }

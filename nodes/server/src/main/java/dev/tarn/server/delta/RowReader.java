@@ -203,7 +203,8 @@ public final class RowReader {
         return entry != null ? entry : carried(key);
     }
 
-    private @Nullable StreamEntry carried(byte[] key) {
+    @Nullable
+    StreamEntry carried(byte[] key) {
         Layers.Beneath push = owner(key).beneath();
         byte[] carried = push.deletesFrom() < 0 ? null : inBase(CarriedDeletes.keyFor(push.pushId(), key));
         return carried == null || inBase(key) != null ? null : CarriedDeletes.entry(carried);
