@@ -49,7 +49,7 @@ final class Attempts {
 
     record Place(Uuid topic, int partition) {}
 
-    /** @param tookMs how long the answer took that told it */
+    /** @param tookMs how long the slower of the last answers took */
     private record Reading(long nodeMs, long heardNanos, long tookMs) {
         long earliestNowMs() {
             long sinceMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos);
@@ -145,7 +145,8 @@ final class Attempts {
             Reading known = clocks.get(node);
             long aheadMs = known == null ? 0 : known.earliestNowMs() - nodeMs;
             long bestMs = aheadMs > 0 && aheadMs <= tookMs ? nodeMs + aheadMs : nodeMs;
-            clocks.put(node, new Reading(bestMs, System.nanoTime(), tookMs));
+            long slowMs = known == null ? tookMs : Math.max(tookMs, known.tookMs * 7 / 8);
+            clocks.put(node, new Reading(bestMs, System.nanoTime(), slowMs));
         });
     }
 

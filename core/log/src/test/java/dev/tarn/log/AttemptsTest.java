@@ -59,6 +59,13 @@ class AttemptsTest {
     }
 
     @Test
+    void oneQuickAnswerOfAnUnsteadyNodeLeavesMostOfTheGrace() {
+        putOff();
+        putOff(5, 1);
+        assertThat(passesAfter(TOOK_MS * 3 / 4, OWN)).isTrue();
+    }
+
+    @Test
     void aStampIsNotAheadThoughBothClocksAreSlewed() throws InterruptedException {
         Stopwatch since = Stopwatch.createStarted();
         putOff(0, 1);

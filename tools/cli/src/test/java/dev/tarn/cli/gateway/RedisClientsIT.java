@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.known.KnownBug;
 import dev.tarn.records.Json;
 import dev.tarn.testing.CommandRunner;
 import io.lettuce.core.ClientOptions;
@@ -212,6 +213,13 @@ class RedisClientsIT {
     void andOneOfPlainKeys() {
         assertThat(savedByARefusedMset("redis:703", "redis:704"))
                 .as("a part of the refused call")
+                .isFalse();
+    }
+
+    @KnownBug(value = "W1125", failsWith = "the other dataset's part of the refused call")
+    void andOneOfTwoDatasets() {
+        assertThat(savedByARefusedMset("{redis}:705", "{redis-bytes}:706"))
+                .as("the other dataset's part of the refused call")
                 .isFalse();
     }
 
