@@ -11,6 +11,8 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +81,21 @@ class GrowthTest {
 
             assertThatThrownBy(() -> quiet.await(quiet.admin().scan(before, 0).carryDeletesTo(1, "east", 0)))
                     .hasStackTraceContaining("has grown");
+        });
+    }
+
+    @Test
+    void itEndsThoughACheckpointCoversAPatch() {
+        Quiet.play(spec(0).setCheckpointMs(2_000), quiet -> {
+            quiet.push(AsOf.NOW, 1);
+            PushJob patch = quiet.await(
+                    PushJob.begin(quiet.client.tarn(), Rows.DATASET, AsOf.NOW, 0, PushOptions.DEFAULT.asPatch()));
+            quiet.await(patch.commit(quiet.write(patch, 2).tasks()));
+            quiet.put(0, 3);
+            quiet.runFor(10_000);
+
+            grow(quiet, 2);
+            assertThat(read(quiet, new Session())).containsExactly(3L, 2L, 2L, 2L, 2L, 2L, 2L, 2L);
         });
     }
 

@@ -7,6 +7,7 @@ import dev.tarn.proto.RegionProgress;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.control.Partitions;
+import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
@@ -124,7 +125,12 @@ final class Progress {
     /** The new partitions need the earlier versions too, or a rollback would not be instant. */
     private boolean hasGrown(Dataset dataset) {
         List<Long> served = Stream.concat(dataset.getVersionsList().stream(), Stream.of(dataset.getCanary()))
-                .flatMap(version -> Stream.concat(Stream.of(version.getPushId()), version.getPatchesList().stream()))
+                .flatMap(version -> Stream.concat(
+                        Stream.of(version.getPushId()),
+                        Patches.of(dataset, version).stream()
+                                // A replica reports a covered patch as a part of its checkpoint.
+                                .map(patch -> Patches.streamStart(dataset, version, patch)
+                                        .getId())))
                 .filter(id -> id != 0)
                 .distinct()
                 .map(id -> Rewrites.storedId(dataset, id))
