@@ -17,7 +17,7 @@
 | Spare pushed rows in the fold | That loses the deletes that really came after them |
 | Date the tombstone by its neighbours' order column | A dataset has that column because its messages come out of order |
 
-**Limits.** A client of 0.4.0 tells the controllers nothing before it writes to a stream that is open already.
+**Limits.** A client of 0.4.0 tells the controllers nothing before it writes to a stream that is open already. So the servers report its first put or set (`SilentWriters`, tested by `SilentWritersTest`). A tombstone that is sent in the second or two until the feed learns of that still goes unconfirmed. No call of that client could be refused instead.
 
 **Cost.** Every ordered dataset with tombstones needs the confirmation if it has pushes, or was fed before the upgrade. While a topic is the only writer, its first tombstone and any other writer's first put or set need the controllers. Feeds have two new fields in format 5.
 

@@ -291,6 +291,30 @@ final class BatchNotes {
     }
 
     /**
+     * Throws if the dataset has lost writes since the batch before this one, unless a restore has followed.
+     *
+     * @param confirmed whether to go on even so, now and in later runs
+     */
+    void requireNoLoss(long datasetId, FeedEpoch epoch, boolean confirmed) throws IOException {
+        Path passed = new Path(folder, "loss-" + HexFormat.of().toHexDigits(datasetId) + "-" + epoch.generation());
+        if (epoch.generation() == 0 || files.exists(passed)) {
+            return;
+        }
+        var previous = list().lowerEntry(batch);
+        if (!confirmed
+                && previous != null
+                && previous.getValue().datasets.contains(datasetId)
+                && previous.getValue().rounds.stream().anyMatch(round -> round.isOf(epoch))) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The dataset has lost writes, perhaps of the batches before " + batch + " of " + checkpoint
+                            + ", and Spark can't read those again. `tarn restore` brings them back, from the backup of the halted replicas. If the rows have those batches, run once with "
+                            + Check.LOST_BATCHES.sparkOption());
+        }
+        files.create(passed).close();
+    }
+
+    /**
      * Throws if the dataset has a batch that the checkpoint doesn't know of, as when that was put back from a copy.
      *
      * @param mark the feed's highest, which begins with a round and a batch

@@ -197,6 +197,7 @@ final class StreamSink implements Sink {
             notes.requireInBackup(feed);
         }
         notes.requirePastPush(feed.feed().getPushedMarkList());
+        notes.requireNoLoss(rows.dataset().getId(), feed, confirmed.has(Check.LOST_BATCHES));
         boolean isLost = feed.feed().getTrust() == Feed.Trust.LOST;
         if (feed.feed().getRounds() > 0) {
             FeedMarks marks = patiently(target, client -> FeedMarks.ask(client.admin(), rows.dataset(), feed));

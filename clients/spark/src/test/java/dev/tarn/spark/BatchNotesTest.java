@@ -140,6 +140,23 @@ class BatchNotesTest {
         assertThat(attempt(2, 4)).isEqualTo(1);
     }
 
+    @Test
+    void aQueryStopsAfterEachLossThatMayHaveTakenAnEarlierBatch() throws IOException {
+        plan(0, "monday");
+        attempt(0, NEW);
+        open("query", 0, false).requireNoLoss(NEW, new FeedEpoch(0, FEED.feed(), 1), false);
+        open("query", 0, false).markSaved();
+        plan(1, "tuesday");
+        BatchNotes next = open("query", 1, false);
+        next.requireNoLoss(NEW, new FeedEpoch(0, FEED.feed(), 1), false);
+
+        FeedEpoch afterLoss = new FeedEpoch(0, FEED.feed(), 2);
+        assertThatThrownBy(() -> next.requireNoLoss(NEW, afterLoss, false))
+                .hasMessageContaining("confirm=lost-batches");
+        next.requireNoLoss(NEW, afterLoss, true);
+        next.requireNoLoss(NEW, afterLoss, false);
+    }
+
     private void assertMayLackBatches(Restore restored) {
         assertThatThrownBy(() -> open("query", 1, true).feed(NEW, restored, false))
                 .hasMessageContaining("the batches before 1");

@@ -82,6 +82,24 @@ class UnnamedInputsIT extends FedDataset {
         assertThat(rows()).containsExactly("1=78");
     }
 
+    @Test
+    void inputsThatCameAndWentWhileABackupWasMadeAreCompletedAfterItsRestore() throws Exception {
+        create("unnamed-parts", "");
+        List<String> writes = new ArrayList<>();
+        for (int n = 0; n < 11; n++) {
+            writes.add(adding(n + ".csv", "1,N\n2,N\n3,N\n4,N\n".replace("N", String.valueOf(1 << n))));
+        }
+        tarn(writes.removeFirst());
+        tarn("export NAME --of-version 0 --part 1/2 " + dir.resolve("a.backup"));
+        writes.forEach(this::tarn);
+        tarn("export NAME --of-version 0 --part 2/2 " + dir.resolve("b.backup"));
+
+        tarn("restore NAME --confirm " + dir.resolve("a.backup") + " " + dir.resolve("b.backup"));
+        tarn(adding("later.csv", "5,1\n"));
+        writes.forEach(this::tarn);
+        assertThat(rows()).containsExactly("1=2047", "2=2047", "3=2047", "4=2047", "5=1");
+    }
+
     private String adding(String file, String rows) throws IOException {
         return "write NAME --add n " + file(file, "id,n\n" + rows);
     }

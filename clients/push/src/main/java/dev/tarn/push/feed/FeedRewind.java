@@ -17,7 +17,6 @@ import dev.tarn.proto.Mark;
 import dev.tarn.proto.Marks;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.MarkTable;
-import dev.tarn.protocol.control.FeedRules;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,7 +48,8 @@ public final class FeedRewind {
     }
 
     /** Empty unless the backup has one set of marks for each partition of the stream. */
-    public static Optional<FeedRewind> of(DatasetSpec saved, SavedWrites writes, List<KeptMarks> partitions) {
+    public static Optional<FeedRewind> of(DatasetSpec saved, SavedWrites writes, List<KeptMarks> asSaved) {
+        List<KeptMarks> partitions = PassingInputs.align(asSaved);
         if (partitions.stream()
                         .map(kept -> kept.getPartition() % saved.getPartitions())
                         .distinct()
@@ -57,17 +57,12 @@ public final class FeedRewind {
                 != saved.getPartitions()) {
             return Optional.empty();
         }
-        List<Feed> feeds = new ArrayList<>();
-        for (KeptMarks kept : partitions) {
-            if (!join(feeds, kept.getFeedsList())) {
-                return Optional.empty();
-            }
-        }
+        List<Feed> feeds = new ArrayList<>(partitions.get(0).getFeedsList());
         Map<Integer, List<Mark>> marks = new HashMap<>();
         for (KeptMarks kept : partitions) {
             List<Mark> own = kept.getMarks().getMarksList();
             if (!kept.hasMarks()
-                    || !feeds.stream().skip(kept.getFeedsCount()).allMatch(FeedRules::isUnnamed)
+                    || !epochs(kept.getFeedsList()).equals(epochs(feeds))
                     || own.stream()
                             .anyMatch(mark -> mark.getFeed() >= feeds.size()
                                     || mark.getEpoch()
@@ -75,6 +70,9 @@ public final class FeedRewind {
                     || !marks.computeIfAbsent(kept.getPartition() % saved.getPartitions(), unused -> own)
                             .equals(own)) {
                 return Optional.empty();
+            }
+            for (int index = 0; index < feeds.size(); index++) {
+                feeds.set(index, join(feeds.get(index), kept.getFeeds(index)));
             }
         }
         return Optional.of(new FeedRewind(
@@ -84,23 +82,8 @@ public final class FeedRewind {
                 partitions.stream().anyMatch(kept -> kept.getMarks().getPartial())));
     }
 
-    /** False if a feed has begun another epoch. Unnamed inputs may come at any time, and the latest has the place. */
-    private static boolean join(List<Feed> feeds, List<Feed> others) {
-        for (int index = 0; index < others.size(); index++) {
-            Feed other = others.get(index);
-            if (index == feeds.size()) {
-                feeds.add(other);
-            }
-            Feed one = feeds.get(index);
-            if (one.getEpoch() == other.getEpoch()) {
-                feeds.set(index, join(one, other));
-            } else if (FeedRules.isUnnamed(one) && FeedRules.isUnnamed(other)) {
-                feeds.set(index, one.getEpoch() > other.getEpoch() ? one : other);
-            } else {
-                return false;
-            }
-        }
-        return true;
+    private static List<Long> epochs(List<Feed> feeds) {
+        return feeds.stream().map(Feed::getEpoch).toList();
     }
 
     /** Partitions are saved at different times, and these two only rise within an epoch. */

@@ -9,6 +9,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.Replays;
 import java.time.Duration;
@@ -98,13 +99,21 @@ final class UnnamedInput {
     }
 
     private void requireNew(Dataset dataset) {
-        if (dataset.getFeedsList().stream()
-                .anyMatch(feed -> feed.getInputsList().contains(fingerprint))) {
+        List<String> places = dataset.getFeedsList().stream()
+                .filter(feed -> feed.getInputsList().contains(fingerprint))
+                .map(Feed::getName)
+                .toList();
+        if (!places.isEmpty()) {
+            boolean isInDoubt = places.contains(Replays.OF_BACKUP)
+                    || States.restoredWrites(dataset).getDatasetId() != 0
+                    || FeedRules.generation(dataset) > 0;
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     dataset.getSpec().getName() + " has had this input before, by its "
                             + (kind == Kind.PIPE_WITH_IDS ? "first row" : "bytes")
-                            + ", so its additions and appends would count twice. A run that finished needs no retry. To count them again, add "
+                            + ", so its additions and appends would count twice. A run that finished needs no retry"
+                            + (isInDoubt ? ", unless a loss or an older backup has taken its rows since" : "")
+                            + ". To count them all again, add "
                             + Check.REPEATED_INPUT.flag()
                             + ". If a job's new files can equal earlier ones, name them with --feed and --run");
         }
