@@ -33,3 +33,6 @@ far within its quota. Kafka's own quotas are by user and not by topic, and delay
 
 **A gateway's older certificate (release 0.4.0).** A node now also takes a certificate for a gateway's if its own cluster file gives that name the role. Gateways that were added later have the mark, so
 the two rules together miss only an old gateway that the file leaves out. Refusing to start with such a certificate would not have taken the rights from its key. `OldGatewayTest` shows it.
+
+**What is left of that.** A certificate from before release 0.3.0, of a gateway that a node's cluster file leaves out, has the same form as that of a server which has yet to join, and which no file need list either. Refusing
+such names would refuse new servers, and letting them only check in would let the gateway's key enrol as one. So no node can tell them apart. A rotation of the authority withdraws the old certificate.

@@ -51,6 +51,8 @@ public final class Inheritance {
     private final Set<Long> sources = new TreeSet<>();
     /** The exported datasets whose ledgers an operator has left. Their erased rows aren't loaded, but nothing is erased here. */
     private final Set<Long> left = new TreeSet<>();
+    /** The live datasets that the input names, though its rows need not be theirs. */
+    private final Set<Long> unproven = new TreeSet<>();
     /** By dataset: how far its ledger has been read. */
     private final Map<Long, Long> readThrough = new TreeMap<>();
 
@@ -193,6 +195,15 @@ public final class Inheritance {
     }
 
     private void suspect(List<Exported> exports) {
+        for (Exported export : exports) {
+            long source = namedBy(export);
+            if (source != dataset.getId()
+                    && States.dataset(state, source)
+                            .filter(from -> OtherLedgers.spellKeysAlike(from.getSpec(), dataset.getSpec()))
+                            .isPresent()) {
+                unproven.add(source);
+            }
+        }
         Map<Long, SuspectKeys.Suspect> byLedger = new TreeMap<>(suspects.byLedger());
         ledgers.forEach((id, spec) -> {
             if (id != dataset.getId()
@@ -206,7 +217,7 @@ public final class Inheritance {
             }
         });
         if (!byLedger.isEmpty()) {
-            suspects = new SuspectKeys(placement, byLedger, keys.and(own()));
+            suspects = new SuspectKeys(placement, byLedger, leftOut());
         }
     }
 
@@ -217,14 +228,24 @@ public final class Inheritance {
                 || (source == 0 && export.getDatasetName().isEmpty());
     }
 
-    /** The datasets whose erasures the load takes over, each with the number of the last one that it knows. */
-    Map<Long, Long> sources() {
-        return Maps.toMap(sources, source -> readThrough.getOrDefault(source, 0L));
+    /** The datasets whose erasures the load takes over. */
+    Set<Long> sources() {
+        return sources;
+    }
+
+    /** By each of those, and each other dataset that the input names: the number of the last erasure that the load knows. */
+    synchronized Map<Long, Long> knownThrough() {
+        return Maps.toMap(Sets.union(sources, unproven), source -> readThrough.getOrDefault(source, 0L));
     }
 
     /** What the exported datasets have erased so far. */
     ErasedKeys keys() {
         return keys;
+    }
+
+    /** Those and the target's own. */
+    public ErasedKeys leftOut() {
+        return keys.and(own());
     }
 
     /** Whether an operator has chosen to go on without the erasures that a backup of such a dataset lists, since they don't fit. */

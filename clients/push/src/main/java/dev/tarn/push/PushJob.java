@@ -35,10 +35,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -80,8 +82,8 @@ public final class PushJob {
     private final Dataset dataset;
     private final BlockSender sender;
     private volatile @Nullable PushJob deltas;
-    /** By dataset: the last of its erasures that the push leaves out. */
-    private final Map<Long, Long> inherits = new ConcurrentSkipListMap<>();
+    private final Set<Long> inherits = new ConcurrentSkipListSet<>();
+    private volatile Supplier<Map<Long, Long>> knownErasures = Map::of;
 
     private volatile boolean doubtfulKeys;
     private volatile long keysWithoutRows;
@@ -216,7 +218,8 @@ public final class PushJob {
     /** Has the push leave out its input's erased keys, and take those erasures over if it comes to be served. Call it before any task. */
     @Internal
     public void inherit(Inheritance erasures) {
-        inherits.putAll(erasures.sources());
+        inherits.addAll(erasures.sources());
+        knownErasures = erasures::knownThrough;
         target = target.alsoOmitting(erasures.keys());
     }
 
@@ -225,7 +228,7 @@ public final class PushJob {
     public void propose(Collection<KeyPrint> prints) {
         for (List<KeyPrint> some : Iterables.partition(prints, Limits.KEYS_PER_REQUEST)) {
             TarnClient.await(admin.erasures(name()).propose(dataset, target.pushId(), some));
-            inherits.put(dataset.getId(), 0L);
+            inherits.add(dataset.getId());
         }
     }
 
@@ -347,8 +350,8 @@ public final class PushJob {
                 .setPushId(target.pushId())
                 .setManifest(checked == null ? manifest : checked.describe(manifest))
                 .setAddedKeys(keysWithoutRows)
-                .addAllInherits(inherits.keySet())
-                .putAllOmitsOf(inherits)
+                .addAllInherits(inherits)
+                .putAllOmitsOf(knownErasures.get())
                 .setKeySketch(TaskResult.keys(results).toBytes())
                 .setHold(Option.of(options).hold)
                 .build();

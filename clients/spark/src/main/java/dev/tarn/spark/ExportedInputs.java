@@ -51,7 +51,9 @@ final class ExportedInputs {
     private ExportedInputs() {}
 
     static void check(Dataset<Row> rows, JavaRDD<Row> entries, TarnPush push, Confirmed confirmed) {
-        check(entries, Inheritance.ofJob(push.client, push.job.dataset(), of(rows), confirmed));
+        Inheritance erasures = Inheritance.ofJob(push.client, push.job.dataset(), of(rows), confirmed);
+        push.job.inherit(erasures);
+        check(entries, erasures);
     }
 
     /** The mark of each export that the rows were read from. */

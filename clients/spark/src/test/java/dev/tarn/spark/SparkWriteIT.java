@@ -504,6 +504,6 @@ class SparkWriteIT {
     private List<String> export(String dataset) throws IOException {
         Path file = Files.createTempDirectory(dir, dataset).resolve("rows.jsonl");
         cluster.tarn("export", dataset, file.toString());
-        return Files.readString(file).replace("\t \n", "\n").lines().toList();
+        return Files.readString(file).lines().map(String::stripTrailing).toList();
     }
 }

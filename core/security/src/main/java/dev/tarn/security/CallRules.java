@@ -105,6 +105,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             case ADD_SCHEMA,
                     OPEN_STREAM,
                     TAKE_IDS,
+                    CARRY_IDS,
                     TAKE_EVENT_TIMES,
                     PUT_FEED,
                     PIN_CUT,

@@ -7,6 +7,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.control.ErasureRules;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -34,7 +35,7 @@ public final class ErasedWrites {
     }
 
     public void erase(KeyPrint print, long offset, Dataset dataset) {
-        if (dataset.getStreamed()) {
+        if (ErasureRules.streamMayHaveKeys(dataset)) {
             int partition = ErasedKeys.partition(print, dataset.getSpec().getPartitions());
             noteEarlierWrites(print, offset, dataset.getLedger().getDeletedBelowOrDefault(partition, 0));
         }

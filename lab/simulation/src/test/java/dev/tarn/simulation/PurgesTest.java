@@ -7,12 +7,19 @@ import static dev.tarn.simulation.ErasuresTest.remake;
 import static dev.tarn.simulation.ErasuresTest.waitingFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.client.Cut;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Exported;
+import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.LedgerState;
+import dev.tarn.protocol.ErasedKeys;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.BackupIds;
+import dev.tarn.verify.history.Keys;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,6 +65,24 @@ class PurgesTest {
                             .setAdvanceLedger(LedgerState.newBuilder().putUnnotedBelow(0, quiet.logEnd()))
                             .build()));
             assertThat(waitingFor(quiet, number)).contains("after the erasure");
+            quiet.runFor(WITHIN_MS);
+            assertThat(waitingFor(quiet, number)).isEmpty();
+        });
+    }
+
+    @Test
+    void theIdsThatAFailedRestoreLeftInTheStreamCountUntilTheyAreTrimmed() {
+        Quiet.play(DatasetSpec.newBuilder().setRetireMs(1_000), quiet -> {
+            BackupIds ids = new BackupIds(quiet.client.tarn(), quiet.dataset(), ErasedKeys.NONE);
+            quiet.await(ids.add(KeptKey.newBuilder()
+                    .setKey(ByteString.copyFrom(Keys.bytes(1)))
+                    .setWriteId(ByteString.copyFromUtf8("e"))
+                    .build()));
+            quiet.await(ids.finish(Exported.getDefaultInstance()));
+            long number = erase(quiet, 1);
+            quiet.runFor(Limits.ID_WINDOW_MS + Limits.ID_MARGIN_MS + 30_000);
+            assertThat(waitingFor(quiet, number)).contains("a trim");
+            quiet.push(AsOf.NOW, 1_000);
             quiet.runFor(WITHIN_MS);
             assertThat(waitingFor(quiet, number)).isEmpty();
         });

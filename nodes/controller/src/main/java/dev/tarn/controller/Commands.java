@@ -105,11 +105,9 @@ final class Commands {
 
     /** No rows get into a dataset while another's erasures may apply to them. */
     private CompletableFuture<Long> startOnceDecided(Command command) {
-        boolean tries = command.hasTryPush()
-                || !command.getReleaseGroup().getCanaryRegion().isEmpty();
-        if (tries && States.inFormat(log.state(), 5)) {
+        if (States.inFormat(log.state(), 5) && LedgerTransfers.needsCheck(log.state(), command)) {
             return log.catchUp()
-                    .thenCompose(_ -> new LedgerTransfers(erasures).requireFitForTrial(command))
+                    .thenCompose(_ -> new LedgerTransfers(erasures).requireFitToServe(command))
                     .thenComposeAsync(_ -> start(command), loop);
         }
         boolean loads = switch (command.getActionCase()) {

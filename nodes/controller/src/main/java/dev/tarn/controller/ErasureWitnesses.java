@@ -18,6 +18,8 @@ import dev.tarn.proto.ReplicaErasures;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErasedKeys;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
@@ -74,7 +76,7 @@ final class ErasureWitnesses {
                 .thenCompose(_ -> inEach(rewrites, rewrite -> list(rewrite, action)));
     }
 
-    /** A partition that the log doesn't give has no rows for a replica either. */
+    /** A partition that is missing or damaged must not block an acceptance, and has no rows for a replica either. */
     private CompletableFuture<?> list(Push rewrite, Consumer<KeyPrint> action) {
         Topic topic = Topic.batch(dataset.getId(), rewrite.getId());
         Manifest rows = rewrite.getManifest();
@@ -86,12 +88,16 @@ final class ErasureWitnesses {
                 .thenCompose(ends -> inEach(
                         IntStream.range(0, ends.size()).boxed().toList(),
                         partition -> RewrittenErasures.read(
-                                world.log(),
-                                topic,
-                                partition,
-                                rows.getPartitions(partition).getEndOffset(),
-                                ends.get(partition),
-                                action)));
+                                        world.log(),
+                                        topic,
+                                        partition,
+                                        rows.getPartitions(partition).getEndOffset(),
+                                        ends.get(partition),
+                                        action)
+                                .exceptionallyCompose(
+                                        failure -> TarnException.from(failure).code() == ErrorCode.CORRUPT
+                                                ? completedFuture(null)
+                                                : CompletableFuture.failedFuture(failure))));
     }
 
     private CompletableFuture<Boolean> list(Server server, AskErasures.Builder page, Consumer<KeyPrint> action) {

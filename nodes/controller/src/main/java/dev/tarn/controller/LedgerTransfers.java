@@ -69,22 +69,57 @@ record LedgerTransfers(Erasures erasures) {
                         _ -> open.isEmpty() ? completedFuture(null) : requireNoNewKeys(state, dataset, certain, open));
     }
 
-    /** A canary takes nothing over, and yet is served, and may open the stream for good. */
-    CompletableFuture<?> requireFitForTrial(Command trial) {
-        List<Long> ids = trial.hasTryPush()
-                ? List.of(trial.getTryPush().getPushId())
-                : trial.getReleaseGroup().getPushIdsList();
+    /** Whether the command would have a held push served that {@link #requireFitToServe} may refuse. The state may be behind. */
+    static boolean needsCheck(ClusterState state, Command command) {
+        List<Long> ids = releasedBy(command);
+        return isTrial(command)
+                || datasetsOf(command).stream()
+                                .flatMap(name -> States.dataset(state, name).stream())
+                                .flatMap(dataset -> dataset.getPushesList().stream())
+                                .filter(push -> ids.contains(push.getId())
+                                        && push.getStage() != Push.Stage.WRITING
+                                        && push.getOmitsOfCount() == 0)
+                                .count()
+                        < ids.size();
+    }
+
+    /** A canary takes nothing over, and yet is served, and may open the stream for good. No push takes over the erasures of an unproven source. */
+    CompletableFuture<?> requireFitToServe(Command command) {
+        boolean trial = isTrial(command);
         List<CompletableFuture<Void>> checks = new ArrayList<>();
-        for (String name : trial.hasTryPush() ? List.of(trial.getDataset()) : trial.getMembersList()) {
+        for (String name : datasetsOf(command)) {
             Dataset dataset = States.requireDataset(erasures.control().state(), name, 0);
-            checks.add(requireDecided(dataset, List.of(), List.of()));
+            if (trial) {
+                checks.add(requireDecided(dataset, List.of(), List.of()));
+            }
             dataset.getPushesList().stream()
-                    .filter(push -> ids.contains(push.getId()) && PushState.of(push) == PushState.HELD)
-                    .forEach(push -> sources(dataset, push).stream()
-                            .filter(source -> source != dataset.getId())
+                    .filter(push -> releasedBy(command).contains(push.getId()))
+                    .filter(push -> trial
+                            ? PushState.of(push) == PushState.HELD
+                            : PushState.of(push).awaitsUser())
+                    .forEach(push -> push.getOmitsOfMap().keySet().stream()
+                            .filter(source -> trial || !push.getInheritsList().contains(source))
+                            .filter(source -> !dataset.getSettledLedgersList().contains(source))
                             .forEach(source -> checks.add(requireOmitted(dataset, push, source))));
         }
         return StreamMarks.all(checks);
+    }
+
+    private static boolean isTrial(Command command) {
+        return command.hasTryPush()
+                || !command.getReleaseGroup().getCanaryRegion().isEmpty();
+    }
+
+    private static List<String> datasetsOf(Command command) {
+        return command.hasReleaseGroup() ? command.getMembersList() : List.of(command.getDataset());
+    }
+
+    private static List<Long> releasedBy(Command command) {
+        return switch (command.getActionCase()) {
+            case TRY_PUSH -> List.of(command.getTryPush().getPushId());
+            case RELEASE_PUSH -> List.of(command.getReleasePush());
+            default -> command.getReleaseGroup().getPushIdsList();
+        };
     }
 
     /** An operator may have left a ledger since the push was sealed. */
@@ -110,7 +145,7 @@ record LedgerTransfers(Erasures erasures) {
                     if (shown > 0) {
                         throw new TarnException(
                                 ErrorCode.CONFLICT,
-                                ("The exported dataset has erased %,d more keys or prefixes since the push to %s began, and a canary would serve them."
+                                ("The exported dataset has erased %,d more keys or prefixes since the push to %s began, and the push may have their rows."
                                                 + " The push stays held. Abort it and push again, or erase those keys here for good with `tarn erase %2$s --take-over %3$s`."
                                                 + " If they are other members, run `tarn erase %2$s --leave %3$s`")
                                         .formatted(shown, dataset.getSpec().getName(), OtherLedgers.spell(source)));

@@ -21,6 +21,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.LogNodes;
+import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
@@ -115,7 +116,7 @@ final class Purges {
         if (!States.inFormat(state, 5) || dataset.getLedger().getAwaitsUnnoted()) {
             return completedFuture(List.of("the end of the cluster's upgrade"));
         }
-        if (!dataset.getStreamed()) {
+        if (!ErasureRules.streamMayHaveKeys(dataset)) {
             return remains(dataset, number, Map.of());
         }
         return new ErasureWitnesses(world, state, dataset)
@@ -151,7 +152,7 @@ final class Purges {
                     Rewrites.storage(dataset, push).getOmitsThrough());
         }
         Rewrites.running(dataset).ifPresent(push -> holders.put("a running rewrite", push.getOmitsThrough()));
-        if (dataset.getStreamed()) {
+        if (ErasureRules.streamMayHaveKeys(dataset)) {
             holders.put("a trim of the stream", dataset.getLedger().getTrimmedThrough());
         }
         return List.copyOf(

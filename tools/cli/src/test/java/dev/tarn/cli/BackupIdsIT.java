@@ -56,6 +56,31 @@ class BackupIdsIT {
                 .contains("has had this input before");
     }
 
+    @Test
+    void theIdsOfAKeyThatTheSourceHasErasedStayOutOfTheLog(@TempDir Path dir) {
+        String backup = dir.resolve("ids.backup").toString();
+        cluster.tarn("dataset", "create", "ids-erased", "--key=id", "--partitions=1", "--schema", SCHEMA);
+        cluster.tarn("dataset", "create", "ids-copy", "--key=id", "--partitions=1", "--schema", SCHEMA);
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            client.records("ids-erased")
+                    .write(List.of(
+                            RecordWrite.add("closed-account", Map.of("n", 1)).withId("e")));
+        }
+        add("ids-erased", 1);
+        cluster.tarn("export", "ids-erased", backup);
+        cluster.tarn("erase", "ids-erased", "closed-account");
+        List<String> before = logFilesWith("closed-account");
+        cluster.tarn("restore", "ids-copy", backup);
+
+        assertThat(logFilesWith("closed-account")).isNotEmpty().isSubsetOf(before);
+    }
+
+    private List<String> logFilesWith(String text) {
+        return ClusterFiles.with(cluster, text).stream()
+                .filter(file -> file.endsWith(".log"))
+                .toList();
+    }
+
     private void add(String dataset, int amount) {
         try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             client.records(dataset)

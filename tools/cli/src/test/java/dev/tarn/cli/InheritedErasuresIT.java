@@ -154,6 +154,23 @@ class InheritedErasuresIT {
     }
 
     @Test
+    void heldJsonLinesWaitForKeysThatTheirDatasetErasedMeanwhile() throws IOException {
+        cluster.tarn("erase", load("model-lines"), "a");
+        String lines = export("model-lines", "jsonl");
+        cluster.tarn("push", create("held-lines"), lines, "--hold");
+        cluster.tarn("activate", "held-lines");
+        cluster.tarn("push", "held-lines", lines, "--hold");
+        cluster.tarn("erase", "model-lines", "b");
+        cluster.tarn(
+                "erase",
+                "held-lines",
+                "--take-over",
+                ledgerIn(cluster.run("activate", "held-lines").stderr()));
+        cluster.tarn("activate", "held-lines");
+        assertThat(served("held-lines")).isEqualTo("cd");
+    }
+
+    @Test
     void aGroupsCanaryWaitsForEachMembersErasures() throws IOException {
         cluster.tarn("erase", load("users"), "a");
         String users = export("users", "backup");

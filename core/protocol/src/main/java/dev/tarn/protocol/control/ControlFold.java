@@ -212,6 +212,10 @@ public final class ControlFold {
                 PushSchemas.openStream(
                         state, OnlyWriters.notePlainRows(dataset, command).setTakesIds(true));
             }
+            case CARRY_IDS -> {
+                States.requireFormat(state, 5, "Loading a backup's ids");
+                dataset.setTakesIds(true);
+            }
             case TAKE_EVENT_TIMES -> {
                 States.requireFormat(state, 4, "Recording that a dataset takes event times");
                 PushSchemas.openStream(state, dataset.setTakesEventTimes(true));

@@ -27,6 +27,11 @@ public final class ErasureRules {
         return !dataset.hasLedger() ? Long.MAX_VALUE : chosen > 0 ? chosen : DEFAULT_PURGE_MS;
     }
 
+    /** A restore appends its backup's ids, with their keys, even if it then fails. */
+    public static boolean streamMayHaveKeys(DatasetOrBuilder dataset) {
+        return dataset.getStreamed() || dataset.getTakesIds();
+    }
+
     /** Such a push is not ready, whatever else it has. A patch leaves the stream beneath it in place. */
     public static boolean awaitsErasures(DatasetOrBuilder dataset, Push push) {
         return dataset.hasLedger() && States.running(push) && !push.getPatch() && !push.getCarriesErasures();

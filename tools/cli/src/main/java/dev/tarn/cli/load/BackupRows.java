@@ -7,7 +7,6 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
-import dev.tarn.log.Ledger;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
@@ -17,6 +16,8 @@ import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SavedLedger;
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
@@ -99,12 +100,8 @@ final class BackupRows {
         if (!States.inFormat(client.admin().state(), 5)) {
             return export;
         }
-        ErasedKeys erased = dataset.hasLedger()
-                ? await(client.admin()
-                        .erasures(dataset.getSpec().getName())
-                        .ledgerEnd(dataset.getId())
-                        .thenCompose(Ledger.of(client.log(), dataset)::keys))
-                : ErasedKeys.NONE;
+        ErasedKeys erased = Inheritance.of(client, dataset, List.of(export), true, Confirmed.of(Check.MISSING_ERASURES))
+                .leftOut();
         BackupIds ids = new BackupIds(client, dataset, erased);
         file.readWhile(item -> {
             await(ids.add(item));
