@@ -194,7 +194,10 @@ public final class TarnClient implements AutoCloseable {
             throw TarnException.from(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new TarnException(ErrorCode.OUTCOME_UNKNOWN, "Interrupted while waiting for the cluster", e);
+            throw new TarnException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "Interrupted while waiting for the cluster. The call goes on, and may still take effect",
+                    e);
         }
     }
 

@@ -39,8 +39,8 @@ public final class WriteSequence implements AutoCloseable {
     /** The function encodes a batch of at least one. If it throws, it is called again with a dataset that is up to date. */
     public CompletableFuture<WriteResult> writeAsync(Function<Dataset, List<Write>> writes) {
         long number = submitted++;
-        return writer.write(
-                name, writes.andThen(WriteSequence::notEmpty), () -> sent.compareAndSet(number, number + 1), way);
+        return WriteFuture.of(writer.write(
+                name, writes.andThen(WriteSequence::notEmpty), () -> sent.compareAndSet(number, number + 1), way));
     }
 
     /** An empty batch would pass those that are queued, and miss its turn. */

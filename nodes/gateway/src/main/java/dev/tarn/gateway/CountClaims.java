@@ -48,6 +48,7 @@ final class CountClaims {
         private final Function<Attempt<T>, CompletableFuture<T>> command;
         private long before = latest;
         private int lost;
+        private Runnable endTurn = () -> {};
 
         private Attempt(
                 Supplier<List<RedisKey>> keys, Executor executor, Function<Attempt<T>, CompletableFuture<T>> command) {
@@ -60,6 +61,7 @@ final class CountClaims {
         CompletableFuture<T> send(List<RedisKey> counting, Supplier<CompletableFuture<T>> writes) {
             List<Long> claimed = hashes(counting);
             if (claimed.isEmpty()) {
+                endTurn.run();
                 return writes.get();
             }
             if (!tryClaim(claimed, before, lost >= READS_BEFORE_A_TURN)) {
@@ -69,16 +71,18 @@ final class CountClaims {
                 return writes.get();
             } finally {
                 sent(claimed);
+                endTurn.run();
             }
         }
 
         private CompletableFuture<T> inTurn() {
             List<Long> all = hashes(keys.get());
             CompletableFuture<Void> end = new CompletableFuture<>();
-            return again(lineUp(all, end)).whenComplete((_, _) -> {
+            endTurn = () -> {
                 leave(all, end);
                 end.complete(null);
-            });
+            };
+            return again(lineUp(all, end)).whenComplete((_, _) -> endTurn.run());
         }
 
         private CompletableFuture<T> again(CompletableFuture<?> ready) {

@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -60,6 +62,23 @@ class RedisCountsTest {
             }
             assertThat(counted).isEqualTo(connections * (connections - 1) / 2);
         }
+    }
+
+    @Test
+    void aTurnEndsOnceItsWritesAreSent() {
+        CountClaims claims = new CountClaims();
+        List<RedisKey> keys = List.of(new RedisKey("d", new byte[1]));
+        Supplier<CompletableFuture<Integer>> rival = () -> claims.run(
+                () -> keys, Runnable::run, run -> run.send(keys, () -> CompletableFuture.completedFuture(1)));
+        AtomicInteger reads = new AtomicInteger();
+        var _ = claims.<Integer>run(() -> keys, Runnable::run, run -> {
+            if (reads.incrementAndGet() <= 3) {
+                rival.get().join();
+            }
+            return run.send(keys, CompletableFuture::new);
+        });
+        assertThat(reads).hasValue(4);
+        assertThat(rival.get()).isCompleted();
     }
 
     @KnownBug(value = "W657", failsWith = "the counts at two gateways")

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.FakeCluster;
 import dev.tarn.client.RawDataset;
+import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
 import dev.tarn.client.WriteResult.Outcome;
@@ -13,6 +14,7 @@ import dev.tarn.log.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +37,19 @@ class WriteSequenceTest {
         cluster.await(second).requireSaved();
         assertThat(first).isCompletedWithValueMatching(WriteResult::saved);
         assertThat(taken).containsExactly("plain", "sequence", "sequence");
+    }
+
+    @Test
+    void anInterruptedCallerStillGetsTheOutcome() throws Exception {
+        var write = sequence.writeAsync(dataset -> List.of(put()));
+        FutureTask<WriteResult> call = new FutureTask<>(() -> TarnClient.await(write));
+        Thread caller = new Thread(call);
+        caller.start();
+        caller.interrupt();
+        caller.join(200);
+
+        cluster.await(write);
+        assertThat(call.get().saved()).isTrue();
     }
 
     @Test

@@ -1,15 +1,21 @@
 package dev.tarn.client.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tarn.client.FakeCluster;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class WriteStallTest {
@@ -54,6 +60,17 @@ class WriteStallTest {
 
         assertThat(plain).isCompletedWithValueMatching(WriteResult::saved);
         assertThat(withId.join().outcome()).isEqualTo(WriteResult.Outcome.REFUSED);
+    }
+
+    @KnownBug(value = "S1140", failsWith = "an interrupted wait for a future that the caller has made")
+    void noUnknownOutcomeIsReportedWhileAWriteGoesOn() {
+        var all = CompletableFuture.allOf(dataset.writeAsync(List.of(FIRST_ID))).orTimeout(1, TimeUnit.SECONDS);
+        Thread.currentThread().interrupt();
+        Throwable thrown = catchThrowable(() -> TarnClient.await(all));
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(TarnException.from(thrown).code())
+                .as("an interrupted wait for a future that the caller has made")
+                .isNotEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     }
 
     @Test
