@@ -35,7 +35,7 @@ Feeds stop, as before, in four cases.
 - A feed's write counted between the loss and the halt. It lies at a lost position, where a layer may hide it. Tarn's own log holds the stream back after an override, so that takes a loss which the log has not noticed.
 - A checkpoint of release 0.4.0 reaches past the surviving end.
 
-In the first case the ids are gone too, and a retry counts again. The runbook therefore starts all servers first.
+In the first case the ids are gone too, and a retry counts again ([W1011](bugs/W1011-ids-lost-with-every-replica.md)). The runbook therefore starts all servers first.
 
 ## Cost
 

@@ -4,6 +4,8 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import dev.tarn.proto.Repeat;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.control.Generations;
+import dev.tarn.protocol.control.Origins;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,9 @@ public final class DiscardedIds implements AutoCloseable {
                         .anyMatch(origin -> origins.contains(origin) && !discarded.contains(origin))) {
             return false;
         }
-        if (repeat.getPrevious() < 0) {
+        if (repeat.getPrevious() < 0
+                || (Generations.of(repeat.getPrevious()) < Generations.of(entry.offset())
+                        && repeat.getIdOriginsList().stream().anyMatch(origin -> Origins.isHidden(origin, origins)))) {
             return true;
         }
         if (!discarded.contains(repeat.getPrevious())) {

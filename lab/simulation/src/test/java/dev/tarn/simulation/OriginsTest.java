@@ -5,16 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Write;
+import dev.tarn.client.WriteResult;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Nothing;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushOptions;
 import dev.tarn.push.feed.Marker;
 import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
@@ -23,6 +29,7 @@ import dev.tarn.verify.history.Keys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,10 +79,11 @@ class OriginsTest {
             for (int from = 10; from < 300; from += 10) {
                 send(quiet, sender, from, from + 10);
             }
+            quiet.await(trySend(quiet, sender, 300, 305)).requireSaved();
             lose(quiet, kept);
             assertThat(quiet.read(KEY, ReadOptions.DEFAULT))
                     .as("what the checkpoint has kept")
-                    .isBetween(1_011L, 1_299L);
+                    .isBetween(1_011L, 1_300L);
             quiet.runFor(30_000);
 
             send(quiet, sender, 0, 310);
@@ -219,6 +227,94 @@ class OriginsTest {
         });
     }
 
+    @Test
+    void overAnExportOfARestoreThatIsPushedBack() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            sendWhatSurvives(quiet, Sender.IDS);
+            SimBackup backup = quiet.backUp();
+            quiet.runFor(Limits.ID_WINDOW_MS + 10_000);
+            quiet.restore(backup);
+            Exported.Builder export = Exported.newBuilder()
+                    .setAsOfMs(0)
+                    .setVersion(States.currentVersion(quiet.dataset()).getNumber())
+                    .addEnds(quiet.logEnd());
+            export.getWritesBuilder().setDatasetId(quiet.dataset().getId());
+            quiet.push(AsOf.NOW.withEventsOf(export.build()), 1_010);
+
+            send(quiet, Sender.IDS, 0, 20);
+            assertAllRead(quiet, 1_020);
+        });
+    }
+
+    @Test
+    void aWriteThatGotBelowALostCutCountsWhenItIsRetried() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, Sender.IDS);
+            send(quiet, Sender.IDS, 10, 200);
+            quiet.push(AsOf.NOW, 5_200);
+            quiet.lose(quiet.stream(), kept);
+            var _ = trySend(quiet, Sender.IDS, 5, 15);
+            assertThat(quiet.await(trySend(quiet, Sender.IDS, 200, 210)).saved())
+                    .isFalse();
+            accept(quiet);
+
+            send(quiet, Sender.IDS, 0, 210);
+            send(quiet, Sender.IDS, 0, 210);
+            assertAllRead(quiet, 5_210);
+        });
+    }
+
+    @Test
+    void aFeedStopsIfItsMessageHasCountedBelowALostCut() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, Sender.FEED);
+            send(quiet, Sender.IDS, 10, 200);
+            quiet.push(AsOf.NOW, 5_200);
+            quiet.lose(quiet.stream(), kept);
+            var _ = trySend(quiet, Sender.FEED, 10, 11);
+            accept(quiet);
+
+            assertThat(quiet.dataset().getFeeds(0).getTrust()).isEqualTo(Feed.Trust.LOST);
+        });
+    }
+
+    @Test
+    void aLostPatchStopsFeedsAndKeepsIds() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, Sender.IDS);
+            send(quiet, Sender.IDS, 10, 200);
+            Quiet.Written patch = quiet.write(
+                    quiet.await(PushJob.begin(
+                            quiet.client.tarn(), Rows.DATASET, AsOf.NOW, 0, new PushOptions(true, "", ""))),
+                    5_200);
+            quiet.await(patch.job().seal(patch.tasks()));
+            quiet.await(patch.job().awaitDone());
+            lose(quiet, kept);
+
+            assertThat(quiet.dataset().getFeeds(0).getTrust()).isEqualTo(Feed.Trust.LOST);
+            send(quiet, Sender.IDS, 0, 210);
+            assertAllRead(quiet, 5_210);
+        });
+    }
+
+    @Test
+    @KnownBug(value = "W1011", failsWith = "the sum after retries")
+    void thoughEveryReplicaIsLostTooAndThePushIsNot() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, Sender.IDS);
+            send(quiet, Sender.IDS, 10, 200);
+            quiet.push(AsOf.NOW, 5_200);
+            quiet.lose(quiet.stream(), kept);
+            quiet.rebuildAll();
+            accept(quiet);
+
+            send(quiet, Sender.IDS, 0, 200);
+            assertThat(quiet.read(KEY, ReadOptions.DEFAULT))
+                    .as("the sum after retries")
+                    .isEqualTo(5_200);
+        });
+    }
+
     private static void play(DatasetSpec.Builder spec, Consumer<Quiet> script) {
         Quiet.play(spec, quiet -> {
             quiet.await(quiet.admin().submit(UserFeed.creation(Rows.DATASET)));
@@ -235,6 +331,11 @@ class OriginsTest {
     }
 
     private static void send(Quiet quiet, Sender sender, int from, int to) {
+        quiet.await(trySend(quiet, sender, from, to)).requireSaved();
+        quiet.runFor(2_000);
+    }
+
+    private static CompletableFuture<WriteResult> trySend(Quiet quiet, Sender sender, int from, int to) {
         Dataset dataset = quiet.dataset();
         Marker marker = new Marker(dataset.getSpec(), 0, 1, 0).onlyIn(dataset.getLossesAccepted());
         Change add = new Change(
@@ -248,13 +349,15 @@ class OriginsTest {
                         ? marker.mark(add, n).write()
                         : add.write().withId("write " + n))
                 .toList();
-        quiet.await(quiet.client.tarn().raw(Rows.DATASET).writeAsync(writes, null))
-                .requireSaved();
-        quiet.runFor(2_000);
+        return quiet.client.tarn().raw(Rows.DATASET).writeAsync(writes, null);
     }
 
     private static void lose(Quiet quiet, long from) {
         quiet.lose(quiet.stream(), from);
+        accept(quiet);
+    }
+
+    private static void accept(Quiet quiet) {
         quiet.runFor(8_000);
         quiet.acceptLoss();
         quiet.runFor(10_000);

@@ -353,6 +353,9 @@ final class Commands {
                     ErrorCode.CONFLICT,
                     "Dataset " + asked.getDataset() + " takes no pushes: its log has lost records. See `tarn status`");
         }
+        if (begin.getExported().getKeepsIds() && States.inFormat(log.state(), 5)) {
+            OldPrograms.refuseLastRelease(asked, "load a backup with write ids");
+        }
         long source = OtherLedgers.sourceOf(begin.getExported());
         if (source != dataset.getId()
                 && States.inFormat(log.state(), 5)

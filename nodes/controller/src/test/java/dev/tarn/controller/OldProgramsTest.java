@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.CheckIn;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.Found;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Members;
@@ -83,6 +85,18 @@ class OldProgramsTest {
                 .satisfies(failure ->
                         assertThat(TarnException.from(failure).code()).isEqualTo(ErrorCode.CONFLICT))
                 .hasMessageContaining(REFUSAL);
+    }
+
+    @Test
+    void theLastReleaseLoadsNoBackupWhoseIdsItWouldDrop() {
+        startWithADataset();
+        BeginPush.Builder begin = BeginPush.newBuilder()
+                .setPushId(7_701)
+                .setExported(Exported.newBuilder().setKeepsIds(true));
+
+        assertThatThrownBy(() -> cluster.run(command().setBeginPush(begin).setSeen(knowing(4))))
+                .hasMessageContaining("can no longer load a backup with write ids");
+        cluster.run(command().setBeginPush(begin).setSeen(knowing(5)));
     }
 
     @Test

@@ -2,9 +2,11 @@ package dev.tarn.protocol.control;
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.Generation;
 import dev.tarn.proto.KeptLoss;
 import dev.tarn.proto.Push;
@@ -24,7 +26,23 @@ import java.util.stream.Stream;
  * counts only in the layers that lack it. See journal/origins.md.
  */
 public final class Origins {
+    /** No position has this bit. */
+    private static final long STRAY = 1L << 62;
+
     private Origins() {}
+
+    /**
+     * For a write that the log took at a lost position, before the loss was known. The layers that have this origin end past that position, and so
+     * hide the write.
+     */
+    public static long stray(long origin) {
+        return origin | STRAY;
+    }
+
+    /** Whether it is of a {@linkplain #stray stray} write that a layer with these origins hides. */
+    public static boolean isHidden(long origin, RangeSet<Long> ofLayer) {
+        return origin >= STRAY && ofLayer.contains(origin - STRAY);
+    }
 
     /** For the keys that no patch names, in one partition of the rows. */
     public static ImmutableRangeSet<Long> of(PushOrBuilder push, int partition) {
@@ -88,10 +106,17 @@ public final class Origins {
     /** A layer goes on from the version before, as far as its own data is recent enough. A backup says by itself which ids it has. */
     static void begin(DatasetOrBuilder dataset, Push.Builder push, Version before, BeginPush begin, List<Long> cut) {
         Push source = base(dataset, before);
-        push.setIdsOrigin(begin.hasExported() ? begin.getExported().getIdsOrigin() : source.getIdsOrigin());
+        Exported export = begin.getExported();
+        boolean isOfSource = export.getWrites().getDatasetId() == dataset.getId()
+                && export.hasVersion()
+                && export.getVersion() == before.getNumber();
+        push.setIdsOrigin(
+                export.getIdsOrigin() == 0 && (isOfSource || !begin.hasExported())
+                        ? source.getIdsOrigin()
+                        : export.getIdsOrigin());
         if (begin.hasCheckpointOf()) {
             push.addAllKeptLosses(source.getKeptLossesList());
-        } else if (begin.getExported().getIdsOrigin() == 0) {
+        } else if (export.getIdsOrigin() == 0) {
             source.getKeptLossesList()
                     .forEach(loss -> stretch(loss.getFromList(), combine(loss.getToList(), cut, Math::min))
                             .ifPresent(push::addKeptLosses));

@@ -2,6 +2,7 @@ package dev.tarn.server.feed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.LogSearch;
 import dev.tarn.log.MarkRecords;
@@ -21,6 +22,7 @@ import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.Origins;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.States;
+import dev.tarn.records.StreamRecords;
 import dev.tarn.server.host.HostedReplica;
 import dev.tarn.server.work.Resources;
 import dev.tarn.store.FeedChunk;
@@ -30,6 +32,7 @@ import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -100,23 +103,14 @@ final class LostWrites {
                     if (dataset.getTakesIds()) {
                         handed.setIdsFrom(Math.max(end, held.trim()));
                     }
-                    // Each partition that shares the stream has all of its marks.
-                    return dataset.getFeedsCount() == 0 || replica.id().partition() != partition
-                            ? completedFuture(handed.build())
-                            : handOverMarks(handed);
+                    return onDisk(() -> new Strays(end))
+                            .thenCompose(strays -> strays.read(offset(Math.max(end, dataset.getTrim(partition)))))
+                            .thenCompose(record -> record.isEmpty()
+                                    ? completedFuture(handed.build())
+                                    : append(record.get().toByteArray())
+                                            .thenApply(note ->
+                                                    handed.setMarkNote(note).build()));
                 });
-    }
-
-    private CompletableFuture<HandedOver> handOverMarks(HandedOver.Builder handed) {
-        long end = handed.getSurvivingEnd();
-        long from = Math.max(end, dataset.getTrim(partition));
-        return onDisk(() -> marksRecord(end)
-                        .map(record -> isUndisturbed(new MarkTable().add(marks(from)), offset(from))
-                                .thenCompose(undisturbed -> undisturbed || bounds.last() <= end
-                                        ? append(record.toByteArray()).thenApply(handed::setMarkNote)
-                                        : completedFuture(handed))))
-                .thenCompose(appended -> appended.orElse(completedFuture(handed)))
-                .thenApply(HandedOver.Builder::build);
     }
 
     /** Empty if the replica lacks some of the marks, or no record could hold them. */
@@ -164,27 +158,6 @@ final class LostWrites {
                         () -> new TarnException(ErrorCode.NOT_FOUND, "The replica lacks the marks below " + below));
     }
 
-    /** False if a feed's write has counted since the loss. It lies at a lost position, so a layer may hide it or have it already. */
-    private CompletableFuture<Boolean> isUndisturbed(MarkTable marks, long from) {
-        if (from >= ask.getStart()) {
-            return completedFuture(true);
-        }
-        return log.read(from)
-                .thenComposeAsync(
-                        records -> {
-                            for (LogRecord logged : records) {
-                                StreamRecord record = RecordScreen.parsedOrEmpty(logged.value());
-                                if (logged.offset() < ask.getStart()
-                                        && !record.hasNotedMarks()
-                                        && record.getMarksList().stream().anyMatch(marks::admit)) {
-                                    return completedFuture(false);
-                                }
-                            }
-                            return isUndisturbed(marks, records.getLast().offset() + 1);
-                        },
-                        log.loop());
-    }
-
     private CompletableFuture<HandedOver> handOverIds(HandedOver soFar) {
         List<CarriedId> ids = new ArrayList<>();
         HandedOver.Builder handed = soFar.toBuilder();
@@ -215,7 +188,9 @@ final class LostWrites {
             return id.isInWindow(store.state().clock()) ? id.origin() : OptionalLong.empty();
         }
         Long bound = bounds.higher(id.offset());
-        return bound != null && writer.remembers(id) ? OptionalLong.of(bound - 1) : OptionalLong.empty();
+        return bound != null && writer.lastCopy(id.key(), id.id()) >= 0
+                ? OptionalLong.of(bound - 1)
+                : OptionalLong.empty();
     }
 
     private long offset(long position) {
@@ -235,5 +210,64 @@ final class LostWrites {
                                         replica.host().resources().bulk().work(),
                                         job),
                         log.loop());
+    }
+
+    /** The records that the log took between the loss and its acceptance. They lie at lost positions, where a layer may hide them. */
+    private final class Strays {
+        private final long end;
+        private final MarkTable marks = new MarkTable();
+        private final Set<CarriedId> seen = new HashSet<>();
+        private Optional<StreamRecord> marksRecord;
+
+        Strays(long end) {
+            this.end = end;
+            // Each partition that shares the stream has all of its marks.
+            marksRecord = dataset.getFeedsCount() > 0 && replica.id().partition() == partition
+                    ? marksRecord(end)
+                    : Optional.empty();
+            marksRecord.ifPresent(_ -> marks.add(marks(Math.max(end, dataset.getTrim(partition)))));
+        }
+
+        /** Carries their ids. Completes with the marks to hand over, unless one of them has moved a mark. */
+        CompletableFuture<Optional<StreamRecord>> read(long from) {
+            if (from >= ask.getStart() || bounds.last() <= end) {
+                return completedFuture(marksRecord);
+            }
+            return log.read(from)
+                    .thenCompose(records -> onDisk(() -> judge(records))
+                            .thenCompose(ids ->
+                                    ids.isEmpty() ? completedFuture(0L) : append(MarkRecords.carrying(dataset, ids)))
+                            .thenCompose(_ -> read(records.getLast().offset() + 1)));
+        }
+
+        private List<CarriedId> judge(List<LogRecord> records) {
+            List<CarriedId> ids = new ArrayList<>();
+            for (LogRecord logged : records) {
+                StreamRecord record = RecordScreen.parsedOrEmpty(logged.value());
+                if (logged.offset() >= ask.getStart() || record.hasNotedMarks()) {
+                    continue;
+                }
+                if (record.getMarksList().stream().anyMatch(marks::admit)) {
+                    marksRecord = Optional.empty();
+                }
+                CarriedId.Builder id = CarriedId.newBuilder()
+                        .setKey(ByteString.copyFrom(record.getKey().toByteArray()))
+                        .setId(StreamRecords.identity(record));
+                Long bound = bounds.higher(Generations.position(dataset, partition, logged.offset()));
+                if (bound != null && !record.getId().isEmpty() && isNew(id.build())) {
+                    ids.add(id.setOrigin(Origins.stray(bound - 1)).build());
+                }
+            }
+            return ids;
+        }
+
+        /** Whether it is this replica's, and no earlier copy has survived. */
+        private boolean isNew(CarriedId id) {
+            long copy = writer.lastCopy(id.getKey(), id.getId());
+            return replica.share(dataset.getSpec().getDoublings())
+                            .has(id.getKey().toByteArray())
+                    && (copy < 0 || copy >= end)
+                    && seen.add(id);
+        }
     }
 }

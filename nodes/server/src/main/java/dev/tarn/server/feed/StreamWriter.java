@@ -220,9 +220,9 @@ public final class StreamWriter {
                 : marks.below(offset, dataset.get(), partition).map(table -> table.toMarks(offset));
     }
 
-    /** Whether a write with that id would be a repeat now. */
-    synchronized boolean remembers(StoredId id) {
-        return ids.lastCopy(id.key(), id.id(), store.state().clock()) >= 0;
+    /** The position of the write that one with this id would repeat now, or -1. */
+    synchronized long lastCopy(ByteString key, ByteString id) {
+        return ids.lastCopy(key, id, store.state().clock());
     }
 
     void useNote(Marks note) {

@@ -163,6 +163,7 @@ public final class ExportCommand extends Subcommand {
         age.getWritesBuilder().setDatasetId(dataset.getId()).setBeforeMs(0);
         age.addAllEnds(Collections.nCopies(Partitions.count(dataset), ServerScan.UNKNOWN_END))
                 .setLossesAccepted(dataset.getLossesAccepted())
+                .setKeepsIds(ExportFile.isBackup(file) && dataset.getTakesIds())
                 .setGroupNumber(version.getGroupNumber())
                 .addAllDiscards(Discards.of(dataset, version))
                 .setTakesEventTimes(States.mayTakeEventTimes(client.admin().state(), dataset));

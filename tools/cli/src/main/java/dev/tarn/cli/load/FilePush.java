@@ -13,6 +13,7 @@ import dev.tarn.input.InputFiles;
 import dev.tarn.input.Place;
 import dev.tarn.input.Receiver;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.Manifest;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
@@ -259,10 +260,12 @@ public final class FilePush {
         job.checkKeyCount(results, sealWith);
         checkHiddenWrites();
         rows.erasures().proposeTo(client, job, erasures);
-        if (files.exported()
-                .filter(export ->
-                        export.getWrites().getDatasetId() != job.dataset().getId())
-                .isPresent()) {
+        boolean takesFeedsBack = exact && job.dataset().getFeedsList().stream().anyMatch(Feed::getPaused);
+        if (!takesFeedsBack
+                && files.exported()
+                        .filter(export -> export.getWrites().getDatasetId()
+                                != job.dataset().getId())
+                        .isPresent()) {
             BackupFeeds.noteInputs(admin, job.dataset(), rows.feeds());
             rows.queries().noteIn(admin, job.dataset());
         }

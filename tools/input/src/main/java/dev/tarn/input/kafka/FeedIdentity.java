@@ -14,9 +14,11 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.feed.FeedEpoch;
+import dev.tarn.push.feed.FeedMarks;
 import dev.tarn.push.feed.Replays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -54,6 +56,11 @@ record FeedIdentity(String topic, String name, String source, Supplier<List<Stri
      */
     boolean takeOver(Admin admin, Dataset known, @Nullable List<Long> replayFrom) {
         Dataset dataset = FeedEpoch.current(admin, known);
+        if (replayFrom == null
+                || dataset.getFeedsList().stream().anyMatch(feed -> Replays.hasBegun(feed, replayFrom))) {
+            refuseRestoreOfLastRelease(
+                    dataset, own -> FeedMarks.ask(admin, known, own).highest().isEmpty());
+        }
         while (true) {
             Optional<Feed> found = predecessor(dataset, replayFrom);
             if (found.isEmpty()) {
@@ -69,6 +76,23 @@ record FeedIdentity(String topic, String name, String source, Supplier<List<Stri
                     throw e;
                 }
             }
+        }
+    }
+
+    /** A restore by release 0.4.0 set a feed that its backup lacked back to the topic's start, though another group's may have had the messages. */
+    void refuseRestoreOfLastRelease(Dataset dataset, Predicate<FeedEpoch> hasSentNothing) {
+        List<Feed> restored = dataset.getFeedsList().stream()
+                .filter(feed ->
+                        feed.getName().startsWith(topic + "@") && feed.getRestored() && !feed.hasBackupDataset())
+                .toList();
+        int index = FeedRules.indexOf(dataset, name);
+        if (restored.stream().anyMatch(feed -> feed.getName().equals(name) && feed.getBackupEpoch() == 0)
+                && restored.stream().anyMatch(feed -> feed.getBackupEpoch() != 0)
+                && hasSentNothing.test(new FeedEpoch(index, dataset.getFeeds(index), FeedRules.generation(dataset)))) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Release 0.4.0 restored a backup that has messages of " + topic
+                            + " from another consumer group, so they could count twice. Run `tarn restore` again with this release, or give --replay-from the first offsets that the backup lacks");
         }
     }
 

@@ -49,6 +49,19 @@ class FeedIdentityTest {
                 .hasMessageContaining("--forget");
     }
 
+    @Test
+    void aRestoreByTheLastReleaseStartsNoOtherGroupOver() {
+        Dataset dataset = Dataset.newBuilder()
+                .addFeeds(restored("t@default", "").clearUnclaimed())
+                .addFeeds(restored("t@new", "").clearUnclaimed().clearBackupEpoch())
+                .build();
+
+        assertThatThrownBy(() -> NEW_GROUP.refuseRestoreOfLastRelease(dataset, _ -> true))
+                .hasMessageContaining("`tarn restore` again");
+        NEW_GROUP.refuseRestoreOfLastRelease(dataset, _ -> false);
+        NEW_GROUP.refuseRestoreOfLastRelease(dataset.toBuilder().removeFeeds(0).build(), _ -> true);
+    }
+
     private static Feed.Builder restored(String name, String source) {
         return Feed.newBuilder()
                 .setName(name)
