@@ -9,7 +9,7 @@
 **Fix.** `close` keeps the producer open until each write is answered or past its deadline, and closes the client's sequences in the same way. That is exact, and needs no stamp.
 
 For a client that is killed, every writer's attempts now carry a stamp. A client that has been put off twice in 10 s asks for a grace of about one round trip, and the leader lets such an attempt pass if it is prompt.
-So nobody waits for a Java client, and an attempt that lay in a stalled link or a paused leader is still judged exactly. A client that has met no other writer at a key for 10 minutes is always judged exactly.
+So nobody waits for a Java client once it has a grace, and an attempt that lay in a stalled link or a paused leader is still judged exactly. A client that has met no other writer at a key for 10 minutes is always judged exactly.
 
 **What remains.** A client that shares keys is killed, another writer begins a write of one of its keys after that, and this write reaches the leader before the dead client's last attempt, though that is on time. The older write then wins.
 

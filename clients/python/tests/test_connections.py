@@ -242,6 +242,16 @@ def test_a_write_has_a_deadline_by_the_gateways_clock(
     assert "tarn-clock: run:5" in server.heads[1]
 
 
+def test_a_deadline_goes_by_the_own_clock_if_a_proxy_hides_the_gateways(
+    server: Server, connect: Callable[..., Run]
+) -> None:
+    started_ms = time.time() * 1000
+    late = b'{"error":{"code":"DEADLINE_PASSED","message":"Late"}}'
+    server.script = [[b"HTTP/1.1 408 Timeout\r\ncontent-length: %d\r\n\r\n%b" % (len(late), late)], [ok()]]
+    connect(server.url, timeout=20)("delete", 1)
+    assert int(server.heads[1].split("tarn-deadline: ")[1].split()[0]) > started_ms
+
+
 @pytest.mark.parametrize("headers", [b"tarn-request: other\r\n", b"tarn-time: 1\r\n"])
 def test_an_answer_to_another_request_of_a_shared_httpx_client_is_refused(
     server: Server, connect: Callable[..., Run], headers: bytes

@@ -116,5 +116,6 @@ class Gateways:
             if failures[-1].code == "DEADLINE_PASSED":
                 # The caller still waits, so the deadline was by a wrong clock. The refusal has told the right time.
                 failures.pop()
+                gateway.address.has_refused_a_deadline = True
                 yield Attempt(gateway, request, failures)
         raise failures[0]

@@ -51,6 +51,8 @@ class Address:
         self.authorization = None if parts.username is None else f"Basic {base64.b64encode(login).decode()}"
         # The gateway's time, the setting of its clock, and the monotonic time at which both were heard.
         self._heard: tuple[int, str, float] | None = None
+        # Whether a refusal has come. If that told no time, a proxy takes the header out.
+        self.has_refused_a_deadline = False
 
     def hear_time(self, time_ms: str, setting: str) -> None:
         with suppress(ValueError):
@@ -59,6 +61,8 @@ class Address:
     def deadline_headers(self, timeout_s: float) -> dict[str, str]:
         """Without a recent time of the gateway the deadline has passed already, and the refusal tells the time."""
         heard, timeout_s = self._heard, min(timeout_s, _LONGEST_DEADLINE_S)
+        if heard is None and self.has_refused_a_deadline:
+            heard = int(time.time() * 1000), "", time.monotonic()
         if heard is None or (age_s := time.monotonic() - heard[2]) > timeout_s:
             return {"tarn-deadline": "0"}
         deadline = {"tarn-deadline": str(heard[0] + int(_SLOWEST_CLOCK * (age_s + timeout_s) * 1000))}

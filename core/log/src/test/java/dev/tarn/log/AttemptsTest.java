@@ -65,6 +65,16 @@ class AttemptsTest {
         assertThat(passesAfter(TOOK_MS * 3 / 4, OWN)).isTrue();
     }
 
+    /** Each sequence is a new writer. Its second attempt is overtaken too, and that earns it a turn. */
+    @Test
+    @KnownBug(value = "H1142", failsWith = "a new far writer's second attempt has a grace")
+    void aNewFarWriterNeedsNoTurn() {
+        putOff();
+        assertThat(passesAfter(TOOK_MS, OWN))
+                .as("a new far writer's second attempt has a grace")
+                .isTrue();
+    }
+
     @Test
     void aStampIsNotAheadThoughBothClocksAreSlewed() throws InterruptedException {
         Stopwatch since = Stopwatch.createStarted();

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -56,7 +57,11 @@ class AbandonedWritesIT {
 
         @Override
         public void ended(int index, long offset, Throwable failure) {
-            ended.complete(null);
+            if (failure == null) {
+                ended.complete(null);
+            } else {
+                ended.completeExceptionally(failure);
+            }
         }
 
         @Override
@@ -201,12 +206,15 @@ class AbandonedWritesIT {
         assertThat(write).isCompleted();
     }
 
-    @Test
-    void writersThatKeepMeetingAtAKeySaveAllOnceAndInOrder() throws Exception {
-        List<CompletableFuture<Void>> saves = new ArrayList<>();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writersThatKeepMeetingAtAKeySaveAllOnceAndInOrder(boolean gateways) throws Exception {
+        BiFunction<Log, byte[], CompletableFuture<?>> send =
+                gateways ? this::asAGateway : (log, write) -> log.append(topic, 0, write);
+        List<CompletableFuture<?>> saves = new ArrayList<>();
         for (int i = 0; i < 500; i++) {
-            saves.add(asAGateway(first, put("hot", "a" + i)));
-            saves.add(asAGateway(second, put("hot", "b" + i)));
+            saves.add(send.apply(first, put("hot", "a" + i)));
+            saves.add(send.apply(second, put("hot", "b" + i)));
             Thread.sleep(2);
         }
         saves.forEach(CompletableFuture::join);

@@ -164,6 +164,7 @@ class LateChangesTest {
     }
 
     /** A proxy that holds a request back sends it later on a connection of its own, which it keeps open. */
+    @Test
     @KnownBug(value = "S617", failsWith = "the newer value")
     void aWriteWithoutADeadlineThatAProxyHeldUndoesNothing() throws IOException {
         try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());

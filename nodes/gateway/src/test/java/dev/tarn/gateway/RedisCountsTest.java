@@ -81,6 +81,7 @@ class RedisCountsTest {
         assertThat(rival.get()).isCompleted();
     }
 
+    @Test
     @KnownBug(value = "W657", failsWith = "the counts at two gateways")
     void soItIsAtTwoGateways() throws IOException {
         try (TestGateway other = new TestGateway(gateway.datasets)) {

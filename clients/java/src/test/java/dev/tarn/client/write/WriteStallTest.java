@@ -62,6 +62,7 @@ class WriteStallTest {
         assertThat(withId.join().outcome()).isEqualTo(WriteResult.Outcome.REFUSED);
     }
 
+    @Test
     @KnownBug(value = "S1140", failsWith = "an interrupted wait for a future that the caller has made")
     void noUnknownOutcomeIsReportedWhileAWriteGoesOn() {
         var all = CompletableFuture.allOf(dataset.writeAsync(List.of(FIRST_ID))).orTimeout(1, TimeUnit.SECONDS);

@@ -216,6 +216,7 @@ class RedisClientsIT {
                 .isFalse();
     }
 
+    @Test
     @KnownBug(value = "W1125", failsWith = "the other dataset's part of the refused call")
     void andOneOfTwoDatasets() {
         assertThat(savedByARefusedMset("{redis}:705", "{redis-bytes}:706"))
