@@ -9,10 +9,13 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.SetSettings;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Keys;
 import java.time.Duration;
@@ -150,6 +153,27 @@ class AcceptedLossTest {
 
             assertThat(quiet.read(3, ReadOptions.DEFAULT))
                     .as("a retried write that the push has")
+                    .isEqualTo(1_000);
+        });
+    }
+
+    @Test
+    @KnownBug(value = "S1012", failsWith = "the pushed row")
+    void aPushWhoseTopicWasLostOutlastsALaterLossOfAllServers() {
+        Quiet.play(quiet -> {
+            long kept = writeWhatWillBeLost(quiet);
+            quiet.push(AsOf.NOW, 1_000);
+            Dataset dataset = quiet.dataset();
+            quiet.lose(
+                    Topic.batch(dataset.getId(), States.currentVersion(dataset).getPushId()), 0);
+            loseAndAccept(quiet, kept);
+            quiet.runFor(60_000);
+
+            quiet.rebuildAll();
+            quiet.runFor(20_000);
+
+            assertThat(quiet.ask(quiet.servers().getFirst(), 1).stamp())
+                    .as("the pushed row")
                     .isEqualTo(1_000);
         });
     }

@@ -152,6 +152,26 @@ class MarksTest {
     }
 
     @Test
+    void marksAreUnknownIfAPushHasMessagesThatTheLogAndAllReplicasHaveLost() {
+        Quiet.play(quiet -> {
+            quiet.await(quiet.admin().submit(UserFeed.creation(Rows.DATASET)));
+            quiet.push(AsOf.NOW, 1_000);
+            send(quiet, List.of(firstOfARun(quiet, 0, 1)));
+            long kept = quiet.logEnd();
+            send(
+                    quiet,
+                    LongStream.range(2, 200)
+                            .mapToObj(n -> firstOfARun(quiet, 0, n))
+                            .toList());
+            quiet.push(AsOf.NOW, PUSHED);
+            loseWithAllReplicas(quiet, kept);
+
+            assertAllRead(quiet, PUSHED);
+            assertThat(lookUp(quiet)).isEmpty();
+        });
+    }
+
+    @Test
     void aBackupFromAHaltedReplicaHasTheMarksOfTheLostWritesAndOfLaterOnes() {
         play((quiet, messages) -> {
             send(quiet, messages.subList(0, 3));
