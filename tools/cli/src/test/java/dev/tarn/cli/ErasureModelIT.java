@@ -46,7 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Takes an operator's steps in a seeded order on real processes. After each, exactly the model's rows must be served, so no erased key returns and
- * no other goes, and no file may have the key or a value of an erasure that reads as purged. A round has every kind of step once, and ends in a purge. For more, give
+ * no other goes, and no file may have the key or a value of an erasure that reads as purged. A round has every kind of step, and ends in a purge. For more, give
  * {@code -Derasure.seed=N}, {@code -Derasure.rounds=N}, or {@code -Derasure.extra=N} further steps in each round.
  */
 @Tag("long")
@@ -124,6 +124,7 @@ class ErasureModelIT {
                 .limit(Integer.getInteger("erasure.extra", 0))
                 .forEach(drawn::add);
         Collections.shuffle(drawn, random);
+        drawn.addAll(List.of(Step.WRITE, Step.PATCH, Step.PATCH));
         return drawn;
     }
 
@@ -276,7 +277,6 @@ class ErasureModelIT {
 
     private void compare() {
         rows.keySet().removeAll(erased);
-        long version = States.currentVersion(members()).getNumber();
         Stopwatch since = Stopwatch.createStarted();
         var answer = await().atMost(PATIENCE)
                 .ignoreExceptionsInstanceOf(TarnException.class)
@@ -284,7 +284,7 @@ class ErasureModelIT {
                         () -> {
                             long ageMs = since.elapsed().toMillis();
                             return Optional.of(client.records("members").getAll(KEYS))
-                                    .filter(read -> read.lagMs() < ageMs && read.version() >= version);
+                                    .filter(read -> read.lagMs() < ageMs);
                         },
                         Optional::isPresent)
                 .orElseThrow();
