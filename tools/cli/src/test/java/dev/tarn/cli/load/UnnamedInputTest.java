@@ -1,11 +1,10 @@
 package dev.tarn.cli.load;
 
-import dev.tarn.known.KnownBug;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.cli.load.UnnamedInput.Kind;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.Version;
@@ -46,13 +45,13 @@ class UnnamedInputTest {
     }
 
     @Test
-@KnownBug(value = "H1112", failsWith = "has had this input")
-void aPromptRerunWithIdsSucceedsHoweverManyInputsCameInBetween() {
-LongStream.range(0, 100).forEach(input -> isRerun(Kind.FILES_WITH_IDS, input, true));
-assertThat(isRerun(Kind.FILES_WITH_IDS, 0, true)).isTrue();
-}
+    @KnownBug(value = "H1112", failsWith = "has had this input")
+    void aPromptRerunWithIdsSucceedsHoweverManyInputsCameInBetween() {
+        LongStream.range(0, 100).forEach(input -> isRerun(Kind.FILES_WITH_IDS, input, true));
+        assertThat(isRerun(Kind.FILES_WITH_IDS, 0, true)).isTrue();
+    }
 
-@Test
+    @Test
     void abandonedInputsDoNotUseUpTheFeeds() {
         for (int input = 0; input < 300; input++, nowMs += 60 * MINUTE) {
             isRerun(Kind.FILES, input, false);

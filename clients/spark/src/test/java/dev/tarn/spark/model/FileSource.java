@@ -1,0 +1,66 @@
+package dev.tarn.spark.model;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.tarn.testing.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** For {@code tarn write}, with or without {@code --feed}. */
+final class FileSource implements Source {
+    private final Site site;
+    private final Random random;
+    private final int firstKey;
+    private final boolean named;
+    private final List<String> commands = new ArrayList<>();
+    private int finished;
+
+    FileSource(Site site, Random random, int firstKey, boolean named) {
+        this.site = site;
+        this.random = random;
+        this.firstKey = firstKey;
+        this.named = named;
+    }
+
+    @Override
+    public void crash() throws Exception {
+        site.kill(produce(40_000), firstKey + 1L);
+    }
+
+    @Override
+    public boolean catchUp() throws IOException {
+        produce(100);
+        for (; finished < commands.size(); finished++) {
+            CommandResult result = site.run(commands.get(finished));
+            if (!result.stderr().contains("A run that finished needs no retry") && !Source.succeeded(result)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void repeatLast() {
+        finished = commands.size() - 1;
+    }
+
+    @Override
+    public Runnable noteBackup() {
+        int last = commands.size() - 1;
+        return () -> finished = last;
+    }
+
+    private String produce(int count) throws IOException {
+        Path file = site.dir.resolve(firstKey + "-" + commands.size() + ".csv");
+        Files.write(
+                file,
+                Iterables.concat(
+                        List.of("id,n,gone"), Lists.transform(site.draw(random, firstKey, count), Site.Event::csv)));
+        String command = "write NAME --add n --delete-if gone " + file + (named ? " --feed hourly" : "");
+        commands.add(command);
+        return command;
+    }
+}
