@@ -76,9 +76,12 @@ class OriginsTest {
         play(DatasetSpec.newBuilder().setRetireMs(1_000).setCheckpointMs(5_000), quiet -> {
             quiet.await(quiet.admin().grow(Rows.DATASET, 4, Duration.ofMinutes(1)));
             long kept = sendWhatSurvives(quiet, sender);
-            for (int from = 10; from < 300; from += 10) {
+            for (int from = 10; from < 290; from += 10) {
                 send(quiet, sender, from, from + 10);
             }
+            // The loss follows too soon for a checkpoint to take these.
+            quiet.await(trySend(quiet, sender, 290, 300)).requireSaved();
+            quiet.runFor(100);
             quiet.await(trySend(quiet, sender, 300, 305)).requireSaved();
             lose(quiet, kept);
             assertThat(quiet.read(KEY, ReadOptions.DEFAULT))
