@@ -504,6 +504,7 @@ class SparkWriteIT {
     private List<String> export(String dataset) throws IOException {
         Path file = Files.createTempDirectory(dir, dataset).resolve("rows.jsonl");
         cluster.tarn("export", dataset, file.toString());
-        return Files.readString(file).lines().map(String::stripTrailing).toList();
+        String withoutId = Files.readString(file).replaceFirst("[ \t]{64}\t \t \n", "\t \n");
+        return withoutId.replace("\t \n", "\n").lines().toList();
     }
 }
