@@ -178,7 +178,10 @@ public final class FeedServer {
 
     public CompletableFuture<Reply> answer(FetchBase fetch) {
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
-        OldReaders.check(fetch.getRecordFormat(), replica.dataset(), fetch.getPushId());
+        // An old reader shows no failure of a probe.
+        if (!fetch.getProbe()) {
+            OldReaders.check(fetch.getRecordFormat(), replica.dataset(), fetch.getPushId());
+        }
         long from = checkOffset(fetch.getFrom());
         HostedBase hosted = replica.base(fetch.getPushId()).orElseThrow(() -> lacks("that base"));
         Base base = hosted.store().orElseThrow(() -> lacks("that base"));
