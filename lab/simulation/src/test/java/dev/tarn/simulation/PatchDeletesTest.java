@@ -105,7 +105,7 @@ class PatchDeletesTest {
 
     @Test
     void noCheckpointBringsItBackOnceAPushedBackupHadTheKey() {
-        Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole").setTtlMs(5_000).setCheckpointMs(5_000), quiet -> {
+        Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole").setTtlMs(2_000).setCheckpointMs(10_000), quiet -> {
             quiet.push(AsOf.DEFAULT, 1);
             delete(quiet, beginPatch(quiet));
             ByteString row = ByteString.copyFrom(
@@ -117,7 +117,7 @@ class PatchDeletesTest {
                             .setHidesBase(true)
                             .setOrder(OLDER)
                             .setRow(Part.newBuilder().setInline(row).setSize(row.size()))
-                            .setExpiresAtMs(World.EPOCH_MS + quiet.world.scheduler.nowMs() + 5_000));
+                            .setExpiresAtMs(World.EPOCH_MS + quiet.world.scheduler.nowMs() + 2_000));
             quiet.runFor(40_000);
             quiet.put(KEY + 1, 3);
             long written = quiet.logEnd();
