@@ -62,3 +62,23 @@ The member's answers between a loss and its acceptance are not judged. Members w
 | A member that follows its group drops its patches | 4 of 8 |
 | A repeat counts though the backup has an earlier copy | None of 16. `DiscardedWritesTest` catches it |
 | A push forgets what the restore before it discarded | None of 8. `BackupIT` has a case for it |
+
+## Rollbacks and kept versions
+
+`LifecycleSchedulesTest` adds a model of what the manual promises to keep, and of where each rollback leads. Its author had read `KeptVersions`, so the model is not independent of it, though it uses none of its code.
+Three rules that only the code had were added to the manual. The user reads the list of kept versions, so it can demand success or a refusal of every rollback.
+
+The test was carried back to `bfc01bdc`, without `--keep-patches`, which that release lacks. There 17 of the first 20 seeds failed. Further seeds ran without new columns, and then also without groups and repeats, since each seed shows only its first failure.
+The failures were matched to bugs by their messages and last steps alone.
+
+| Failure | Fits |
+|---|---|
+| A promised version is gone after a repeat, or after a group's creation | S607, S608 |
+| Reads show other columns | W655 |
+| A rollback succeeds that has no target | W652 |
+| A push is served that loaded during a rollback | W661 |
+| A stopped restore's push is served | S619 |
+| A late put revives a key | W649 |
+| Version 0 is gone after patches and a checkpoint | S1046, which was new |
+
+None of the 74 seeds showed W651, W659 or W823. The test doesn't draw S606, W650, W653 or W654.

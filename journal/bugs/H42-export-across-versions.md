@@ -15,3 +15,5 @@
 **Test.** `BackupIT.anExportStartsOverWhenItsVersionIsRetired`.
 
 **Rerun.** A copy of its script, in which the export may start over and must then be whole, passes.
+
+**Open.** `BackupIT.itsLastTryOutlastsTwoPushes` shows that cost, and is expected to fail.

@@ -15,6 +15,7 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
+import dev.tarn.known.KnownBug;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Definition;
@@ -666,6 +667,24 @@ class BackupIT {
         assertThat(Files.readAllLines(out.resolve("rows.jsonl"))).hasSize(1);
     }
 
+    /** Naming the version makes the first try the last. */
+    @Test
+    @KnownBug(value = "H42", failsWith = "the last try's exit status", racy = true)
+    void itsLastTryOutlastsTwoPushes() throws Exception {
+        cluster.tarn("dataset", "create", "outlasted", "--key", "id", "--partitions", "24", "--schema", schema(ID, A));
+        cluster.tarn("push", "outlasted", file("1.jsonl", "{'id':'k','a':1}"));
+        Path out = Files.createDirectory(dir.resolve("out"));
+        Process export = pausedExport("outlasted", out.resolve("rows.jsonl"), "--of-version=1");
+        try {
+            cluster.tarn("push", "outlasted", file("2.jsonl", "{'id':'k','a':2}"));
+            cluster.tarn("push", "outlasted", file("3.jsonl", "{'id':'k','a':3}"));
+            Signals.send("CONT", export);
+            assertThat(export.waitFor()).as("the last try's exit status").isZero();
+        } finally {
+            export.destroyForcibly().waitFor();
+        }
+    }
+
     @Test
     void aRegionThatIsAloneSaysHowOldItsBackupMayBe() throws Exception {
         client.close();
@@ -708,8 +727,9 @@ class BackupIT {
     }
 
     /** Stopped once it has begun its file, in a folder that was empty. */
-    private Process pausedExport(String name, Path file) throws Exception {
-        Process export = cluster.command("export", name, file.toString())
+    private Process pausedExport(String name, Path file, String... options) throws Exception {
+        Process export = cluster.command(
+                        ObjectArrays.concat(new String[] {"export", name, file.toString()}, options, String.class))
                 .redirectErrorStream(true)
                 .redirectOutput(dir.resolve("export.log").toFile())
                 .start();
