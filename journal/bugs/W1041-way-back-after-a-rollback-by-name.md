@@ -11,3 +11,6 @@ A model found it by reading the code, and a test then showed it.
 **Test.** `KeptVersionsTest.aRollbackByNameKeepsTheWayBackPastPatchesThatAreGone`, `soItDoesToAPushThatAGroupHasRenumbered`, `noPlainRollbackEmptiesADatasetThatWasEmptiedByNameBefore` and `noRollbackBeneathPatchesLeadsToARejectedPush`.
 
 **Cost.** One field, from format 5 on.
+
+**A change of behaviour.** Take a push A, a rejected push B, a patch on A, and then `--to` B. A plain rollback used to serve A without that patch, which nobody had rejected. It now serves what `--to` left.
+The simulation's `UserVersions` had the old rule, and failed in seed 50 of `everyAnswerIsTheOracles`. It was changed to predict the new target, as exactly as before, and the manual now states the rule.

@@ -15,6 +15,7 @@ import dev.tarn.simulation.Oracle.Version;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,8 +53,11 @@ final class UserVersions {
     private final List<Moment> cuts = new ArrayList<>();
     private final List<Job> jobs = new ArrayList<>();
     private final TreeMap<Long, Version> told = new TreeMap<>(Map.of(0L, Version.EMPTY));
-    /** What plain rollbacks go through, by the number under which each was first served. It has no rejected push. */
+    /** What plain rollbacks go through, by {@link #ageOf}. It has no rejected push. */
     private final TreeMap<Long, Version> wayBack = new TreeMap<>(told);
+
+    /** By full push: the number under which it, or the push that it repeats, was first served. */
+    private final Map<Oracle.Push, Long> pushNumbers = new HashMap<>();
 
     private final boolean keepsPrevious;
     private final boolean patches;
@@ -242,6 +246,9 @@ final class UserVersions {
                 : job.push.commit(List.of(job.written), PushJob.Option.CONFIRM);
         serve("activate", job, served.thenApply(PushResult::version)).ifPresent(number -> {
             Version next = versionOf(job);
+            pushNumbers.putIfAbsent(
+                    next.pushes().getFirst(),
+                    (job.data.patch() || current.hasFullPushOf(next)) ? pushNumberOf(current) : number);
             boolean keptEarlierPush = keptEarlierPush(number);
             // A repeat's rollback goes back past the push that it repeats, unless that leaves no way back.
             boolean passes = !job.data.patch() && (keptEarlierPush || !current.outlives(next));
@@ -312,7 +319,7 @@ final class UserVersions {
     }
 
     private void rollBack() {
-        var before = wayBack.lowerEntry(firstNumberOf(current));
+        var before = wayBack.lowerEntry(ageOf(current));
         if (before != null) {
             boolean valid =
                     keepsPrevious && canary == null && before.getKey() > 0 && firstNumberOf(current) == told.lastKey();
@@ -342,7 +349,7 @@ final class UserVersions {
                 .rollBack(null, true);
         change(next.equals(target) ? "rollback" : "rollback beneath patches", command, next, valid)
                 .ifPresent(number -> {
-                    wayBack.tailMap(firstNumberOf(target), false).clear();
+                    wayBack.tailMap(ageOf(target), false).clear();
                     becomes(number, next);
                 });
     }
@@ -361,9 +368,18 @@ final class UserVersions {
         current = version;
         canary = null;
         noteMisfits(version);
-        wayBack.tailMap(firstNumberOf(version)).clear();
-        wayBack.put(firstNumberOf(version), version);
+        wayBack.tailMap(ageOf(version)).clear();
+        wayBack.put(ageOf(version), version);
         writes.putLateWhereAbsent(version);
+    }
+
+    /** Orders versions by their full pushes, and those of one push by when they were first served. */
+    private long ageOf(Version version) {
+        return (pushNumberOf(version) << Integer.SIZE) + firstNumberOf(version);
+    }
+
+    private long pushNumberOf(Version version) {
+        return pushNumbers.getOrDefault(version.pushes().getFirst(), 0L);
     }
 
     private long firstNumberOf(Version version) {
