@@ -267,3 +267,55 @@ The other new scripts replace none. Those of the testers' finds are unchanged co
 - "Not on top of a later one" excepts an existing Kafka and writers of 0.4.0. The known issues list both, but neither has a test.
 
 What remains of S609 and S610 is not among the known issues.
+
+## Changes since `6f6493d2`
+
+A model that made none of the changes read them, up to commit `3419697f`. It ran nothing. `lab/verify` is unchanged.
+
+| Tests | Verdict | Why |
+|---|---|---|
+| `features.py` and its judge | **Weaker, after a failure** | A checkpoint from the lost period may now keep lost writes, as the manual already said. But each key may then keep any of that period's writes up to its end, even those saved after the checkpoint, and Tarn's own listing says whether there was one |
+| The expected failures of S617, S1140, W657 and W1125 | They never ran; mended | They had `@KnownBug` without `@Test`. So had those of S615 and W675 at `6f6493d2`. Nothing guards against that mistake |
+| `AbandonedWritesIT`, where writers meet at a key | Was weaker; restored | It ran only gateways, and passed over a failed write. It now runs both kinds of writer |
+| `SparkWriteIT` | Was weaker; restored | It stripped any white space from exported lines, and now only the marks |
+| The rest of `AbandonedWritesIT` | Stricter | The closed writer's case was an expected failure for some commits, and demands the same again |
+| `AttemptsTest` | It follows the manual | A grace replaces the attempts without a stamp. The expected failure now shows S930, which is narrower |
+| `WriteOrderTest` | As strict | Its loop has three rounds, as before |
+| `MarksTest` | Was weaker; restored | Marks are now lost only with all replicas, and `OriginsTest` demands exact sums otherwise. The deleted case of a push past the log's end is back in that form |
+| `OriginsTest`, which is new | Its timing changed after a failure | In the case of a grown dataset, the last writes now come just before the loss, so that no checkpoint has them all. That is its premise. It still demands the exact sum |
+| `PatchDeletesTest`, the new case of H1111 | Stricter | Its times changed so that it reaches the checkpoint in question |
+| W551's expected failure, deleted | As strict | `MarksTest` now sends such repeats to whole servers |
+| H683's expected failure, deleted | **Weaker in one point** | `DamageIT` flips the bit on a real log node. A follower can still copy it, and no test shows that |
+| `ErasureModelIT` | Stricter | It has more steps, searches all files after each, and excuses no deleted dataset. Seed 1 draws another order. A filter on versions is gone again, and the patches before the purge are back |
+| `ErasuresTest` | As strict | Only the visibility of its methods changed |
+| `UserVersions` | Stricter | Both exceptions for repeats are gone. It takes from Tarn's listing whether an earlier push was kept, and `LifecycleSchedulesTest` checks that listing |
+| `UserVersions`, after seed 50 failed | It follows a documented change | It predicts W1041's way back, by the age of the full push, and still exactly one version. The manual's sentence was made precise only after that failure |
+| The oracle | It follows the manual | The later of two deletes counts for a pushed backup. Only the new schedule lets a checkpoint hold lost writes. `rollout.md` gained three rules from the code while that schedule was built, and none excuses a wrong row |
+| `DatasetCheck` | As strict, after a failure | It expected a rejected push, against the manual as it already was. It still demands exactly one base |
+| The former expected failures of S830, S885, W664, W667 and H65 | As strict or stricter | The first two now expect a refusal, and the same rows |
+| Those of W520 and W665 | As strict | The first uses a real backup. The second is handed the first run's time, and `UnnamedInputsIT` covers the command |
+| Those of W54, W669, W675, H684, H694, H697, H889 and H914 | Stricter | Only the mark is gone |
+| `PartitionersTest`, `PlainRowsTest` and S612's expected failure, all deleted | As strict | `BacklogTest`, `OnlyWritersTest` and `LateTombstonesIT` have their cases |
+| `AdminTest`, `ClockErrorsTest`, `TopicFeedTest`, `test_connections.py` | They follow documented changes | An abort waits only until a region has heard, each log node records all nodes' errors, a feed reads ahead, and Python's deadline lies a fifth early |
+| The stand-in script for S930 | As strict for a closed client | It stalls the first attempt, since no third is made, and has the same verdict. `KILL=1` stalls past the grace, so it can't show what remains |
+| All other tests, and the scripts | As strict | They have new cases, signatures, imports or paths, and the old assertions |
+
+### Arguments that no fix is possible
+
+| What remains of | Does it hold? | What is left to try |
+|---|---|---|
+| W662, O7: a cut at a line, or a missing last part | For the input alone | A dataset could demand `--expect-rows`. A push could also stop at fewer parts than the served push had, as it does at a missing marker. Both expected failures give Tarn nothing to go by but a count, so they may never pass |
+| O5: an existing Kafka | For the loss. **Not for the silent answer** | A replica could refuse reads after a change of leader until its peers have answered. That was declined, since it breaks Served. The mode could also be dropped |
+| W78: rows that old releases saved | Yes | Nothing. Such a row reads as it was written, so this is no wrong answer |
+| S610: a file that is written after its data was read | For telling the cases apart. **Not for stopping** | `now` could need a confirmation whenever it hides a write, as tombstones do under the same doubt. A folder could date from its oldest file, and a cached Spark job from its files. No expected failure shows the rest |
+| S617: a late write without a deadline | For Redis. **Not for HTTP** | HTTP could demand a deadline, always or by a setting. The entry gives only the cost of that |
+| S930: a killed Java client | Only if no near writer may wait | Gateways already take turns, and so are exact at the cost of H932. Java clients could do the same by a setting. A real attempt at that as the default failed two fault tests |
+| W657: counts at two gateways | **None is claimed** | The entry lists three fixes, and none was tried |
+| W675: split calls of plain keys | **No** | A port for cluster clients would be exact, as the entry says. So would a setting that turns cluster mode on, and then demands tagged keys of all |
+| W1125: an `mset` of two datasets | While each dataset has its own slot | Cluster mode could demand one tag for all datasets, by the rule that now refuses plain keys. An `mget` of a group's members is split too, so it can mix versions, and has no test |
+| W664: a cut lies early by the clocks' error | That no cut is exact. **Not that the push must go on** | It could stop at a put within that error, as it does at an addition. No expected failure shows the rest |
+| W7: deletes of a version that is lost everywhere | Yes | Nothing. No copy is left, and the push stops until that is confirmed |
+| H887: sound CSV that is refused | Yes | Nothing. The bytes are the same, and a refusal loses no data |
+| S634: a paused embedded reader | Yes | Nothing can delete its files. The status could name the readers that have fallen silent |
+| S612: a late tombstone | For the stop. **Not for the seconds after a put of 0.4.0** | The entry says that no call could be refused. But the log's leader could hold that append off, as it refuses those under an unshown schema. No expected failure shows the rest |
+| O9: an old gateway's certificate | **Only for certificates that exist** | New servers' certificates could carry a mark. Nodes could then refuse an unmarked one unless its name is a member. A server that has yet to join would need a new certificate |
