@@ -22,3 +22,17 @@ Release 0.4.0 and a build with the last change to the order of writes (f847bcbd)
 | The same over Redis | 545; 754 | 647; 654 |
 
 No request of the stream failed. The lone `set` took about 2 ms more in both pairs, and the cause was not looked for. Writers that share keys pay more; see [S615](bugs/S615-abandoned-write-lands-late.md). Pushes, `ingest` and Spark were not timed.
+
+Two later builds were each run three times in turn with 0.4.0, on the whole machine. The figures are medians, with their ranges. No request of the stream failed.
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| At 2eadb1d8, the same stream's save p99, in ms | 36.6 (30.5-36.9) | 35.1 (34.8-35.1) |
+| At 74c919aa, which stamps all writers' attempts, its reads' worst p99, in ms | 7.7 (4.7-8.5) | 5.3 (4.1-5.4) |
+| Its client's CPU for each key, in microseconds | 10.3 (10.3-10.5) | 10.1 (8.0-11.0) |
+| `bench bulk --only push --push-mb 500`: saves alone, p50 in ms | 154 (148-162) | 155 (154-162) |
+| The same, p99 | 209 (200-233) | 250 (235-337) |
+| Saves beside the push, p99 in ms | 389 (354-397) | 375 (313-473) |
+| A log node's MB/s in the push | 87 (73-89) | 72 (69-83) |
+
+In the runs at 74c919aa the host withheld more CPU time from 0.4.0 (78 to 186 s a run, against 15 to 50), so they flatter the fixes. The check of checkpoints, `ingest` and Spark were not timed.

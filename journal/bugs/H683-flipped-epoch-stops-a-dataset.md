@@ -11,4 +11,4 @@ If they differ, the reader turns to another copy, and the scrubber mends this on
 
 **Cost.** One more read of a batch's header for each partition that a reader's fetch has records of.
 
-**Test.** `DamageIT.aFlippedEpochInTheLastBatchReachesNoReader`, which failed before. It replaces the expected failure in `ReadPositionTest`, which supposed that the reader would be the one to notice.
+**Test.** `DamageIT.aFlippedEpochInTheLastBatchReachesNoReader`, which failed before. The expected failure in `ReadPositionTest` stays, since a reader still believes such an epoch if a log node passes it.

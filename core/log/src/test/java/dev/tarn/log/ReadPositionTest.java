@@ -2,6 +2,7 @@ package dev.tarn.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,18 @@ class ReadPositionTest {
                     .as("bit %d", bit)
                     .allMatch(record -> record.value()[0] == record.offset() && record.epoch() == 4);
         }
+    }
+
+    @Test
+    @KnownBug(value = "H683", failsWith = "the sound batch after it")
+    void aLoneBatchsFlippedEpochSpoilsNoLaterOne() {
+        ReadPosition position = new ReadPosition(0, 4);
+        position.advance(records(join(batch(0, 4 | 64))), ROOM);
+        // The copy has been repaired by now.
+        byte[] fetched = position.offset() == 0 ? join(batch(0, 4), batch(3, 4)) : join(batch(3, 4));
+        assertThat(position.advance(records(fetched), ROOM).fault())
+                .as("the sound batch after it")
+                .isEqualTo(ReadPosition.Fault.NONE);
     }
 
     @Test

@@ -35,7 +35,6 @@ class KnownBugTest {
 
     @Disabled("Run by the test above")
     static class Samples {
-        @Test
         @KnownBug(value = "sample", failsWith = "the answer")
         void showsItsBug() {
             assertThat(41).as("the answer").isEqualTo(42);
