@@ -5,6 +5,7 @@ import dev.tarn.broker.kafka.Placement;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;
+import dev.tarn.proto.LogNote;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
@@ -26,6 +27,7 @@ final class Disk {
     private volatile Inventory inventory;
     private volatile boolean copied;
     private volatile boolean running;
+    private volatile LogNote storedMetadata = LogNote.getDefaultInstance();
 
     private Disk(StampFile file, DiskStamp stamp) {
         this.file = file;
@@ -64,7 +66,12 @@ final class Disk {
             // An I/O error can pass for a missing file, and a lost disk stays lost. So only what is seen twice counts.
             found = inspect(stamp.toBuilder(), file.isCopy(stamp), kafka);
         }
-        return new Disk(file, found.build());
+        Disk disk = new Disk(file, found.build());
+        if (found.getPhase() == DiskPhase.DISK_JOINED && kafka.votes(found)) {
+            disk.storedMetadata =
+                    Notes.of(found.getMetadataEpoch(), kafka.metadata().endOf(found.getMetadataEpoch()));
+        }
+        return disk;
     }
 
     private static DiskStamp.Builder inspect(DiskStamp.Builder stamp, boolean isCopy, KafkaFiles kafka)
@@ -104,6 +111,11 @@ final class Disk {
 
     DiskStamp stamp() {
         return stamp;
+    }
+
+    /** The stamp is written only now and then, so after a crash the files can reach further than it says. */
+    LogNote storedMetadata() {
+        return storedMetadata;
     }
 
     Inventory inventory() {
@@ -156,6 +168,7 @@ final class Disk {
                 .setTick(current.getTick())
                 .setMetadataEpoch(current.getMetadataEpoch())
                 .setMetadataEnd(current.getMetadataEnd())
+                .setStoredMetadata(storedMetadata)
                 .setDirectoryId(current.getDirectoryId())
                 .putAllAcceptedLosses(current.getAcceptedLossesMap())
                 .putAllFounders(current.getFoundersMap());

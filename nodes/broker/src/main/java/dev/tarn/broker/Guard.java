@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
@@ -200,6 +201,13 @@ final class Guard {
                         BinaryOperator.maxBy(LogNotes.ORDER));
     }
 
+    private LogNote storedMetadata(Map<NodeConfig, DiskReport> reports) {
+        return Stream.concat(
+                        Stream.of(disk.storedMetadata()),
+                        reports.values().stream().filter(Judge::remembers).map(DiskReport::getStoredMetadata))
+                .reduce(latestMetadata(reports), BinaryOperator.maxBy(LogNotes.ORDER));
+    }
+
     Optional<String> askServers(List<String> absent, Map<NodeConfig, DiskReport> judged) {
         Testimony testimony = node.servers();
         Map<String, Long> ends = new HashMap<>(node.copies().ends());
@@ -212,9 +220,13 @@ final class Guard {
                 .filter(voter -> absent.contains(voter.name()))
                 .map(NodeConfig::region)
                 .collect(Collectors.toSet());
+        // A stamp that lags may not name a silent voter as a partition's only other holder, so then only stamps count.
+        boolean allAnswer =
+                judged.keySet().stream().map(NodeConfig::name).toList().containsAll(absent);
+        LogNote reach = allAnswer ? storedMetadata(reports) : latestMetadata(reports);
         return testimony
                 .objection(node.self().region(), ends)
-                .or(() -> testimony.objection(latestMetadata(reports)))
+                .or(() -> testimony.objection(reach))
                 .or(() -> testimony.objection(node.self().region(), away, roster.majority()));
     }
 

@@ -57,6 +57,19 @@ record MetadataFiles(Path dir) {
         return Math.max(reached, next) >= end && (end == 0 || Files.notExists(ballotFile()) || ballot().isPresent());
     }
 
+    /** Where the records of that epoch end, or 0. */
+    long endOf(int epoch) throws IOException {
+        long end = 0;
+        for (KafkaSegment segment : KafkaSegment.list(dir)) {
+            try (BatchReader reader = segment.read()) {
+                for (RecordBatch batch = reader.next(); batch != null; batch = reader.next()) {
+                    end = batch.partitionLeaderEpoch() == epoch ? batch.nextOffset() : end;
+                }
+            }
+        }
+        return end;
+    }
+
     /** The last list of voters that can be read, or an empty one. */
     VoterList voters() throws IOException {
         VoterList last = VoterList.getDefaultInstance();

@@ -19,6 +19,7 @@ import dev.tarn.proto.CleanStop;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
+import dev.tarn.proto.LogNote;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
@@ -70,6 +71,31 @@ class GuardTest {
                 .isPresent();
         assertThat(guard.askServers(List.of(), Map.of(west, half, central, all)))
                 .isEmpty();
+    }
+
+    @Test
+    void metadataThatAStampLagsBehindMeetsANoteUnlessAVoterIsSilent(@TempDir Path dir) throws IOException {
+        ClusterConfig cluster = LogNodes.cluster(dir, 12000, 3);
+        NodeConfig central = cluster.node("log1");
+        NodeConfig west = cluster.node("log2");
+        DiskReport killed = endingAt(cluster, 20).toBuilder()
+                .setMetadataEpoch(1)
+                .setMetadataEnd(83)
+                .setStoredMetadata(Notes.of(1, 92))
+                .build();
+        Map<NodeConfig, DiskReport> all = Map.of(
+                central,
+                killed,
+                west,
+                DiskReport.newBuilder().setPhase(DiskPhase.DISK_LOST).build());
+        for (long noted : new long[] {92, 93}) {
+            NodeParts node = parts(cluster, Map.of(central.guardAddress(), killed), Notes.of(1, noted));
+            Guard guard = new Guard(
+                    node, new StandIn(cluster, node.self(), node.peers().roster(), () -> Time.SYSTEM));
+            assertThat(guard.askServers(List.of(west.name()), all).isEmpty()).isEqualTo(noted == 92);
+            assertThat(guard.askServers(List.of(west.name()), Map.of(central, killed)))
+                    .isPresent();
+        }
     }
 
     @Test
@@ -126,6 +152,11 @@ class GuardTest {
     }
 
     private static NodeParts parts(ClusterConfig cluster, Map<String, DiskReport> byAddress) throws IOException {
+        return parts(cluster, byAddress, LogNote.getDefaultInstance());
+    }
+
+    private static NodeParts parts(ClusterConfig cluster, Map<String, DiskReport> byAddress, LogNote note)
+            throws IOException {
         NodeConfig self = cluster.node("log0");
         KafkaLayout layout = new KafkaLayout(cluster);
         KafkaFiles files = new KafkaFiles(cluster, self);
@@ -144,7 +175,12 @@ class GuardTest {
         Testimony testimony = new Testimony(
                 layout,
                 KnownWitnesses.View.of(List.of(server), Map.of()),
-                Map.of(server, ServerReport.newBuilder().setControlOffset(20).build()));
+                Map.of(
+                        server,
+                        ServerReport.newBuilder()
+                                .setControlOffset(20)
+                                .setLogNote(note)
+                                .build()));
         return new NodeParts(
                 layout,
                 ClusterState::getDefaultInstance,

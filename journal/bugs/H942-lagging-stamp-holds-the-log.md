@@ -1,0 +1,15 @@
+# H942: the log waited for good, though a disk at hand had all that the servers' note asked for
+
+**Found by** a failure of `LargeHomeRegionIT` in a full run of the tests. By the code, release 0.4.0 has it too.
+
+**How it showed.** West dropped out, east and central saved a write, and all nodes were killed within about two seconds. East came back on an old disk. Central and west then waited for it, and it for them.
+
+**Cause.** The note named metadata up to offset 92, which central's files had. But a disk was judged by its stamp, which is written only now and then.
+
+**Fix.** A voter also reports how far its metadata files reach within its stamp's epoch. That meets a note if every voter answers. With a silent voter only stamps count, since a lagging stamp may not yet name that voter as a partition's only other holder.
+
+**Not covered.** The same crash just after an election, whose epoch the stamp lacks, still needs `tarn log override`.
+
+**Cost.** A voter reads its metadata log once more as it starts. Its report has a new field.
+
+**Test.** `GuardTest.metadataThatAStampLagsBehindMeetsANoteUnlessAVoterIsSilent`, which failed before. `LargeHomeRegionIT` is unchanged.
