@@ -12,4 +12,4 @@
 
 **Cost.** A voter reads its metadata log once more as it starts. Its report has a new field.
 
-**Test.** `GuardTest.metadataThatAStampLagsBehindMeetsANoteUnlessAVoterIsSilent`, which failed before. `LargeHomeRegionIT` is unchanged.
+**Test.** `GuardTest.metadataThatAStampLagsBehindMeetsANoteUnlessAVoterIsSilent`, which failed before. `LargeHomeRegionIT` is unchanged. A copy of it that sets the stamp back by hand passed once with the fix, and was not run without.
