@@ -48,6 +48,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,12 @@ public final class Admin {
         this.commands = commands;
         this.transport = transport;
         definitions = new Definitions(control, commands, dataset -> awaitServed(dataset, 0, SERVED_TIMEOUT));
+    }
+
+    /** For one request to a gateway. Once its caller has gone, no command is sent, or sent again. */
+    @Internal
+    public Admin onBehalfOf(Supplier<Optional<TarnException>> refusalIfGone) {
+        return new Admin(loop, control, commands.onBehalfOf(refusalIfGone), transport, lifetime);
     }
 
     /** The control state as this client last saw it. */

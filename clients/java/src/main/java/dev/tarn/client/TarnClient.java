@@ -195,7 +195,7 @@ public final class TarnClient implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new TarnException(
-                    ErrorCode.OUTCOME_UNKNOWN,
+                    ErrorCode.INTERRUPTED,
                     "Interrupted while waiting for the cluster. The call goes on, and may still take effect",
                     e);
         }

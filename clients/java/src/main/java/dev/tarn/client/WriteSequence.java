@@ -16,6 +16,9 @@ import java.util.function.Function;
  * which the client's other writes share where they meet its own at a key. It is for one thread at a time.
  */
 public final class WriteSequence implements AutoCloseable {
+    private static final int BATCH_WRITES = 2_000;
+    private static final long BATCH_BYTES = 1 << 20;
+
     private final String name;
     private final Writer writer;
     private final Way way;
@@ -34,6 +37,12 @@ public final class WriteSequence implements AutoCloseable {
     /** As {@link RawDataset#room}, and once no write waits for the verdict on an earlier one's window. */
     public CompletableFuture<Void> room() {
         return way.released().thenCompose(sent -> writer.room(name));
+    }
+
+    /** Whether a loader should send what it has gathered. The log refuses the end of a batch that is far beyond the dataset's quota. */
+    @Internal
+    public boolean isFull(int writes, long bytes) {
+        return writes >= BATCH_WRITES || bytes >= BATCH_BYTES || writer.fillsQuota(name, writes, bytes);
     }
 
     /** The function encodes a batch of at least one. If it throws, it is called again with a dataset that is up to date. */

@@ -12,7 +12,9 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Revisions;
 import dev.tarn.records.DatasetCodec;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,20 @@ class AdminAnswersTest {
         assertThat(TarnException.from(failure).code())
                 .as("from a state a minute old")
                 .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void norDoesOneThatHasJustBeenCutOff() {
+        cluster.cutOff = true;
+
+        for (CompletableFuture<?> call : List.of(
+                client.raw("new").getAllAsync(keys(1), ReadOptions.DEFAULT),
+                client.raw("new").writeAsync(List.of(Write.delete(new byte[1]))).thenAccept(WriteResult::requireSaved),
+                client.admin().describe("new"))) {
+            assertThat(TarnException.from(catchThrowable(() -> cluster.await(call)))
+                            .code())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+        }
     }
 
     @Test
@@ -153,5 +169,22 @@ class AdminAnswersTest {
         assertThat(DatasetCodec.of(defined).schemas().newestRow())
                 .as("the newest schema")
                 .isEqualTo(FIRST);
+    }
+
+    @Test
+    void aCommandIsNotSentAgainOnceItsCallerHasGone() {
+        long deadlineMs = cluster.loop.nowMs() + 1000;
+        Supplier<Optional<TarnException>> late = () -> Optional.of(new TarnException(ErrorCode.INVALID, "Too late"))
+                .filter(refusal -> cluster.loop.nowMs() > deadlineMs);
+        cluster.nodes("controller").forEach(node -> node.failure = ErrorCode.UNAVAILABLE);
+        var sent = client.admin().onBehalfOf(late).rollBack("d");
+        cluster.loop.runFor(2000);
+        cluster.nodes("controller").forEach(node -> node.failure = null);
+        var unsent = client.admin().onBehalfOf(late).deleteDataset("d");
+
+        assertThat(TarnException.from(catchThrowable(() -> cluster.await(sent))).code())
+                .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(catchThrowable(() -> cluster.await(unsent))).hasMessage("Too late");
+        assertThat(cluster.commands).isEmpty();
     }
 }

@@ -23,5 +23,7 @@ public enum ErrorCode {
     CORRUPT,
     /** Intact bytes that a newer release wrote. They must be left as they are. */
     NEWER_FORMAT,
-    INTERNAL
+    INTERNAL,
+    /** The thread that waited was interrupted. The call goes on, and a change may still take effect. No node sends it. */
+    INTERRUPTED
 }

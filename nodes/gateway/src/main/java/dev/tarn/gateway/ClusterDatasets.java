@@ -1,5 +1,6 @@
 package dev.tarn.gateway;
 
+import dev.tarn.client.Admin;
 import dev.tarn.client.Cut;
 import dev.tarn.client.ErasureAdmin;
 import dev.tarn.client.GroupAdmin;
@@ -28,13 +29,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The datasets of a real cluster. */
-record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletions deletions)
+record ClusterDatasets(TarnClient client, Admin admin, OverviewCache overviews, HeardDeletions deletions)
         implements Datasets, Management {
     private static final Duration CATCH_UP = Duration.ofSeconds(10);
 
     ClusterDatasets(TarnClient client) {
-        this(client, new OverviewCache(client), new HeardDeletions());
-        client.admin().onState(deletions::note);
+        this(client, client.admin(), new OverviewCache(client), new HeardDeletions());
+        admin.onState(deletions::note);
     }
 
     @Override
@@ -63,18 +64,23 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletion
     }
 
     @Override
+    public Management onBehalfOf(CallerSocket peer) {
+        return new ClusterDatasets(client, admin.onBehalfOf(peer::refusalIfGone), overviews, deletions);
+    }
+
+    @Override
     public CompletableFuture<byte[]> overview(Caller viewer) {
         return overviews.json(viewer);
     }
 
     @Override
     public CompletableFuture<ClusterState> currentState() {
-        return client.admin().currentState(CATCH_UP);
+        return admin.currentState(CATCH_UP);
     }
 
     @Override
     public boolean mayHaveBeenDeleted(String dataset, long nanos) {
-        return !Revisions.holds(client.admin().state(), dataset, Revisions.absentFrom(offsetAt(nanos)));
+        return !Revisions.holds(admin.state(), dataset, Revisions.absentFrom(offsetAt(nanos)));
     }
 
     @Override
@@ -84,12 +90,12 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletion
 
     @Override
     public CompletableFuture<Dataset> define(DatasetSpec spec, @Nullable String schema, String revision) {
-        return client.admin().defineDataset(spec, schema, revision);
+        return admin.defineDataset(spec, schema, revision);
     }
 
     @Override
     public CompletableFuture<?> delete(String dataset, String revision) {
-        return client.admin().deleteDataset(dataset, revision);
+        return admin.deleteDataset(dataset, revision);
     }
 
     @Override
@@ -104,33 +110,31 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews, HeardDeletion
 
     @Override
     public VersionAdmin versions(String dataset) {
-        return client.admin().versions(dataset, Duration.ofSeconds(30));
+        return admin.versions(dataset, Duration.ofSeconds(30));
     }
 
     @Override
     public ErasureAdmin erasures(String dataset) {
-        return client.admin().erasures(dataset);
+        return admin.erasures(dataset);
     }
 
     @Override
     public CompletableFuture<?> set(String dataset, SetSettings settings, String revision) {
-        return client.admin().setSettings(dataset, settings, revision);
+        return admin.setSettings(dataset, settings, revision);
     }
 
     @Override
     public GroupAdmin group(String name) {
-        return client.admin().group(name);
+        return admin.group(name);
     }
 
     @Override
     public Dataset known(String dataset) {
-        return client.admin().state().getDatasetsOrDefault(dataset, Dataset.getDefaultInstance());
+        return admin.state().getDatasetsOrDefault(dataset, Dataset.getDefaultInstance());
     }
 
     @Override
     public CompletableFuture<?> catchUp(long ageMs) {
-        return client.admin().stateLagMs() <= ageMs
-                ? CompletableFuture.completedFuture(null)
-                : client.admin().currentState(CATCH_UP);
+        return admin.stateLagMs() <= ageMs ? CompletableFuture.completedFuture(null) : admin.currentState(CATCH_UP);
     }
 }

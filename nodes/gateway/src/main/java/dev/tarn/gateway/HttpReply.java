@@ -92,7 +92,7 @@ record HttpReply(HttpResponseStatus status, String type, String extraHeaders, By
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
             case UNAVAILABLE, SESSION_AHEAD -> HttpResponseStatus.SERVICE_UNAVAILABLE;
             case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
-            case CORRUPT, NEWER_FORMAT, INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+            case CORRUPT, NEWER_FORMAT, INTERNAL, INTERRUPTED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
         };
     }
 

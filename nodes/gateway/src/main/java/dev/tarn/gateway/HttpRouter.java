@@ -194,6 +194,7 @@ final class HttpRouter {
             });
         }
         boolean arrow = wantsArrow(head);
+        Management catalog = CHANGE_NOTHING.contains(call) ? this.catalog : this.catalog.onBehalfOf(peer);
         HttpCalls calls = new HttpCalls(new PermittedDatasets(datasets, () -> caller));
         CatalogCalls changes =
                 new CatalogCalls(catalog, datasets, caller, peer, head.headers().get(HttpHeaderNames.IF_MATCH));

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What HTTP callers can do to the cluster beyond reading and writing. It checks no rights. */
 interface Management {
+    /** For one request. Nothing is sent to a controller once the peer has gone, or the request's deadline has passed. */
+    Management onBehalfOf(CallerSocket peer);
+
     /** It has every change from before the call. */
     CompletableFuture<ClusterState> currentState();
 

@@ -39,6 +39,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
     private static final Resp.Line ABORTED =
             new Resp.Line("-EXECABORT Transaction discarded because of previous errors.");
 
+    private final DeniedDatasets datasets;
     private final RedisHandshake handshake;
     private final RedisSessions sessions;
     private final RedisReads reads;
@@ -52,12 +53,9 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
     private long turnStartNanos;
 
     RedisConnection(
-            SocketChannel channel,
-            CallerSocket peer,
-            GatewayResources resources,
-            Datasets datasets,
-            RedisCluster cluster) {
+            SocketChannel channel, CallerSocket peer, GatewayResources resources, Datasets all, RedisCluster cluster) {
         super(channel, peer, resources);
+        datasets = new DeniedDatasets(all);
         handshake = new RedisHandshake(
                 resources.keyring,
                 cluster,
@@ -65,7 +63,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
                 channel.remoteAddress().getAddress());
         sessions = new RedisSessions(
                 datasets,
-                () -> resources.redisSessions.computeIfAbsent(handshake.userName(), _ -> new SessionTable(datasets)));
+                () -> resources.redisSessions.computeIfAbsent(handshake.userName(), _ -> new SessionTable(all)));
         reads = new RedisReads(handshake.permitted(room.metered(datasets)), sessions);
         Datasets permitted = handshake.permitted(datasets);
         writes = new RedisWrites(
@@ -87,7 +85,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
         turnStartNanos = System.nanoTime();
         RedisTransaction open = transaction;
         if (open != null && commands.getFirst().name().equals("EXEC")) {
-            commands.remove();
+            datasets.answersUpTo(commands.remove());
             transaction = null;
             return execute(open);
         }
@@ -207,6 +205,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
     }
 
     private CompletableFuture<ByteBuf> write(List<RedisCommand> run, UnaryOperator<List<Object>> shape) {
+        datasets.answersUpTo(run.getLast());
         long bytes = run.stream().mapToLong(RedisCommand::heapBytes).sum();
         Executor parser = resources.parserFor(bytes);
         return completedFuture(run)
@@ -233,6 +232,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
             run.add(next);
             taken.add(commands.remove());
         }
+        datasets.answersUpTo(taken.getLast());
         return read(run, UnaryOperator.identity())
                 .exceptionallyAsync(
                         thrown -> recover(TarnException.from(thrown), taken, commands), channel.eventLoop());

@@ -11,6 +11,7 @@ import com.networknt.schema.SpecificationVersion;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.records.Json;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -219,7 +220,7 @@ class HttpTest {
                 .contains("REVISION_REQUIRED", "REVISION_OUTDATED")
                 .filteredOn(code -> !code.startsWith("REVISION_"))
                 .map(ErrorCode::valueOf)
-                .containsExactly(ErrorCode.values());
+                .containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(ErrorCode.INTERRUPTED)));
     }
 
     private static void assertFits(JsonNode api, JsonNode schema, JsonNode document) {

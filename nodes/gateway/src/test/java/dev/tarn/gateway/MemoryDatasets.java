@@ -39,6 +39,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -54,6 +55,7 @@ final class MemoryDatasets implements Datasets, Management {
     final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
     final List<Session> writeSessions = new CopyOnWriteArrayList<>();
 
+    final AtomicInteger refusals = new AtomicInteger();
     volatile CallerSocket lastWriter;
     volatile LongSupplier streamLagMs = () -> 40;
     volatile long readMs;
@@ -171,6 +173,11 @@ final class MemoryDatasets implements Datasets, Management {
     }
 
     @Override
+    public Management onBehalfOf(CallerSocket peer) {
+        return this;
+    }
+
+    @Override
     public CompletableFuture<byte[]> overview(Caller viewer) {
         return CompletableFuture.completedFuture(overview.toJson().toString().getBytes(UTF_8));
     }
@@ -277,6 +284,7 @@ final class MemoryDatasets implements Datasets, Management {
 
     private DatasetCodec codec(String name) {
         if (failure != null || known(name).getId() == 0) {
+            refusals.incrementAndGet();
             throw new TarnException(failure != null ? failure : ErrorCode.NOT_FOUND, "No luck with " + name);
         }
         return DatasetCodec.of(datasets.get(name));

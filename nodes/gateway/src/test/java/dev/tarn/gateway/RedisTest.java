@@ -1,10 +1,14 @@
 package dev.tarn.gateway;
 
 import static dev.tarn.gateway.TestGateway.command;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.Session;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
@@ -218,6 +222,19 @@ class RedisTest {
             char[] input = good.toCharArray();
             input[random.nextInt(input.length)] = (char) random.nextInt(256);
             assertThat(gateway.redis(new String(input))).doesNotContain("INTERNAL");
+        }
+    }
+
+    @Test
+    void oneDenialServesAPipelineButNoLaterCommand() throws IOException {
+        try (Socket socket = TestGateway.send(gateway.redisPort, "GET new:1\nSET new:1 v\nDEL new:1\n".repeat(20))) {
+            BufferedReader replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+            assertThat(replies.lines().limit(60)).allMatch(reply -> reply.startsWith("-") && reply.endsWith(" new"));
+            assertThat(gateway.datasets.refusals.getAndSet(0)).isLessThan(5);
+
+            socket.getOutputStream().write("GET new:1\n".getBytes(ISO_8859_1));
+            assertThat(replies.readLine()).startsWith("-");
+            assertThat(gateway.datasets.refusals).hasValue(1);
         }
     }
 }

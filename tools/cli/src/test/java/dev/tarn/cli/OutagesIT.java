@@ -52,7 +52,6 @@ class OutagesIT {
     }
 
     @Test
-    @KnownBug(value = "H689", failsWith = "the only writer's exit status", racy = true)
     void aWriteQuotaSlowsALoneLoader(@TempDir Path dir) throws IOException {
         create("slowed", 12);
         cluster.tarn("dataset", "quota", "slowed", "--write-bytes-per-second=30000");
@@ -87,7 +86,6 @@ class OutagesIT {
     }
 
     @Test
-    @KnownBug(value = "H692", failsWith = "the plain write")
     void aPlainWritePassesAnothersFirstWriteWithAnId() {
         RecordDataset rows = create("first-id", 2);
         rows.write(List.of(RecordWrite.put(0, ROW)));

@@ -17,6 +17,7 @@ import dev.tarn.protocol.runtime.Transport;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -38,14 +39,42 @@ public final class CommandSender {
     private final Transport transport;
     private final Lifetime lifetime;
     private final RandomGenerator random;
+    private final Supplier<Optional<TarnException>> refusalIfGone;
+
+    /** From then on, the caller can't be told that nothing was changed. */
+    private volatile boolean hasSent;
 
     public CommandSender(
             ControlView control, Loop loop, Transport transport, Lifetime lifetime, RandomGenerator random) {
+        this(control, loop, transport, lifetime, random, Optional::empty);
+    }
+
+    private CommandSender(
+            ControlView control,
+            Loop loop,
+            Transport transport,
+            Lifetime lifetime,
+            RandomGenerator random,
+            Supplier<Optional<TarnException>> refusalIfGone) {
+        this.refusalIfGone = refusalIfGone;
         this.random = random;
         this.control = control;
         this.loop = loop;
         this.transport = transport;
         this.lifetime = lifetime;
+    }
+
+    /** For one request of a caller who may give up, and who is asked before each attempt. */
+    public CommandSender onBehalfOf(Supplier<Optional<TarnException>> refusalIfGone) {
+        return new CommandSender(control, loop, transport, lifetime, random, refusalIfGone);
+    }
+
+    private TarnException givenUp(TarnException refusal) {
+        return hasSent
+                ? new TarnException(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "The change may or may not be made. It was given up, since its caller no longer seemed to wait")
+                : refusal;
     }
 
     /** Random, and never 0. */
@@ -128,9 +157,11 @@ public final class CommandSender {
             if (controllers.isEmpty()) {
                 answer.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "The cluster has no controller"));
             }
+            refusalIfGone.get().map(CommandSender.this::givenUp).ifPresent(answer::completeExceptionally);
             if (answer.isDone()) {
                 return;
             }
+            hasSent = true;
             String address = controllers.get(attempts++ % controllers.size());
             int attempt = attempts;
             // The call stays open while the next is tried, since a controller may need long for a command.

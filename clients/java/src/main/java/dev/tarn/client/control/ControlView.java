@@ -4,6 +4,7 @@ import dev.tarn.client.Lifetime;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.ErrorCode;
@@ -18,12 +19,14 @@ import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -33,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class ControlView {
     private static final long SYNC_TIMEOUT_MS = 500;
     private static final long CATCH_UP_TIMEOUT_MS = 3000;
-    private static final long RECENT_MS = 5000;
+    private static final long PROOF_PATIENCE_MS = 5000;
+    private static final long USUAL_PROOF_MS = 2000;
     private static final long PROOF_POLL_MS = 50;
     private static final int SYNC_SOURCES = 3;
 
@@ -49,6 +53,18 @@ public final class ControlView {
     private CompletableFuture<?> runningSync = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<ClusterState> nextSync;
     private volatile @Nullable Sources lastSources;
+
+    /** Only the loop touches these. */
+    private final Queue<Proof> proofs = new ArrayDeque<>();
+
+    private boolean proving;
+
+    private record Proof(
+            long askedMs,
+            long deadlineMs,
+            Predicate<ClusterState> needless,
+            String doubt,
+            CompletableFuture<ClusterState> result) {}
 
     private record Sources(Map<String, Server> servers, List<String> addresses) {}
 
@@ -111,24 +127,31 @@ public final class ControlView {
 
     /** See {@link Admin#currentState}. The proof is a later heartbeat in the control log, so it takes about a second. */
     public CompletableFuture<ClusterState> current(long timeoutMs) {
-        return provenFrom(loop.nowMs(), timeoutMs);
+        return awaitProof(state -> false, timeoutMs, "");
     }
 
-    /**
-     * The same, for a refusal that a newer state could overturn. Such a state may lag as a read does, so one that is cut
-     * off from the log denies nothing.
-     */
-    public CompletableFuture<ClusterState> recent(long timeoutMs) {
-        return provenFrom(loop.nowMs() - RECENT_MS, Math.min(timeoutMs, RECENT_MS));
-    }
-
-    /** A state that has the dataset, or else a {@link #recent} one. */
+    /** A state that has the dataset, or else a {@link #current} one. */
     public CompletableFuture<ClusterState> syncFor(String dataset, long timeoutMs) {
+        return syncFor(dataset, found -> true, timeoutMs);
+    }
+
+    /** The same for a dataset that fits. A refusal reports no lag, so it must not come from a state that could lack a change. */
+    public CompletableFuture<ClusterState> syncFor(String dataset, Predicate<Dataset> fits, long timeoutMs) {
         long deadlineMs = loop.nowMs() + timeoutMs;
-        return sync(timeoutMs)
-                .thenCompose(state -> state.containsDatasets(dataset)
-                        ? CompletableFuture.completedFuture(state)
-                        : recent(deadlineMs - loop.nowMs()));
+        Predicate<ClusterState> hasIt =
+                state -> state.containsDatasets(dataset) && fits.test(state.getDatasetsOrThrow(dataset));
+        return sync(timeoutMs).thenCompose(state -> {
+            if (hasIt.test(state)) {
+                return CompletableFuture.completedFuture(state);
+            }
+            // A region that has long been cut off sends its callers elsewhere sooner.
+            long hopelessMs =
+                    Math.max(loop.nowMs(), follower.freshness().asOfMs() + PROOF_PATIENCE_MS) + PROOF_PATIENCE_MS;
+            return awaitProof(
+                    hasIt,
+                    Math.min(deadlineMs, hopelessMs) - loop.nowMs(),
+                    "No such dataset is known here, but it may be new. ");
+        });
     }
 
     /** See {@link Admin#syncWithAllRegions}. */
@@ -156,27 +179,40 @@ public final class ControlView {
                 .reduce(CompletableFuture.completedFuture(-1L), (one, other) -> one.thenCombine(other, Math::max));
     }
 
-    private CompletableFuture<ClusterState> provenFrom(long fromMs, long timeoutMs) {
-        if (follower.freshness().asOfMs() > fromMs) {
-            return CompletableFuture.completedFuture(state());
-        }
-        long deadlineMs = loop.nowMs() + timeoutMs;
-        CompletableFuture<ClusterState> proven = lifetime.bound(new CompletableFuture<>());
-        loop.execute(() -> prove(fromMs, deadlineMs, proven));
-        return proven;
+    private CompletableFuture<ClusterState> awaitProof(Predicate<ClusterState> needless, long timeoutMs, String doubt) {
+        long nowMs = loop.nowMs();
+        Proof proof = new Proof(nowMs, nowMs + timeoutMs, needless, doubt, lifetime.bound(new CompletableFuture<>()));
+        loop.execute(() -> {
+            proofs.add(proof);
+            if (!proving) {
+                prove();
+            }
+        });
+        return proof.result;
     }
 
-    private void prove(long askedMs, long deadlineMs, CompletableFuture<ClusterState> current) {
-        if (follower.freshness().asOfMs() > askedMs) {
-            current.complete(state());
-        } else if (loop.nowMs() >= deadlineMs) {
-            current.completeExceptionally(new TarnException(
-                    ErrorCode.UNAVAILABLE,
-                    "No node in reach has a current control state: the controllers or the log are down, or this"
-                            + " region is cut off"));
-        } else if (!current.isDone()) {
+    private void prove() {
+        for (int left = proofs.size(); left > 0; left--) {
+            Proof proof = proofs.remove();
+            if (follower.freshness().asOfMs() > proof.askedMs || proof.needless.test(state())) {
+                proof.result.complete(state());
+            } else if (loop.nowMs() >= proof.deadlineMs) {
+                proof.result.completeExceptionally(new TarnException(
+                        ErrorCode.UNAVAILABLE,
+                        proof.doubt
+                                + "No node in reach has a current control state: the controllers or the log are down, or this"
+                                + " region is cut off"
+                                + (proof.deadlineMs - proof.askedMs < USUAL_PROOF_MS
+                                        ? ", or the timeout is too short to tell"
+                                        : "")));
+            } else if (!proof.result.isDone()) {
+                proofs.add(proof);
+            }
+        }
+        proving = !proofs.isEmpty();
+        if (proving) {
             follower.refresh();
-            loop.schedule(PROOF_POLL_MS, () -> prove(askedMs, deadlineMs, current));
+            loop.schedule(PROOF_POLL_MS, this::prove);
         }
     }
 

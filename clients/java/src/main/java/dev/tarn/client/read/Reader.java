@@ -193,12 +193,8 @@ public final class Reader implements ReadSource {
     /** A session may be of a newer dataset of the name. */
     private CompletableFuture<?> syncToRefuse(ReadRequest<?> request, long nowMs) {
         Session session = request.options().session();
-        return control.syncFor(request.dataset(), request.deadlineMs() - nowMs).thenCompose(state -> {
-            Dataset known = state.getDatasetsMap().get(request.dataset());
-            return session == null || known == null || session.fits(known)
-                    ? CompletableFuture.completedFuture(state)
-                    : control.recent(request.deadlineMs() - loop.nowMs());
-        });
+        return control.syncFor(
+                request.dataset(), known -> session == null || session.fits(known), request.deadlineMs() - nowMs);
     }
 
     private CompletableFuture<?> awaitHorizon(ReadRequest<?> request, long nowMs) {

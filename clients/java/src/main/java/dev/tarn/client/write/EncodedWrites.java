@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EncodedWrites {
     /** So that tiny writes, which cost nearly as much as small ones, can't queue in millions. */
-    private static final int OVERHEAD_BYTES = 128;
+    static final int OVERHEAD_BYTES = 128;
 
     private static final byte[] TAKEN = {};
 

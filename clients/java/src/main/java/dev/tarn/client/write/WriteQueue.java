@@ -12,10 +12,13 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client's unsaved writes, bounded in bytes. Each dataset has a lane, whose batches get their {@link KeyTurns} in
- * the order of their calls, or are refused whole.
+ * the order of their calls, or are refused whole. Only a batch that waits for a controller is passed, by those of other keys.
  *
  * <p>A write that the log's producer has taken can't be called back, and times out with its outcome unknown. So the
  * producer gets only what keeps it busy, and the rest waits here, where it can still be refused. A stall and an overload
@@ -50,6 +53,11 @@ final class WriteQueue {
     private static final long POLL_MS = 2;
     /** The reads' timers share the loop. */
     private static final long BYTES_PER_TURN = 256 << 10;
+
+    /** How often waiters may pass one that needs a controller, and how many writes are looked at for that. */
+    private static final long PASSING_MS = 100;
+
+    private static final int PASSING_WRITES = 20_000;
 
     private static final int REFUSALS_PER_TURN = 256;
     /** Stands in for the size of a batch that can't be encoded yet. */
@@ -107,6 +115,7 @@ final class WriteQueue {
         boolean advancing;
 
         long shedUntilMs = Long.MIN_VALUE;
+        long passedMs = Long.MIN_VALUE;
 
         int fullPartitions;
         long second;
@@ -204,6 +213,11 @@ final class WriteQueue {
         return room;
     }
 
+    synchronized long unsavedBytes(String dataset) {
+        Lane lane = lanes.get(dataset);
+        return lane == null ? 0 : lane.sentBytes + lane.waitingBytes;
+    }
+
     /** Beyond what one partition takes, only a second's worth may be unsaved, so that nothing times out on a slow link. */
     private boolean hasRoom(Lane lane) {
         return lane.sentBytes + lane.waitingBytes <= Limits.UNSAVED_PARTITION_BYTES
@@ -285,10 +299,15 @@ final class WriteQueue {
         if (!prepared.isDone()) {
             // One outage costs the others that patience once, and not for each such batch.
             long awayMs = loop.nowMs() - Math.min(first.sinceMs, controllersHeardMs.getAsLong());
-            if (lane.readyWaiters == 0 || awayMs < PATIENCE_MS) {
+            if (lane.readyWaiters == 0) {
                 return Step.WAIT;
             }
-            // They can't pass it, or a key's writes would change their order.
+            if (awayMs < PATIENCE_MS) {
+                if (loop.nowMs() - Math.max(first.sinceMs, lane.passedMs) >= PASSING_MS) {
+                    letPass(lane);
+                }
+                return Step.WAIT;
+            }
             prepared.completeExceptionally(new TarnException(
                     ErrorCode.UNAVAILABLE,
                     "Nothing was written: the write needs a controller, none answered in time, and others waited"));
@@ -312,6 +331,41 @@ final class WriteQueue {
         lane.advancing = false;
         dropWaiters(lane);
         return Step.SHED;
+    }
+
+    /** Moves to the front those that need only the log, and share neither a key nor a sequence with any that they pass. */
+    private void letPass(Lane lane) {
+        lane.passedMs = loop.nowMs();
+        Deque<Waiter> passing = new ArrayDeque<>();
+        Deque<Waiter> passed = new ArrayDeque<>();
+        Set<Long> keys = new HashSet<>();
+        Set<Way> sequences = new HashSet<>();
+        for (int seen = 0; seen < PASSING_WRITES && !lane.waiters.isEmpty(); ) {
+            EncodedWrites writes = lane.waiters.element().batch.encoded();
+            if (writes == null) {
+                // Its keys aren't known yet.
+                break;
+            }
+            Waiter waiter = lane.waiters.remove();
+            Way way = waiter.batch.way();
+            List<Long> own =
+                    IntStream.range(0, writes.size()).mapToObj(writes::keyHash).toList();
+            seen += own.size();
+            if (waiter.ready
+                    && (waiter.prepared == null || waiter.prepared.isDone())
+                    && !sequences.contains(way)
+                    && Collections.disjoint(keys, own)) {
+                passing.push(waiter);
+            } else {
+                passed.push(waiter);
+                keys.addAll(own);
+                if (way.order != null) {
+                    sequences.add(way);
+                }
+            }
+        }
+        passed.forEach(lane.waiters::push);
+        passing.forEach(lane.waiters::push);
     }
 
     /** A batch fits while its limits are not yet passed, so one of any size gets through. */

@@ -61,6 +61,8 @@ public final class Writer {
     /** The quota may be raised meanwhile. */
     private static final long LONGEST_PAUSE_MS = 1_000;
 
+    private static final long BACKLOG_POLL_MS = 10;
+
     private final Loop loop;
     private final Log log;
     private final Way plain;
@@ -144,12 +146,27 @@ public final class Writer {
     public CompletableFuture<Void> room(String name) {
         Dataset dataset = known(name);
         long aheadMs = dataset == null ? 0 : (long) debts.aheadMs(dataset, loop.nowMs());
+        if (aheadMs == 0 && queue.unsavedBytes(name) > bytesPerSecond(name)) {
+            // What waits for a controller or a new leader reaches the log all at once.
+            aheadMs = BACKLOG_POLL_MS;
+        }
         if (aheadMs == 0) {
             return queue.room(name);
         }
         CompletableFuture<Void> paused = lifetime.bound(new CompletableFuture<>());
         loop.schedule(Math.min(aheadMs, LONGEST_PAUSE_MS), () -> paused.complete(null));
         return paused.thenCompose(unused -> room(name));
+    }
+
+    /** The dataset's write quota, or the largest long. */
+    private long bytesPerSecond(String name) {
+        Dataset dataset = known(name);
+        return dataset == null || WriteDebts.quota(dataset) == 0 ? Long.MAX_VALUE : WriteDebts.quota(dataset);
+    }
+
+    /** See {@link WriteSequence#isFull}. */
+    public boolean fillsQuota(String name, int writes, long bytes) {
+        return bytes + (long) writes * EncodedWrites.OVERHEAD_BYTES >= bytesPerSecond(name);
     }
 
     public void close() {

@@ -40,6 +40,23 @@ class WriteSequenceTest {
     }
 
     @Test
+    void aBatchThatAwaitsAControllerIsPassedByOtherSequencesButNotByItsOwn() {
+        cluster.change(state -> state.setLogId(1));
+        RawDataset upgraded = cluster.connect(plain).raw("d");
+        cluster.await(upgraded.writeAsync(List.of(put()))).requireSaved();
+        cluster.nodes("controller").forEach(node -> node.silent = true);
+        WriteSequence held = upgraded.sequence();
+        var withId = held.writeAsync(dataset -> List.of(put().withId("first")));
+        var next = held.writeAsync(dataset -> List.of(Write.delete(new byte[] {2})));
+        var other = upgraded.sequence().writeAsync(dataset -> List.of(Write.delete(new byte[] {3})));
+
+        cluster.loop.runFor(3000);
+
+        assertThat(other).isCompletedWithValueMatching(WriteResult::saved);
+        assertThat(List.of(withId, next)).noneMatch(write -> write.isDone());
+    }
+
+    @Test
     void anInterruptedCallerStillGetsTheOutcome() throws Exception {
         var write = sequence.writeAsync(dataset -> List.of(put()));
         FutureTask<WriteResult> call = new FutureTask<>(() -> TarnClient.await(write));

@@ -8,7 +8,6 @@ import dev.tarn.client.RawDataset;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -34,7 +33,8 @@ class WriteStallTest {
 
     @Test
     void aFirstIdThatNoControllerTakesHoldsUpNoOtherWriteForLong() {
-        var withIds = List.of(dataset.writeAsync(List.of(FIRST_ID)), dataset.writeAsync(List.of(FIRST_ID)));
+        List<Write> sameKey = List.of(Write.delete(new byte[] {1}).withId("first"));
+        var withIds = List.of(dataset.writeAsync(sameKey), dataset.writeAsync(sameKey));
         var plain = dataset.writeAsync(List.of(PUT));
 
         cluster.loop.runFor(WriteQueue.PATIENCE_MS + 1000);
@@ -63,7 +63,6 @@ class WriteStallTest {
     }
 
     @Test
-    @KnownBug(value = "S1140", failsWith = "an interrupted wait for a future that the caller has made")
     void noUnknownOutcomeIsReportedWhileAWriteGoesOn() {
         var all = CompletableFuture.allOf(dataset.writeAsync(List.of(FIRST_ID))).orTimeout(1, TimeUnit.SECONDS);
         Thread.currentThread().interrupt();
@@ -71,7 +70,7 @@ class WriteStallTest {
         assertThat(Thread.interrupted()).isTrue();
         assertThat(TarnException.from(thrown).code())
                 .as("an interrupted wait for a future that the caller has made")
-                .isNotEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+                .isEqualTo(ErrorCode.INTERRUPTED);
     }
 
     @Test
@@ -98,5 +97,26 @@ class WriteStallTest {
         cluster.nodes("controller").forEach(node -> node.silent = false);
 
         cluster.await(withId).requireSaved();
+    }
+
+    @Test
+    void onlyWritesThatShareNoKeyWithAWaitingOnePassIt() {
+        var withId = dataset.writeAsync(List.of(FIRST_ID));
+        var sameKey = dataset.writeAsync(List.of(put(2), put(3)));
+        var behindThat = dataset.writeAsync(List.of(put(3)));
+        var other = dataset.writeAsync(List.of(put(4)));
+
+        cluster.loop.runFor(500);
+
+        assertThat(other).isCompletedWithValueMatching(WriteResult::saved);
+        assertThat(List.of(withId, sameKey, behindThat)).noneMatch(CompletableFuture::isDone);
+        cluster.nodes("controller").forEach(node -> node.silent = false);
+        cluster.loop.runFor(8_000);
+        assertThat(List.of(withId, sameKey, behindThat))
+                .allMatch(write -> write.isDone() && write.join().saved());
+    }
+
+    private static Write put(int key) {
+        return Write.put(new byte[] {(byte) key}, new byte[] {1});
     }
 }

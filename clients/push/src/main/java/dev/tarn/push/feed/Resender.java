@@ -32,8 +32,6 @@ public final class Resender implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Resender.class);
     private static final Set<ErrorCode> PASSING =
             Set.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED);
-    private static final int BATCH_WRITES = 2_000;
-    private static final long BATCH_BYTES = 1 << 20;
     private static final long RETRY_MS = 1_000;
 
     private record Sent(List<Write> writes, CompletableFuture<WriteResult> result) {
@@ -76,7 +74,7 @@ public final class Resender implements AutoCloseable {
     public void save(SchemaPlan schemas, Iterator<Change> changes) {
         while (changes.hasNext()) {
             List<Write> batch = new ArrayList<>();
-            for (long bytes = 0; changes.hasNext() && batch.size() < BATCH_WRITES && bytes < BATCH_BYTES; ) {
+            for (long bytes = 0; changes.hasNext() && !sequence.isFull(batch.size(), bytes); ) {
                 Change change = changes.next();
                 batch.add(change.toWrite());
                 bytes += change.bytes();

@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends rows in order, a few batches ahead of the log's answers, and keeps count of what is saved. */
 final class WriteWindow {
-    private static final int BATCH_ROWS = 2_000;
-    private static final long BATCH_BYTES = 1 << 20;
-
     private record Batch(Place first, Place last, int rows, CompletableFuture<WriteResult> result) {}
 
     private final WriteSequence target;
@@ -111,7 +108,7 @@ final class WriteWindow {
             awaitsFirst = false;
             send();
             settle(true);
-        } else if (writes.size() >= BATCH_ROWS || batchBytes >= BATCH_BYTES) {
+        } else if (target.isFull(writes.size(), batchBytes)) {
             send();
         }
     }
