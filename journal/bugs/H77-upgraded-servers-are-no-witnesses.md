@@ -9,7 +9,7 @@ counted as a cost.
 
 **Fix.** A new disk gets an empty note before its first control state is saved. A disk with a state and no note at all is an earlier release's, and is a witness.
 
-**Cost.** A note's file that is deleted by hand passes unseen.
+**Cost.** A note's file that was deleted passed unseen, until [S43](S43-emptied-server-as-witness.md) limited this to states from before format 3.
 
 **Test.** `LostNoteTest`, which failed before.
 

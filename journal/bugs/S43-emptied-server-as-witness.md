@@ -16,9 +16,13 @@ is fresher than its own start. Such a state is later than any note that it has l
 **Cost.** While a region is lost, a region that restarts with most of its servers emptied now waits for it or for `tarn log override`, as in H13.
 Reports have one more field.
 
-**Left.** A server's disk that is rolled back together with the log's can't be told from a whole one. Neither can an emptied server of an earlier release.
+**What has no fix.** Suppose that one region is lost, and another's servers are rolled back together with its log disks. Every disk at hand then holds, byte for byte, what it would if that region had merely stopped at the time of the snapshot.
+The log must go on in that case. So this is a loss of disks in two regions, which Saved doesn't cover.
 
 **Test.** `TestimonyTest.norDoesAnotherServersControlStateMakeThemWitnesses`, and `LostNoteTest` for the server's part. The first failed before the fix.
 On real nodes the log now waits, and goes on with the write once west is back.
 
 **Since 0.4.0.** A server from before 0.3.0 is no longer a witness. See [old programs](../old-programs.md).
+
+**A missing note.** A server whose note's file was gone, beside a saved state, passed for one of 0.2.0 and vouched. It now does so only if that state is from before format 3, and writes the file before it saves another.
+A disk that came from 0.2.0 and never got a note is no witness from its first start on 0.5.0 until it hears from a running log. `LostNoteTest.aServerWhoseNoteIsMissingIsNoWitness` failed before.

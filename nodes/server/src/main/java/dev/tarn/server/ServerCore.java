@@ -3,7 +3,6 @@ package dev.tarn.server;
 import dev.tarn.log.PositionedLog;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
-import dev.tarn.proto.LogNote;
 import dev.tarn.proto.Members;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Region;
@@ -48,7 +47,6 @@ import dev.tarn.store.Base;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -308,7 +306,7 @@ public final class ServerCore implements CallHandler {
         if (usingDisk) {
             return;
         }
-        boolean becomesWitness = disk.logNote().isEmpty() && control.freshness().asOfMs() > startedMs;
+        boolean becomesWitness = disk.mayHaveLostNote() && control.freshness().asOfMs() > startedMs;
         ClusterState state = control.state();
         long nowMs = resources.loop().nowMs();
         boolean save = (stateUnsaved || becomesWitness) && nowMs >= nextSaveMs;
@@ -328,8 +326,7 @@ public final class ServerCore implements CallHandler {
                 disk.markIfNew();
                 disk.save(state);
                 if (becomesWitness) {
-                    // This state is later than any note that the disk has lost, and so testifies in its place.
-                    disk.keep(LogNote.getDefaultInstance());
+                    disk.becomeWitness();
                 }
             }
         };
@@ -359,7 +356,6 @@ public final class ServerCore implements CallHandler {
 
     private ServerReport report(boolean exact) {
         followControl();
-        Optional<LogNote> note = disk.logNote();
         ServerReport.Builder report = ServerReport.newBuilder()
                 .setServer(Server.newBuilder()
                         .setName(node.name())
@@ -376,9 +372,9 @@ public final class ServerCore implements CallHandler {
                 .setWantsLogTurn(logTurn.isWanted())
                 .setKeysPerSecond(readRate.keysPerSecond())
                 .addAllTraffic(catalog.traffic(resources.loop().nowMs()))
-                .setMayHaveLostNote(note.isEmpty())
+                .setMayHaveLostNote(disk.mayHaveLostNote())
                 .setSavedControlOffset(savedOffset)
-                .setLogNote(note.orElse(LogNote.getDefaultInstance()))
+                .setLogNote(disk.logNote())
                 .setStrained(strained);
         resources.clockWitness().refresh();
         resources.clockWitness().keptMs().ifPresent(report::setKeptLogMs);

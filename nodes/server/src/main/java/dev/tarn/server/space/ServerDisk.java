@@ -17,6 +17,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.LogNotes;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.States;
 import dev.tarn.server.host.Halt;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.store.io.Trash;
@@ -67,7 +68,8 @@ public final class ServerDisk implements AutoCloseable {
     private final FileChannel lock;
     private final String openProperty;
     private final Object noteLock = new Object();
-    private volatile Optional<LogNote> logNote;
+    private volatile LogNote logNote;
+    private volatile boolean mayHaveLostNote;
     private volatile long limitBytes;
 
     /** A replica's directory: the pushes whose bases and spares it has, and whether a halt is noted in it. */
@@ -79,13 +81,17 @@ public final class ServerDisk implements AutoCloseable {
         this.openProperty = openProperty;
         this.dir = dir;
         this.lock = lock;
-        logNote = readNote();
+        Optional<LogNote> kept = readNote();
+        logNote = kept.orElse(LogNote.getDefaultInstance());
+        mayHaveLostNote = kept.isEmpty();
     }
 
-    /** Earlier releases saved a state, but kept no note that they could have lost. */
+    /** Releases before format 3 saved a state, but kept no note that they could have lost. */
     private Optional<LogNote> readNote() {
         if (!Files.exists(noteFile())) {
-            return Optional.of(LogNote.getDefaultInstance()).filter(_ -> Files.exists(stateFile()));
+            return readChecked(stateFile(), ClusterState.parser())
+                    .filter(state -> !States.inFormat(state, 3))
+                    .map(_ -> LogNote.getDefaultInstance());
         }
         return noteFile().toFile().length() == 0 ? Optional.empty() : readChecked(noteFile(), LogNote.parser());
     }
@@ -194,31 +200,54 @@ public final class ServerDisk implements AutoCloseable {
         }
     }
 
-    /** The latest that was kept here. Empty on a new disk, or if the file is damaged. */
-    public Optional<LogNote> logNote() {
+    /** The latest that was kept here. */
+    public LogNote logNote() {
         return logNote;
+    }
+
+    /** As on a new disk, or if the file is missing or damaged. */
+    public boolean mayHaveLostNote() {
+        return mayHaveLostNote;
     }
 
     /** Before a state is saved. An empty note keeps a new disk from passing for one of an earlier release. */
     public void markIfNew() {
         synchronized (noteLock) {
-            if (logNote.isEmpty() && !Files.exists(noteFile())) {
-                try {
-                    replace(noteFile(), new byte[0]);
-                } catch (IOException e) {
-                    throw failure("write", noteFile(), e);
-                }
+            if (Files.exists(noteFile())) {
+                return;
+            }
+            if (!mayHaveLostNote) {
+                saveChecked(noteFile(), logNote);
+                return;
+            }
+            try {
+                replace(noteFile(), new byte[0]);
+            } catch (IOException e) {
+                throw failure("write", noteFile(), e);
             }
         }
     }
 
-    /** On disk when it returns, unless a later one is. */
+    /**
+     * On disk when it returns, unless a later one is. But a log node that is cut off may send an older note than the one that
+     * was lost, so until the server {@linkplain #becomeWitness is a witness}, its file goes on showing the loss.
+     */
     public void keep(LogNote note) {
         synchronized (noteLock) {
-            if (logNote.isEmpty() || LogNotes.ORDER.compare(note, logNote.get()) > 0) {
-                saveChecked(noteFile(), note);
-                logNote = Optional.of(note);
+            if (LogNotes.ORDER.compare(note, logNote) > 0) {
+                if (!mayHaveLostNote) {
+                    saveChecked(noteFile(), note);
+                }
+                logNote = note;
             }
+        }
+    }
+
+    /** Call it once a state is saved that is later than any note that the disk has lost, and so testifies in its place. */
+    public void becomeWitness() {
+        synchronized (noteLock) {
+            saveChecked(noteFile(), logNote);
+            mayHaveLostNote = false;
         }
     }
 
