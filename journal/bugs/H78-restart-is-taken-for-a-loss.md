@@ -9,7 +9,14 @@ held until that server returned.
 
 **Fix.** Other nodes' ends show a loss only if every holder runs on a proven disk and has read that copy. A holder that hasn't will ask the servers itself before it starts.
 
-**Cost.** If all disks were rolled back, a node without the control log may go on for some seconds before a slower one that has it finds the loss. Controllers can't run meanwhile, so
-answers have a large lag.
-
 **Test.** `LossWatchTest.aHolderThatHasNotReadItsDiskShowsNoLoss`, which fails without the fix. The tester's script no longer shows it.
+
+## A node went on before a slower one found the loss
+
+That fix had a cost. If all disks were rolled back, a node without the control log took writes and proved ends until a slower node that had it found the loss.
+
+**Fix.** A starting node now waits until some copy of the control log reaches as far as the servers and controllers have read, or until a loss is announced. `tarn log override` ends the wait, and holds the streams back.
+
+**Cost.** While no copy of the control log is up, a log node that restarts doesn't serve. Nodes that run are not affected.
+
+**Test.** `LateWitnessIT.noNodeGoesOnBeforeASlowerOneHasComparedTheControlLog`, which failed before. The Spin model rolls back one region's disks only, so it has no such state, and is unchanged.

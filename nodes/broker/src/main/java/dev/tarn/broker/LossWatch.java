@@ -50,6 +50,7 @@ final class LossWatch implements AutoCloseable {
     private final EmbeddedKafka kafka;
     private final Metadata metadata;
     private final LossFence fence;
+    private final TopicPartition control;
     private final Set<String> heard = new HashSet<>();
     private final WalkPace pace = new WalkPace();
     private final Multiset<String> asked = HashMultiset.create();
@@ -63,6 +64,7 @@ final class LossWatch implements AutoCloseable {
         this.kafka = kafka;
         this.metadata = metadata;
         fence = node.fence();
+        control = new TopicPartition(node.layout().name(Topic.CONTROL), 0);
     }
 
     /** Before the broker may lead anything. */
@@ -74,9 +76,32 @@ final class LossWatch implements AutoCloseable {
         if (overridden) {
             announce();
         } else if (placement().copies().anyMatch(placement()::isHolder)) {
-            askUnheard();
+            awaitControlLog(askUnheard());
         }
         save();
+    }
+
+    /** Only the control log dates every rollback, and the nodes that hold it may be slower than this one. */
+    private void awaitControlLog(long read) throws IOException, InterruptedException {
+        while (fence.possibleLossMs() == 0 && !controlLogReaches(read)) {
+            if (node.dir().isOverridden()) {
+                announce();
+            } else if (!announceIfLost(Map.of(control, read))) {
+                node.health()
+                        .waiting("it needs a log node with a copy of the control log, since only that can show whether"
+                                + " the log's disks are old");
+                Thread.sleep(POLL);
+            }
+        }
+        node.health().goingOn();
+    }
+
+    private boolean controlLogReaches(long read) {
+        return read == 0
+                || placement().partition(control).isEmpty()
+                || node.copies().ends().getOrDefault(control.toString(), 0L) >= read
+                || node.peers().askForEnds().values().stream()
+                        .anyMatch(report -> report.getEndsOrDefault(control.toString(), 0) >= read);
     }
 
     void start() {
@@ -134,7 +159,8 @@ final class LossWatch implements AutoCloseable {
         return kafka.log(partition).map(End::of).orElseGet(() -> End.ofNoCopy(partition));
     }
 
-    private void askUnheard() throws IOException, InterruptedException {
+    /** Returns how far they have read the control log. */
+    private long askUnheard() throws IOException, InterruptedException {
         Map<NodeConfig, CompletableFuture<Optional<Long>>> controllers = Maps.toMap(
                 node.controllers().stream()
                         .filter(controller -> !heard.contains(controller.name()))
@@ -142,22 +168,28 @@ final class LossWatch implements AutoCloseable {
                 node.peers()::askController);
         Testimony testimony = node.someServers().apply(this::nextToAsk);
         Map<TopicPartition, Long> read = testimony.furthest(fence::counts);
-        TopicPartition control = new TopicPartition(node.layout().name(Topic.CONTROL), 0);
         controllers.values().forEach(answer -> answer.join().ifPresent(at -> read.merge(control, at, Math::max)));
-        // A copy that has just fallen out of sync only seems to have lost records.
-        if (!read.isEmpty() && findLost(read).isPresent() && metadata.catchUp()) {
-            Optional<TopicPartition> lost = findLost(read);
-            if (lost.isPresent()) {
-                LOG.error("The log has lost records of {} that were read", lost.get());
-                announce();
-            }
-        }
+        announceIfLost(read);
         controllers.forEach((controller, answer) -> answer.join().ifPresent(_ -> heard.add(controller.name())));
         testimony.reports().forEach((server, report) -> {
             if (report.getReplicasList().stream().allMatch(Testimony::hasOpened)) {
                 heard.add(server.getName());
             }
         });
+        return read.getOrDefault(control, 0L);
+    }
+
+    private boolean announceIfLost(Map<TopicPartition, Long> read) throws IOException, InterruptedException {
+        // A copy that has just fallen out of sync only seems to have lost records.
+        if (read.isEmpty() || findLost(read).isEmpty() || !metadata.catchUp()) {
+            return false;
+        }
+        Optional<TopicPartition> lost = findLost(read);
+        if (lost.isPresent()) {
+            LOG.error("The log has lost records of {} that were read", lost.get());
+            announce();
+        }
+        return lost.isPresent();
     }
 
     /** All at first, and then those that were silent in turns, since hundreds may be down. */
