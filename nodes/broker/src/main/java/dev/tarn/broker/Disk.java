@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,7 +28,7 @@ final class Disk {
     private volatile Inventory inventory;
     private volatile boolean copied;
     private volatile boolean running;
-    private volatile LogNote storedMetadata = LogNote.getDefaultInstance();
+    private volatile List<LogNote> storedMetadata = List.of();
 
     private Disk(StampFile file, DiskStamp stamp) {
         this.file = file;
@@ -68,8 +69,7 @@ final class Disk {
         }
         Disk disk = new Disk(file, found.build());
         if (found.getPhase() == DiskPhase.DISK_JOINED && kafka.votes(found)) {
-            disk.storedMetadata =
-                    Notes.of(found.getMetadataEpoch(), kafka.metadata().endOf(found.getMetadataEpoch()));
+            disk.storedMetadata = kafka.metadata().endsFrom(found.getMetadataEpoch());
         }
         return disk;
     }
@@ -114,7 +114,7 @@ final class Disk {
     }
 
     /** The stamp is written only now and then, so after a crash the files can reach further than it says. */
-    LogNote storedMetadata() {
+    List<LogNote> storedMetadata() {
         return storedMetadata;
     }
 
@@ -135,7 +135,10 @@ final class Disk {
             inventory = Inventory.parse(next.getInventory());
         }
         stamp = next;
-        copied = copied && next.getPhase() != DiskPhase.DISK_LOST;
+        if (next.getPhase() == DiskPhase.DISK_LOST) {
+            copied = false;
+            storedMetadata = List.of();
+        }
     }
 
     boolean isRunning() {
@@ -168,7 +171,7 @@ final class Disk {
                 .setTick(current.getTick())
                 .setMetadataEpoch(current.getMetadataEpoch())
                 .setMetadataEnd(current.getMetadataEnd())
-                .setStoredMetadata(storedMetadata)
+                .addAllStoredMetadata(storedMetadata)
                 .setDirectoryId(current.getDirectoryId())
                 .putAllAcceptedLosses(current.getAcceptedLossesMap())
                 .putAllFounders(current.getFoundersMap());

@@ -201,11 +201,13 @@ final class Guard {
                         BinaryOperator.maxBy(LogNotes.ORDER));
     }
 
-    private LogNote storedMetadata(Map<NodeConfig, DiskReport> reports) {
+    private List<LogNote> storedMetadata(Map<NodeConfig, DiskReport> reports) {
         return Stream.concat(
-                        Stream.of(disk.storedMetadata()),
-                        reports.values().stream().filter(Judge::remembers).map(DiskReport::getStoredMetadata))
-                .reduce(latestMetadata(reports), BinaryOperator.maxBy(LogNotes.ORDER));
+                        disk.storedMetadata().stream(),
+                        reports.values().stream()
+                                .filter(Judge::remembers)
+                                .flatMap(report -> report.getStoredMetadataList().stream()))
+                .toList();
     }
 
     Optional<String> askServers(List<String> absent, Map<NodeConfig, DiskReport> judged) {
@@ -223,10 +225,10 @@ final class Guard {
         // A stamp that lags may not name a silent voter as a partition's only other holder, so then only stamps count.
         boolean allAnswer =
                 judged.keySet().stream().map(NodeConfig::name).toList().containsAll(absent);
-        LogNote reach = allAnswer ? storedMetadata(reports) : latestMetadata(reports);
+        List<LogNote> stored = allAnswer ? storedMetadata(reports) : List.of();
         return testimony
                 .objection(node.self().region(), ends)
-                .or(() -> testimony.objection(reach))
+                .or(() -> testimony.objection(latestMetadata(reports), stored))
                 .or(() -> testimony.objection(node.self().region(), away, roster.majority()));
     }
 

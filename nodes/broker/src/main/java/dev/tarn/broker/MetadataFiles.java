@@ -3,13 +3,16 @@ package dev.tarn.broker;
 import dev.tarn.broker.copy.BatchReader;
 import dev.tarn.broker.copy.KafkaSegment;
 import dev.tarn.broker.kafka.KafkaQuorum;
+import dev.tarn.proto.LogNote;
 import dev.tarn.proto.VoterList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -57,17 +60,19 @@ record MetadataFiles(Path dir) {
         return Math.max(reached, next) >= end && (end == 0 || Files.notExists(ballotFile()) || ballot().isPresent());
     }
 
-    /** Where the records of that epoch end, or 0. */
-    long endOf(int epoch) throws IOException {
-        long end = 0;
+    /** Where the records of each epoch end, from that one on. */
+    List<LogNote> endsFrom(int epoch) throws IOException {
+        NavigableMap<Integer, Long> ends = new TreeMap<>();
         for (KafkaSegment segment : KafkaSegment.list(dir)) {
             try (BatchReader reader = segment.read()) {
                 for (RecordBatch batch = reader.next(); batch != null; batch = reader.next()) {
-                    end = batch.partitionLeaderEpoch() == epoch ? batch.nextOffset() : end;
+                    ends.put(batch.partitionLeaderEpoch(), batch.nextOffset());
                 }
             }
         }
-        return end;
+        return ends.tailMap(epoch).entrySet().stream()
+                .map(end -> Notes.of(end.getKey(), end.getValue()))
+                .toList();
     }
 
     /** The last list of voters that can be read, or an empty one. */

@@ -65,8 +65,13 @@ record Testimony(KafkaLayout layout, KnownWitnesses.View witnesses, Map<Server, 
                 .allMatch(panel -> panel.isHeard(server -> names.contains(server.getName())));
     }
 
-    /** @param atHand the furthest that the metadata on any disk at hand reaches */
+    /** @param atHand the furthest that the committed metadata on any disk at hand reaches */
     Optional<String> objection(LogNote atHand) {
+        return objection(atHand, List.of());
+    }
+
+    /** @param stored where epochs end in the files at hand. Those records may not be committed, so they show nothing of other epochs */
+    Optional<String> objection(LogNote atHand, List<LogNote> stored) {
         Set<String> regions = witnesses.regions();
         List<String> unheard = regions.stream()
                 .filter(region -> !mostRemember(region))
@@ -82,6 +87,10 @@ record Testimony(KafkaLayout layout, KnownWitnesses.View witnesses, Map<Server, 
                 "the list of witnesses of " + region, witnesses.list(region).getNote()));
         return notes.entrySet().stream()
                 .filter(kept -> LogNotes.ORDER.compare(kept.getValue(), atHand) > 0)
+                .filter(kept -> stored.stream()
+                        .noneMatch(end -> end.getMetadataEpoch()
+                                        == kept.getValue().getMetadataEpoch()
+                                && end.getMetadataEnd() >= kept.getValue().getMetadataEnd()))
                 .findFirst()
                 .map(kept -> kept.getKey()
                         + " has a note that the log saved without a region, later than any disk at hand knows of");

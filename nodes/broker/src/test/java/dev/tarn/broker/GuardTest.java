@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
@@ -28,6 +29,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.runtime.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,9 +41,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.MetadataProvenance;
@@ -81,7 +87,7 @@ class GuardTest {
         DiskReport killed = endingAt(cluster, 20).toBuilder()
                 .setMetadataEpoch(1)
                 .setMetadataEnd(83)
-                .setStoredMetadata(Notes.of(1, 92))
+                .addStoredMetadata(Notes.of(1, 92))
                 .build();
         Map<NodeConfig, DiskReport> all = Map.of(
                 central,
@@ -96,6 +102,72 @@ class GuardTest {
             assertThat(guard.askServers(List.of(west.name()), Map.of(central, killed)))
                     .isPresent();
         }
+    }
+
+    @Test
+    void afterAnElectionOnlyStoredMetadataOfTheNotesOwnEpochMeetsIt(@TempDir Path dir) throws IOException {
+        ClusterConfig cluster = LogNodes.cluster(dir, 12000, 3);
+        NodeConfig central = cluster.node("log1");
+        NodeConfig west = cluster.node("log2");
+        DiskReport killed = killedWithEpochs(cluster, central, 1, 3, 3)
+                .report("log0", 0)
+                .putAllEnds(endingAt(cluster, 20).getEndsMap())
+                .build();
+        Map<NodeConfig, DiskReport> all = Map.of(
+                central,
+                killed,
+                west,
+                DiskReport.newBuilder().setPhase(DiskPhase.DISK_LOST).build());
+        for (LogNote noted : List.of(Notes.of(3, 3), Notes.of(3, 4), Notes.of(2, 2))) {
+            NodeParts node = parts(cluster, Map.of(central.guardAddress(), killed), noted);
+            Guard guard = new Guard(
+                    node, new StandIn(cluster, node.self(), node.peers().roster(), () -> Time.SYSTEM));
+            assertThat(guard.askServers(List.of(west.name()), all).isEmpty())
+                    .as("%s is met", noted)
+                    .isEqualTo(noted.equals(Notes.of(3, 3)));
+        }
+    }
+
+    @Test
+    void aRebuiltDiskDoesNotVouchWithTheMetadataThatItHadBefore(@TempDir Path dir) throws IOException {
+        ClusterConfig cluster = LogNodes.cluster(dir, 12000, 3);
+        NodeConfig central = cluster.node("log1");
+        Disk disk = killedWithEpochs(cluster, central, 1, 1);
+        disk.update(stamp -> Disk.lost(stamp, "it is an old copy"));
+        disk.update(stamp ->
+                stamp.setPhase(DiskPhase.DISK_REPLACED).clearMetadataEpoch().clearMetadataEnd());
+        DiskReport rebuilt = disk.report("log0", 0)
+                .putAllEnds(endingAt(cluster, 20).getEndsMap())
+                .build();
+
+        NodeParts node = parts(cluster, Map.of(central.guardAddress(), rebuilt), Notes.of(1, 2));
+        Guard guard =
+                new Guard(node, new StandIn(cluster, node.self(), node.peers().roster(), () -> Time.SYSTEM));
+        assertThat(guard.askServers(List.of(), Map.of(central, rebuilt)))
+                .get()
+                .asString()
+                .contains("has a note");
+    }
+
+    /** A voter's disk with a metadata record of each of these epochs, whose stamp knows only of the first. */
+    private static Disk killedWithEpochs(ClusterConfig cluster, NodeConfig node, int... epochs) throws IOException {
+        Files.createDirectories(Path.of(node.dir()));
+        KafkaFiles files = new KafkaFiles(cluster, node);
+        Disk.open(cluster.id(), node, files)
+                .update(stamp -> stamp.setPhase(DiskPhase.DISK_JOINED)
+                        .setVotes(true)
+                        .setMetadataEpoch(epochs[0])
+                        .setMetadataEnd(1));
+        assertThatCode(() -> files.format(Map.of())).doesNotThrowAnyException();
+        Path segment = Files.createDirectories(files.metadata().dir()).resolve("0".repeat(20) + ".log");
+        try (OutputStream out = Files.newOutputStream(segment)) {
+            for (int offset = 0; offset < epochs.length; offset++) {
+                out.write(Utils.toArray(MemoryRecords.withRecords(
+                                offset, Compression.NONE, epochs[offset], new SimpleRecord(new byte[1]))
+                        .buffer()));
+            }
+        }
+        return Disk.open(cluster.id(), node, files);
     }
 
     @Test
