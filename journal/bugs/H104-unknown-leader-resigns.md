@@ -13,6 +13,7 @@ until its first fetch, and an old one may lack that leader. Tarn's supervisor ma
 
 **Cost.** Such a node hears of the resignation only with the next leader. It has no vote to give meanwhile, unless its list is merely old.
 
-**Not looked into.** Kafka takes the same fatal step for an answer that names a leader without its address. That has not been seen.
+**Answers.** Kafka takes the same fatal step for an answer that names a new leader without its address. `UnknownLeaders` has all six kinds of such answers count as not received, so Kafka asks again.
+That has not been seen on real nodes. `GuardedQuorumTest.anAnswerThatNamesALeaderWithoutItsAddressEndsNoNode` gives Kafka's real client such an answer to a fetch, and failed before.
 
 **Test.** `ResignationIT`. Without the fix the node closes the connection without an answer.

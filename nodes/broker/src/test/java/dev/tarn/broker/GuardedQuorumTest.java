@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import dev.tarn.broker.kafka.BrokerSettings;
@@ -23,20 +24,25 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.feature.SupportedVersionRange;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.Exit;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.metadata.MetadataRecordSerde;
 import org.apache.kafka.raft.Endpoints;
@@ -44,7 +50,10 @@ import org.apache.kafka.raft.FileQuorumStateStore;
 import org.apache.kafka.raft.Isolation;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.LogOffsetMetadata;
+import org.apache.kafka.raft.NetworkChannel;
 import org.apache.kafka.raft.RaftLog;
+import org.apache.kafka.raft.RaftRequest;
+import org.apache.kafka.raft.RaftResponse;
 import org.apache.kafka.raft.ReplicaKey;
 import org.apache.kafka.raft.VoterSet;
 import org.apache.kafka.raft.internals.KRaftControlRecordStateMachine;
@@ -171,6 +180,39 @@ class GuardedQuorumTest {
         long readings = clockReadings.get() - before;
         assertThat(readings)
                 .isLessThan(5 * Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    }
+
+    @Test
+    void anAnswerThatNamesALeaderWithoutItsAddressEndsNoNode() {
+        AtomicBoolean ended = new AtomicBoolean();
+        Exit.setHaltProcedure((_, _) -> ended.set(true));
+        try {
+            FetchResponseData.PartitionData named = new FetchResponseData.PartitionData()
+                    .setErrorCode(Errors.FENCED_LEADER_EPOCH.code())
+                    .setCurrentLeader(new FetchResponseData.LeaderIdAndEpoch()
+                            .setLeaderId(7)
+                            .setLeaderEpoch(5));
+            FetchResponseData answer = new FetchResponseData()
+                    .setResponses(List.of(new FetchResponseData.FetchableTopicResponse()
+                            .setTopic(log.topicPartition().topic())
+                            .setTopicId(log.topicId())
+                            .setPartitions(List.of(named))));
+            NetworkChannel stock = (NetworkChannel) Fields.get(raft, "channel");
+            AtomicLong asked = new AtomicLong();
+            Fields.set(raft, "channel", Reflection.newProxy(NetworkChannel.class, (_, method, arguments) -> {
+                if (method.getName().equals("send") && arguments[0] instanceof RaftRequest.Outbound fetch) {
+                    asked.incrementAndGet();
+                    return CompletableFuture.completedFuture(
+                            new RaftResponse.Inbound(fetch.correlationId(), answer.duplicate(), fetch.destination()));
+                }
+                return method.invoke(stock, arguments);
+            }));
+
+            await().atMost(Duration.ofSeconds(30)).until(() -> ended.get() || asked.get() > 1);
+            assertThat(ended).as("the node ended").isFalse();
+        } finally {
+            Exit.resetHaltProcedure();
+        }
     }
 
     @Test

@@ -17,7 +17,7 @@ public final class Fields {
         }
     }
 
-    static void set(Object owner, String name, Object value) {
+    public static void set(Object owner, String name, Object value) {
         try {
             open(owner, name).set(owner, value);
         } catch (ReflectiveOperationException e) {

@@ -23,6 +23,7 @@ import org.apache.kafka.raft.QuorumState;
 import org.apache.kafka.raft.QuorumStateStore;
 import org.apache.kafka.raft.RaftLog;
 import org.apache.kafka.raft.RaftMessageQueue;
+import org.apache.kafka.raft.RaftResponse;
 import org.apache.kafka.server.ServerSocketFactory;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of Kafka's server that keeps the metadata log. Once that log is open, and before the node fetches or votes, this
- * checks its end and guards against four faults of Kafka 4.4.0. {@code GuardedQuorumTest} shows each.
+ * checks its end and guards against five faults of Kafka 4.4.0. {@code GuardedQuorumTest} shows each.
  */
 public final class GuardedQuorum extends SharedServer {
     private static final long OBSERVER_REST_MS = 10;
@@ -72,7 +73,7 @@ public final class GuardedQuorum extends SharedServer {
         }
         KafkaRaftClient<?> raft = manager.client();
         Fields.set(raft, "log", mended(manager.raftLog(), raft));
-        Fields.set(raft, "messageQueue", calmed((RaftMessageQueue) Fields.get(raft, "messageQueue"), raft));
+        Fields.set(raft, "messageQueue", mended((RaftMessageQueue) Fields.get(raft, "messageQueue"), raft));
     }
 
     private static RaftLog mended(RaftLog log, KafkaRaftClient<?> raft) {
@@ -112,13 +113,20 @@ public final class GuardedQuorum extends SharedServer {
         }
     }
 
-    /** While no voter answers, a node without a vote never waits for its next message, and takes a core (KAFKA-21657). */
-    private static RaftMessageQueue calmed(RaftMessageQueue queue, KafkaRaftClient<?> raft) {
+    private static RaftMessageQueue mended(RaftMessageQueue queue, KafkaRaftClient<?> raft) {
         return Reflection.newProxy(RaftMessageQueue.class, (_, method, arguments) -> {
+            // While no voter answers, a node without a vote never waits for its next message, and takes a core
+            // (KAFKA-21657).
             boolean spins = method.getName().equals("poll")
                     && (Long) arguments[0] == 0
                     && ((QuorumState) Fields.get(raft, "quorum")).isObserver();
-            return spins ? queue.poll(OBSERVER_REST_MS) : call(queue, method, arguments);
+            Object result = spins ? queue.poll(OBSERVER_REST_MS) : call(queue, method, arguments);
+            if (result instanceof Optional<?> next
+                    && next.orElse(null) instanceof RaftMessageQueue.QueueEntry entry
+                    && entry.message() instanceof RaftResponse.Inbound answer) {
+                new UnknownLeaders(raft).screen(answer.data());
+            }
+            return result;
         });
     }
 
