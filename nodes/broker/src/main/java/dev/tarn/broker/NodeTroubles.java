@@ -85,10 +85,15 @@ final class NodeTroubles {
     synchronized void repaired(TopicPartition partition) {
         String what = damaged.remove(partition);
         if (what != null) {
-            LOG.info("{} has repaired its copy of {}: {}", node, partition, what);
-            repaired.add(Map.entry(partition, what));
-            repairs++;
+            repaired(partition, what);
         }
+    }
+
+    /** Any other damage of that copy stands. */
+    synchronized void repaired(TopicPartition partition, String what) {
+        LOG.info("{} has repaired its copy of {}: {}", node, partition, what);
+        repaired.add(Map.entry(partition, what));
+        repairs++;
     }
 
     synchronized void forgetUnless(Predicate<TopicPartition> exists) {

@@ -94,6 +94,11 @@ final class Refusals implements BrokerRules {
     }
 
     @Override
+    public void noteRepair(TopicPartition partition, String what) {
+        node.health().repaired(partition, what);
+    }
+
+    @Override
     public Confirmations confirmations() {
         return node.confirmations();
     }

@@ -51,4 +51,6 @@ public interface BrokerRules {
 
     /** Whether Kafka may delete the segments that it takes for trimmed or expired. */
     boolean mayDeleteSegments(UnifiedLog log);
+
+    void noteRepair(TopicPartition partition, String what);
 }

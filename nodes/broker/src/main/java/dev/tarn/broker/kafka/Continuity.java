@@ -38,7 +38,17 @@ final class Continuity {
     private static void checkBatches(
             FetchRequest.PartitionData asked, FetchResponseData.PartitionData answer, long savedEnd) {
         long next = asked.fetchOffset;
-        for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
+        MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(answer);
+        int bytes = 0;
+        int epoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+        for (RecordBatch batch : records.batches()) {
+            if (bytes > 0 && batch.partitionLeaderEpoch() != epoch) {
+                // It begins the next answer, where the leader vouches for its epoch: see BatchEpochs.
+                answer.setRecords(records.slice(0, bytes));
+                return;
+            }
+            bytes += batch.sizeInBytes();
+            epoch = batch.partitionLeaderEpoch();
             boolean holdsTrim = (next == answer.logStartOffset() || next == asked.logStartOffset)
                     && batch.baseOffset() < next
                     && next < batch.nextOffset();

@@ -16,9 +16,11 @@ import java.util.stream.Collectors;
 import kafka.cluster.DelayedOperations;
 import kafka.cluster.Partition;
 import kafka.server.ReplicaManager;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -271,9 +273,6 @@ final class GuardedPartition extends Partition implements NoteWaiter {
             boolean credit) {
         var follower = OptionConverters.toJava(getReplica(params.replicaId));
         LogReadInfo read = super.fetchRecords(params, asked, timeMs, maxBytes, atLeastOne, false);
-        if (!params.isFromFollower()) {
-            BatchEpochs.check(localLogOrException(), asked.fetchOffset, read.fetchedData().records);
-        }
         if (credit
                 && params.isFromFollower()
                 && follower.isPresent()
@@ -288,6 +287,14 @@ final class GuardedPartition extends Partition implements NoteWaiter {
                     timeMs,
                     read.logEndOffset(),
                     params.replicaEpoch);
+        }
+        try {
+            new BatchEpochs(localLogOrException(), rules).mend(asked.fetchOffset, read.fetchedData().records);
+        } catch (KafkaException unreadable) {
+            // A follower finds other damage by itself.
+            if (!params.isFromFollower() || unreadable instanceof CorruptRecordException) {
+                throw unreadable;
+            }
         }
         return read;
     }
