@@ -28,7 +28,7 @@ give one, and the control log's own appends don't wait. Keeping the format on th
 | Replays of puts | No loader waits for ids to be forgotten any more, which is why the objection in W90's first fix no longer holds |
 | An application that uses an id again on purpose | Its write is dropped if the log has run for under 10 minutes between. The manual says so |
 
-**Limits.** As for any step, nothing is recorded before control format 4 or on an existing Kafka. Nor is it if no log node at hand has its `clock.gz`.
+**Limits.** As for any step, nothing is recorded before control format 4 or on an existing Kafka.
 Without Linux's boot id, every restart of the whole cluster is such an outage.
 
 **Tests.** `TimekeepingTest.norDoesAnOutageThatNothingMeasured` and `TimedAppendsTest.theFirstRecordAfterAStepWaitsUntilItsLeaderKnowsTheFormat` failed before.
@@ -36,3 +36,16 @@ Without Linux's boot id, every restart of the whole cluster is such an outage.
 
 **On real processes.** All were killed, every log node's boot id was changed, and all wall clocks were put two hours ahead. 30 additions were then repeated within a minute.
 On 0.3.0 all 30 counted again, and now none does, in one run each.
+
+## When no log node has its `clock.gz`
+
+A missing or damaged file looked like a new log's. The outage then aged ids, and all earlier steps and spans of doubt were forgotten.
+
+**Fix.** A node whose stamp shows that Kafka has run reports that it has forgotten the time. If no node at hand remembers, all earlier time counts as one step, as unmeasured and as in doubt.
+
+**Cost.** After such a start, pushes as of an earlier time are refused, and a cut in the first 12 minutes keeps the whole stream. That includes the first start on data of a release that kept no such file.
+
+**Test.** `LostClockIT`, which failed before.
+
+**The other two cases.** A log node of 0.3.0 can no longer run beside this release, so what is left of the first is a step in the seconds between a start on its data and the raising of the format.
+An existing Kafka's stamps are all that replicas have in common, and in them a step equals a pause. So nothing can fix that case.

@@ -1,9 +1,12 @@
 package dev.tarn.broker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tarn.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,22 +20,49 @@ class FullDiskIT {
     private static final String MOUNT = "mount -t tmpfs -o size=32m none \"$0\" && exec \"$@\"";
     private static final String FILLED = "The disk is full";
     private static final String STARTED = "The node has started again";
+    private static final String RUNS = "The node still runs";
+
+    private enum Fill {
+        WHILE_DOWN,
+        ONCE,
+        AGAIN_AND_AGAIN
+    }
 
     @TempDir
     Path root;
 
     @Test
     void aNodeStartsOnADiskThatIsFullToItsLastBlock() throws Exception {
+        assertThat(run(Fill.WHILE_DOWN)).as("a start on a full disk").contains(STARTED);
+    }
+
+    @Test
+    void aNodeRunsOnWhenAnotherProgramHasFilledItsDisk() throws Exception {
+        assertThat(run(Fill.ONCE)).contains(RUNS);
+    }
+
+    @Test
+    @KnownBug(value = "H1181", failsWith = "a node on a disk that stays full")
+    void norDoesItEndIfThatProgramTakesEveryBlockThatIsFreed() throws Exception {
+        assertThat(run(Fill.AGAIN_AND_AGAIN))
+                .as("a node on a disk that stays full")
+                .contains(RUNS);
+    }
+
+    private String run(Fill fill) throws Exception {
         Files.createDirectory(root.resolve("log0"));
         assumeTrue(onASmallDisk("true").waitFor() == 0, "This user can't mount a file system in a namespace");
+
         Process process = onASmallDisk(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 FullDiskIT.class.getName(),
-                root.toString());
+                root.toString(),
+                fill.name());
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+
         assertThat(process.waitFor()).as(output).isZero();
         assertThat(output).contains(FILLED);
-        assertThat(output).as("a start on a full disk").contains(STARTED);
+        return output;
     }
 
     private Process onASmallDisk(String... program) throws IOException {
@@ -49,13 +79,37 @@ class FullDiskIT {
         try (LogCluster cluster = new LogCluster(Path.of(args[0]), 1)) {
             cluster.start(0);
             cluster.awaitReady(0);
-            cluster.kill(0);
-            long free = Files.getFileStore(cluster.dir(0)).getUsableSpace();
-            Files.write(cluster.dir(0).resolve("another program's file"), new byte[Math.toIntExact(free)]);
+            Fill fill = Fill.valueOf(args[1]);
+            if (fill == Fill.WHILE_DOWN) {
+                cluster.kill(0);
+            }
+            fill(cluster.dir(0));
             System.out.println(FILLED);
-            cluster.start(0);
-            LogCluster.eventually("it is ready or has ended", () -> cluster.ready(0) || !cluster.isAlive(0));
-            System.out.println(cluster.ready(0) ? STARTED : cluster.output(0));
+
+            if (fill == Fill.WHILE_DOWN) {
+                cluster.start(0);
+                LogCluster.eventually("it is ready or has ended", () -> cluster.ready(0) || !cluster.isAlive(0));
+                System.out.println(cluster.ready(0) ? STARTED : cluster.output(0));
+                return;
+            }
+            long laterTick = cluster.stamp(0).getTick() + 20;
+            LogCluster.eventually("it has ticked on or ended", () -> {
+                if (fill == Fill.AGAIN_AND_AGAIN) {
+                    fill(cluster.dir(0));
+                }
+                return cluster.stamp(0).getTick() > laterTick || !cluster.isAlive(0);
+            });
+            System.out.println(cluster.isAlive(0) ? RUNS : cluster.output(0));
+        }
+    }
+
+    private static void fill(Path dir) throws IOException {
+        try {
+            Files.write(dir.resolve("another program's file"), new byte[32 << 20], CREATE, APPEND);
+        } catch (IOException full) {
+            if (!String.valueOf(full.getMessage()).contains("No space left")) {
+                throw full;
+            }
         }
     }
 }

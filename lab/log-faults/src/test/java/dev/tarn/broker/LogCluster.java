@@ -10,6 +10,7 @@ import dev.tarn.net.NettyTransport;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.DiskHealth;
 import dev.tarn.proto.DiskStamp;
+import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -179,9 +180,12 @@ final class LogCluster implements AutoCloseable {
     }
 
     DiskHealth health(int node) throws ExecutionException, InterruptedException {
+        return report(node).getDisk();
+    }
+
+    NodeReport report(int node) throws ExecutionException, InterruptedException {
         return call(node, Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()))
-                .getNodeReport()
-                .getDisk();
+                .getNodeReport();
     }
 
     void override(int node) throws ExecutionException, InterruptedException {

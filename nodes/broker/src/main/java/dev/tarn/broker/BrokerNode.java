@@ -118,7 +118,7 @@ public final class BrokerNode implements RunningNode {
         NodeDir dir = new NodeDir(Path.of(node.dir()));
         dir.spare().makeRoomToStart();
         roster = new Roster(cluster, node, this::kafka);
-        timekeeper = new Timekeeper(roster, node, this::unfencedBrokers);
+        timekeeper = new Timekeeper(roster, node, disk.stamp().getMetadataEnd() > 0, this::unfencedBrokers);
         standIn = new StandIn(cluster, node, roster, timekeeper::awaitTime);
         transport = new NettyTransport(cluster, 1);
         toServers = new NettyTransport(cluster, 1);
@@ -162,6 +162,7 @@ public final class BrokerNode implements RunningNode {
         trims = new Trims(parts, cluster.nodes(Role.CONTROLLER).isEmpty() ? Optional.empty() : Optional.of(state));
         ticker = new Ticker(
                 disk,
+                dir.spare(),
                 this::ticked,
                 stamp -> runner().map(run -> run.takeStock(stamp)).orElse(stamp));
         starter = Thread.ofPlatform().name("tarn-log-start").unstarted(this::joinOrHalt);

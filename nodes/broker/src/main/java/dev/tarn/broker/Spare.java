@@ -10,28 +10,32 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.LoggerFactory;
 
-/** A file that holds the space which a start needs, in case another program fills the node's disk. */
+/** A file that holds the space which a node needs to start and to run, in case another program fills the node's disk. */
 record Spare(Path dir) {
     private static final int MOST_BYTES = 16 << 20;
     private static final int LEAST_TO_START_BYTES = 1 << 20;
 
     /** Call it before the node's first write. Kafka maps its indexes, and on a full disk would crash as it filled them. */
     void makeRoomToStart() throws IOException {
-        FileStore disk = Files.getFileStore(dir);
-        if (disk.getUsableSpace() >= Math.max(LEAST_TO_START_BYTES, bytes(disk))) {
-            return;
-        }
-        if (Files.deleteIfExists(file())) {
-            // Some file systems count the space as free only once that is synced.
-            Utils.flushDir(dir);
-            LoggerFactory.getLogger(Spare.class).warn("The disk of {} is full, so its spare file is given up", dir);
-        }
-        if (disk.getUsableSpace() < LEAST_TO_START_BYTES) {
+        giveUpIfFull();
+        if (Files.getFileStore(dir).getUsableSpace() < LEAST_TO_START_BYTES) {
             throw new TarnException(
                     ErrorCode.UNAVAILABLE,
                     "The disk of " + dir + " is full. Free " + (MOST_BYTES >> 20)
                             + " MiB or grow the disk, and start the node again. Delete nothing in that folder");
         }
+    }
+
+    /** Returns whether that has freed any space. */
+    boolean giveUpIfFull() throws IOException {
+        FileStore disk = Files.getFileStore(dir);
+        if (disk.getUsableSpace() >= Math.max(LEAST_TO_START_BYTES, bytes(disk)) || !Files.deleteIfExists(file())) {
+            return false;
+        }
+        // Some file systems count the space as free only once that is synced.
+        Utils.flushDir(dir);
+        LoggerFactory.getLogger(Spare.class).warn("The disk of {} is full, so its spare file is given up", dir);
+        return true;
     }
 
     /** Makes the file if it is missing and there is room to spare. */

@@ -20,6 +20,7 @@ final class Ticker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
 
     private final Disk disk;
+    private final Spare spare;
     private final LongConsumer tellVoters;
     private final UnaryOperator<DiskStamp.Builder> takeStock;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
@@ -27,8 +28,9 @@ final class Ticker implements AutoCloseable {
     private int failures;
     private volatile boolean closing;
 
-    Ticker(Disk disk, LongConsumer tellVoters, UnaryOperator<DiskStamp.Builder> takeStock) {
+    Ticker(Disk disk, Spare spare, LongConsumer tellVoters, UnaryOperator<DiskStamp.Builder> takeStock) {
         this.disk = disk;
+        this.spare = spare;
         this.tellVoters = tellVoters;
         this.takeStock = takeStock;
     }
@@ -48,6 +50,10 @@ final class Ticker implements AutoCloseable {
             }
             failures = 0;
         } catch (IOException | RuntimeException failure) {
+            // Not sooner, or the program that fills the disk would take this space too before it fails.
+            if (failures == MAX_FAILURES - 2 && madeRoom()) {
+                failures = 0;
+            }
             // A trim or a deletion can get in the way of one.
             if (++failures == MAX_FAILURES && !closing) {
                 LOG.error(
@@ -57,6 +63,15 @@ final class Ticker implements AutoCloseable {
             } else if (!closing) {
                 LOG.warn("Can't write the disk's stamp now: {}", failure.toString());
             }
+        }
+    }
+
+    private boolean madeRoom() {
+        try {
+            return spare.giveUpIfFull();
+        } catch (IOException failure) {
+            LOG.warn("Can't give up the spare file: {}", failure.toString());
+            return false;
         }
     }
 

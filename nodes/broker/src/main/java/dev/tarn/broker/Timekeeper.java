@@ -76,13 +76,19 @@ final class Timekeeper implements AutoCloseable {
     private long savedMs = monotonicMs();
     private String lastProblem = "";
 
-    /** @param leaders the ids of the brokers that may lead, if this node can tell */
-    Timekeeper(Roster roster, NodeConfig self, Supplier<Optional<Set<Integer>>> leaders) {
+    /**
+     * @param hasRun whether Kafka has run on this disk
+     * @param leaders the ids of the brokers that may lead, if this node can tell
+     */
+    Timekeeper(Roster roster, NodeConfig self, boolean hasRun, Supplier<Optional<Set<Integer>>> leaders) {
         this.leaders = leaders;
         this.self = self;
         this.roster = roster;
         file = Path.of(self.dir(), "clock.gz");
-        ClockReport saved = resumed(read(file));
+        ClockReport saved = resumed(read(file)
+                .orElse(ClockReport.newBuilder()
+                        .setFloorMs(hasRun ? Timekeeping.FORGOTTEN_FLOOR_MS : 0)
+                        .build()));
         keeping = new Timekeeping(roster::majority, Timekeeper::monotonicMs, saved);
         errors = new ClockErrors(saved);
         standing = keeping.report();
@@ -251,15 +257,14 @@ final class Timekeeper implements AutoCloseable {
         lastProblem = problem;
     }
 
-    /** Every log node keeps the same spans in doubt, so a lost file costs nothing. */
-    private static ClockReport read(Path file) {
+    private static Optional<ClockReport> read(Path file) {
         try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
-            return ClockReport.parseFrom(in);
-        } catch (NoSuchFileException firstStart) {
-            return ClockReport.getDefaultInstance();
+            return Optional.of(ClockReport.parseFrom(in));
+        } catch (NoSuchFileException missing) {
+            return Optional.empty();
         } catch (IOException damaged) {
             LOG.warn("Ignoring {}: {}", file, damaged.toString());
-            return ClockReport.getDefaultInstance();
+            return Optional.empty();
         }
     }
 

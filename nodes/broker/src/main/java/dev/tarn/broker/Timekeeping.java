@@ -42,6 +42,9 @@ final class Timekeeping {
     /** How long a start waits for a good answer before it makes do. */
     static final long START_PATIENCE_MS = 10_000;
 
+    /** The floor of a node that has run, and has lost its record of the time. */
+    static final long FORGOTTEN_FLOOR_MS = 1;
+
     private static final long EXACT_MS = 200;
     private static final int DOUBTS_KEPT = 64;
     private static final String NO_MAJORITY = "no majority of regions had clocks that agreed";
@@ -163,7 +166,13 @@ final class Timekeeping {
                 // A new log has no floor, and no record from before its first time either.
                 .orElse(Math.min(nowMs, floor));
         learnOutages(all);
-        if (running.isEmpty() && kept.isEmpty() && floor > 0) {
+        boolean forgotten = floor == FORGOTTEN_FLOOR_MS && heard.stream().allMatch(node -> node.log == null);
+        if (forgotten) {
+            keep(doubt(floor, "no log node had its record of the log's time").toBuilder()
+                    .setUntilMs(nowMs)
+                    .build());
+        }
+        if (forgotten || (running.isEmpty() && kept.isEmpty() && floor > 0)) {
             // Clocks that are ahead alike look just like a longer outage.
             unmeasuredUntilMs = Math.max(unmeasuredUntilMs, nowMs);
             keepStep(floor, nowMs);
