@@ -287,13 +287,15 @@ public final class ServerCore implements CallHandler {
     private void measure() {
         lastReadP99Micros = readP99Micros.getAsLong();
         boolean copying = inbound.aboveFloor() || outbound.aboveFloor();
-        strained = baseline.slowedByCopies(
-                        lastReadP99Micros,
-                        copying || embedded.aboveFloor(),
-                        resources.loop().nowMs())
-                || replicas.lagging();
+        boolean slowed = baseline.slowedByCopies(
+                lastReadP99Micros,
+                copying || embedded.aboveFloor(),
+                resources.loop().nowMs());
+        boolean lagging = replicas.lagging();
+        // Copies at the budget's floor would take as much if the controller admitted fewer.
+        strained = slowed || (lagging && copying);
         Budget.Load load =
-                strained ? Budget.Load.SUFFERING : lastReadP99Micros > 0 ? Budget.Load.BUSY : Budget.Load.IDLE;
+                slowed || lagging ? Budget.Load.SUFFERING : lastReadP99Micros > 0 ? Budget.Load.BUSY : Budget.Load.IDLE;
         inbound.adjust(load);
         outbound.adjust(load);
         embedded.adjust(load, copying);

@@ -2,7 +2,6 @@ package dev.tarn.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.server.feed.Timing;
 import java.nio.file.Path;
@@ -53,7 +52,6 @@ class LateLogTest {
     }
 
     @Test
-    @KnownBug(value = "H482", failsWith = "strained without copying")
     void aLagThatNoCopyCausesHoldsBackNoRebuild() {
         rig.loop.runFor(4_000);
 
