@@ -20,10 +20,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -95,7 +97,14 @@ final class Census {
         });
         troubles.sort(
                 Comparator.comparing((Trouble trouble) -> !trouble.getHalted()).thenComparing(Trouble::getDataset));
-        report.setTroubleCount(troubles.size()).addAllTroubles(Iterables.limit(troubles, LISTED_TROUBLES));
+        report.setTroubleCount(troubles.size());
+        // Each dataset's worst is listed in any case, or its own status would show it as healthy.
+        Set<String> listed = new HashSet<>();
+        for (Trouble trouble : troubles) {
+            if (listed.add(trouble.getDataset()) || report.getTroublesCount() < LISTED_TROUBLES) {
+                report.addTroubles(trouble);
+            }
+        }
     }
 
     private static ServerVitals vitals(ServerReport report) {

@@ -16,6 +16,7 @@ import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.ServerReport;
+import dev.tarn.proto.Trouble;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.Servers;
@@ -126,6 +127,24 @@ class ShortagesTest {
         loop.runFor(1_500);
         assertThat(cluster.join(cluster.call("east-c0:1", second, 1_000)).hasDone())
                 .isTrue();
+    }
+
+    @Test
+    void manyTroublesOfOneDatasetHideNoOthers() {
+        for (int id = 100; id < 103; id++) {
+            cluster.run(command()
+                    .setDataset("other" + id)
+                    .setDatasetId(id)
+                    .setCreateDataset(CreateDataset.newBuilder()
+                            .setSpec(DatasetSpec.newBuilder().setPartitions(12))));
+        }
+        loop.runFor(3_000);
+        report("west", replica -> replica.setTrouble("Stuck"));
+
+        assertThat(cluster.controllers.get("west-c0").report().getTroublesList())
+                .hasSizeLessThan(24)
+                .extracting(Trouble::getDataset)
+                .contains(DATASET, "other100", "other101", "other102");
     }
 
     private void report(String servers, UnaryOperator<ReplicaReport.Builder> standing) {
