@@ -2,6 +2,7 @@ package dev.tarn.embedded;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyShare;
@@ -23,8 +24,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,11 +76,30 @@ final class ChangeFeed implements Runnable {
     /** The same. Empty without a time to live. */
     private Map<Integer, Expiries> expiries = Map.of();
 
+    /** The rows that are too large, and whose calls have failed, so that the listener may keep their old values. */
+    private final Set<Oversized> refused = ConcurrentHashMap.newKeySet();
+
+    private volatile boolean mayRetell;
+
+    private record Oversized(int partition, ByteString key) {}
+
     ChangeFeed(Follower follower, ChangeListener listener, Activity activity, Executor thread) {
         this.follower = follower;
         this.listener = listener;
         this.activity = activity;
         this.thread = thread;
+        activity.repeat(RETRY_MS, () -> {
+            if (!refused.isEmpty()) {
+                mayRetell = true;
+                run();
+            }
+        });
+    }
+
+    Optional<String> trouble() {
+        return Optional.of(refused.size())
+                .filter(rows -> rows > 0)
+                .map(rows -> "A listener doesn't catch TOO_LARGE, and may keep the old values of rows: " + rows);
     }
 
     /** Call it on the loop whenever there may be news. */
@@ -125,6 +147,10 @@ final class ChangeFeed implements Runnable {
             mayTellErasures = false;
             return true;
         }
+        if (mayRetell) {
+            mayRetell = false;
+            List.copyOf(refused).forEach(row -> tellTooLarge(serving, row));
+        }
         boolean more = false;
         for (int partition : serving.partitions()) {
             more |= tellChanges(serving, partition);
@@ -154,6 +180,7 @@ final class ChangeFeed implements Runnable {
             now[partition] = announce(serving, partition, 0);
         }
         listener.onSwap(serving.version());
+        refused.clear();
         positions = now;
         expiries = unexpired;
         told = serving;
@@ -225,8 +252,11 @@ final class ChangeFeed implements Runnable {
             }
             RowReader.Resolved row = serving.read(partition, _ -> read(reader, key));
             if (row == null) {
-                tellTooLarge(serving, partition, key);
+                tellTooLarge(serving, new Oversized(partition, ByteString.copyFrom(key)));
             } else {
+                if (!refused.isEmpty()) {
+                    refused.remove(new Oversized(partition, ByteString.copyFrom(key)));
+                }
                 byte[] value = row.value();
                 rows.add(new Row(dataset, key, value));
                 bytes += value == null ? 0 : value.length;
@@ -252,18 +282,22 @@ final class ChangeFeed implements Runnable {
         }
     }
 
-    /** Alone and only once, so that a listener which doesn't expect such a row still gets all others. */
-    private void tellTooLarge(Serving serving, int partition, byte[] key) {
-        announce(serving, partition, 0);
+    /** Alone, so that a listener which doesn't expect such a row still gets all others while this call is repeated. */
+    private void tellTooLarge(Serving serving, Oversized row) {
+        announce(serving, row.partition(), 0);
         try {
-            listener.onChanges(List.of(Row.tooLarge(serving.view().dataset(), key)));
+            listener.onChanges(
+                    List.of(Row.tooLarge(serving.view().dataset(), row.key().toByteArray())));
+            refused.remove(row);
         } catch (RuntimeException e) {
             if (Throwables.getCausalChain(e).stream()
                     .noneMatch(
                             cause -> cause instanceof TarnException refusal && refusal.code() == ErrorCode.TOO_LARGE)) {
                 throw e;
             }
-            LOG.warn("A listener failed at a row that is too large, and may keep its old value", e);
+            if (refused.add(row)) {
+                LOG.error("A listener failed at a row that is too large, and will be called with it again", e);
+            }
         }
     }
 

@@ -16,7 +16,7 @@ public interface ChangeListener {
 
     /**
      * These keys were written or have expired, and now read as given. A key that is written often may skip values or repeat one, and its
-     * last value always comes. A {@linkplain Row row that is too large} comes alone, and not again if its refusal fails the call.
+     * last value always comes. A {@linkplain Row row that is too large} comes alone. If its refusal fails the call, other keys go on while that call is repeated.
      */
     void onChanges(List<Row> rows);
 }

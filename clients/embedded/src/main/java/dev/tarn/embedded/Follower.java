@@ -63,7 +63,7 @@ final class Follower {
     private final Activity activity;
     private final Lifetime lifetime = new Lifetime();
     private final Consumer<ClusterState> onState;
-    private final List<Runnable> watchers = new ArrayList<>();
+    private final List<ChangeFeed> watchers = new ArrayList<>();
 
     private volatile @Nullable Serving serving;
     private volatile Health health = new Health(0, false, List.of());
@@ -145,7 +145,7 @@ final class Follower {
     }
 
     /** Makes a watcher on the loop. It runs there whenever {@link #serving} or a position may have changed. */
-    void watch(Function<Activity, Runnable> create) {
+    void watch(Function<Activity, ChangeFeed> create) {
         resources.loop().execute(() -> {
             watchers.add(create.apply(activity));
             reviewSoon();
@@ -276,6 +276,7 @@ final class Follower {
         held.stream()
                 .filter(replica -> !replica.getTrouble().isEmpty())
                 .forEach(replica -> troubles.add("Partition " + replica.getPartition() + ": " + replica.getTrouble()));
+        watchers.forEach(feed -> feed.trouble().ifPresent(troubles::add));
         health = new Health(
                 held.stream().mapToLong(ReplicaReport::getDiskBytes).sum(),
                 held.stream().anyMatch(replica -> replica.getHalted() || replica.getOutOfRoom()),

@@ -23,6 +23,7 @@ class ListenerOfLargeRowTest {
     private static final List<String> FIELDS = List.of("a", "b", "c", "d", "e");
 
     private final Map<Integer, String> told = new HashMap<>();
+    private boolean catches;
 
     private final ChangeListener listener = new ChangeListener() {
         @Override
@@ -32,7 +33,14 @@ class ListenerOfLargeRowTest {
         public void onChanges(List<Row> rows) {
             for (Row row : rows) {
                 told.put(row.key().asInt(), "refused");
-                told.put(row.key().asInt(), row.valueBytes() == null ? "absent" : "read");
+                try {
+                    told.put(row.key().asInt(), row.valueBytes() == null ? "absent" : "read");
+                } catch (TarnException refusal) {
+                    if (!catches) {
+                        throw refusal;
+                    }
+                    told.put(row.key().asInt(), "dropped");
+                }
             }
         }
     };
@@ -58,11 +66,16 @@ class ListenerOfLargeRowTest {
             FIELDS.forEach(field -> set(quiet, 1, field, "x".repeat(13 << 20)));
             set(quiet, 2, "a", "small");
             quiet.runFor(3_000);
+            assertThat(told).isEqualTo(Map.of(1, "refused", 2, "read"));
+            assertThat(reader.status().troubles()).singleElement().asString().contains("TOO_LARGE");
+            catches = true;
+            quiet.runFor(5_000);
+            assertThat(told).isEqualTo(Map.of(1, "dropped", 2, "read"));
+            assertThat(reader.status().troubles()).isEmpty();
             Map<Integer, Row> scanned = new HashMap<>();
             reader.scan(row -> scanned.put(row.key().asInt(), row), quiet::await);
             quiet.await(reader.close());
 
-            assertThat(told).isEqualTo(Map.of(1, "refused", 2, "read"));
             assertThat(scanned).containsOnlyKeys(1, 2);
             assertThat(scanned.get(2).valueBytes()).isNotEmpty();
             assertThatThrownBy(scanned.get(1)::valueBytes)
