@@ -7,7 +7,6 @@ import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
 import dev.tarn.protocol.Limits;
 import dev.tarn.store.Checkpoint;
-import dev.tarn.store.StoredWrites;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -53,15 +52,7 @@ final class CheckpointDeltas {
         }
         // The runs stay joined, or the key's next update might not fit an entry of the deltas.
         parts.clear();
-        ByteString whole = renumber(key, delta).toByteString();
-        // Readers of release 0.2.0 know no pieces. For this row they refuse the key as too large, until it is replaced.
-        Delta.Builder standIn =
-                delta.toBuilder().clearChanges().setRow(Part.newBuilder().setSize(Integer.MAX_VALUE));
-        for (int from = 0; from < whole.size(); from += PIECE_BYTES) {
-            ByteString piece = whole.substring(from, Math.min(whole.size(), from + PIECE_BYTES));
-            standIn.addPieces(setApart(key, StoredWrites.inline(piece)));
-        }
-        return standIn.build();
+        return Deltas.inPieces(renumber(key, delta), PIECE_BYTES, piece -> setApart(key, piece));
     }
 
     /** Readers of release 0.2.0 know no part of several runs. */

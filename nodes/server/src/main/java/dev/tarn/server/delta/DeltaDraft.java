@@ -27,6 +27,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The deltas that some writes change, on their way into one chunk. Each is written once, however many writes it took. */
@@ -39,6 +41,9 @@ final class DeltaDraft {
 
     /** What naming a part takes beside the name. */
     private static final int PART_BYTES = 32;
+
+    /** A larger delta is kept in pieces of this size, so that none outgrows an entry. */
+    private static final int PIECE_BYTES = 32 << 20;
 
     private final Layers layers;
     private final Rules rules;
@@ -304,11 +309,12 @@ final class DeltaDraft {
     private Delta setApart(ByteString key, Delta delta, Delta before, FeedChunkBuilder chunk) {
         BitSet used = new BitSet();
         Deltas.parts(before).stream().filter(Part::hasNumber).forEach(part -> used.set(part.getNumber()));
-        InlineRoom room = new InlineRoom(rules.inlineBytes());
-        return Deltas.mapParts(delta, part -> {
-            if (!part.hasInline() || room.take(part)) {
-                return part;
-            }
+        if (before.getSerializedSize() > PIECE_BYTES) {
+            Stream.ofNullable(reader.find(key.toByteArray()))
+                    .flatMap(entry -> StoredWrites.delta(entry).getPiecesList().stream())
+                    .forEach(piece -> used.set(piece.getNumber()));
+        }
+        UnaryOperator<Part> apart = part -> {
             int number = used.nextClearBit(0);
             used.set(number);
             chunk.add(key, delta.getOffset(), Kind.PART, StoredWrites.numbered(number, part.getInline()));
@@ -316,7 +322,10 @@ final class DeltaDraft {
                     .setNumber(number)
                     .setOffset(delta.getOffset())
                     .build();
-        });
+        };
+        InlineRoom room = new InlineRoom(rules.inlineBytes());
+        Delta whole = Deltas.mapParts(delta, part -> !part.hasInline() || room.take(part) ? part : apart.apply(part));
+        return whole.getSerializedSize() > PIECE_BYTES ? Deltas.inPieces(whole, PIECE_BYTES, apart) : whole;
     }
 
     /** Drops the appends that the list no longer shows, or that lie further back than any read reaches. */

@@ -1,5 +1,6 @@
 package dev.tarn.server.delta;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldTotal;
@@ -8,6 +9,7 @@ import dev.tarn.proto.Part;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Totals;
 import dev.tarn.store.LogClock;
+import dev.tarn.store.StoredWrites;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,6 +110,19 @@ final class Deltas {
             }
         }
         return mapped.build();
+    }
+
+    /** A stand-in that only lists the pieces of the delta's bytes. */
+    static Delta inPieces(Delta delta, int pieceBytes, UnaryOperator<Part> setApart) {
+        ByteString whole = delta.toByteString();
+        // Readers of release 0.2.0 know no pieces. For this row they refuse the key as too large, until it is replaced.
+        Delta.Builder standIn =
+                delta.toBuilder().clearChanges().setRow(Part.newBuilder().setSize(Integer.MAX_VALUE));
+        for (int from = 0; from < whole.size(); from += pieceBytes) {
+            ByteString piece = whole.substring(from, Math.min(whole.size(), from + pieceBytes));
+            standIn.addPieces(setApart.apply(StoredWrites.inline(piece)));
+        }
+        return standIn.build();
     }
 
     private static void addParts(FieldChange change, List<Part> parts) {

@@ -218,7 +218,7 @@ public final class RowReader {
             delta = StoredWrites.parse(
                     Delta.parser(),
                     ByteString.copyFrom(delta.getPiecesList().stream()
-                            .map(piece -> loadFromCheckpoint(entry.key(), piece))
+                            .map(piece -> load(entry.key(), piece))
                             .toList()));
         }
         return entry.offset() < 0 ? Deltas.completed(withLaterDelete(entry.key(), delta)) : delta;

@@ -118,12 +118,47 @@ class GrownRowsTest {
         }
     }
 
-    private List<String> items(String list) {
+    @Test
+    void norDoExactSumsOfExtremeNumbersInManyFields() {
+        open(IntStream.rangeClosed(1, 4)
+                .mapToObj(GrownRowsTest::schemaOfDoubles)
+                .toList());
+        for (int id = 1; id <= 4; id++) {
+            // Each sum has about 1,400 digits beyond its nearest double.
+            addToAllFields(id, 1e308, 1e290, Double.MIN_VALUE);
+        }
+        addToAllFields(4, -1e308);
+        assertThat(field(names(4).getLast())).isEqualTo(1e290);
+        assertFitsInACheckpoint();
+
+        addToAllFields(4, -1e290);
+        assertThat(field(names(4).getLast())).isEqualTo(Double.MIN_VALUE);
+    }
+
+    private void addToAllFields(int schemaId, double... amounts) {
+        UpdateCodec updates = codecAsOf(schemaId).updates();
+        for (double amount : amounts) {
+            write(
+                    schemaId,
+                    StreamRecord.newBuilder().setAdd(updates.amounts(Maps.toMap(names(schemaId), _ -> amount))));
+        }
+    }
+
+    private static Schema schemaOfDoubles(int id) {
+        var fields = SchemaBuilder.record("Row").fields().requiredString("id");
+        names(id).forEach(fields::optionalDouble);
+        return fields.endRecord();
+    }
+
+    private Object field(String name) {
         byte[] row = new RowReader(deltas.layers(), codec, ColdPagePolicy.MAP)
                 .read(KEY)
                 .value();
-        return ((List<?>) codec.values().toRecord(row).get(list))
-                .stream().map(Object::toString).toList();
+        return codec.values().toRecord(row).get(name);
+    }
+
+    private List<String> items(String list) {
+        return ((List<?>) field(list)).stream().map(Object::toString).toList();
     }
 
     @Test
