@@ -60,6 +60,10 @@ final class TestServer implements Transport {
     boolean paused;
     boolean cutOff;
     boolean slowWorkHeld;
+    /** If set, each background job waits so long for its turn. */
+    long slowWorkWaitMs;
+
+    Resources.Sizes sizes = Resources.Sizes.DEFAULT;
 
     /** While it is set, bulk jobs go here and don't run. */
     @Nullable
@@ -91,6 +95,7 @@ final class TestServer implements Transport {
     void start() {
         Catalog catalog = new Catalog();
         Executor work = job -> loop.schedule(1, job);
+        Loop spare = rig.loop.pausable(() -> paused || slowWorkHeld);
         Resources.Lane lane = new Resources.Lane(this, work);
         Resources resources = new Resources(
                 loop,
@@ -98,10 +103,11 @@ final class TestServer implements Transport {
                 lane,
                 new Resources.Lane(
                         this, job -> (heldBulkWork == null ? work : (Executor) heldBulkWork::add).execute(job)),
-                rig.loop.pausable(() -> paused || slowWorkHeld),
+                job -> (slowWorkWaitMs == 0 ? spare : (Executor) late -> spare.schedule(slowWorkWaitMs, late))
+                        .execute(job),
                 meters,
                 false,
-                Resources.Sizes.DEFAULT,
+                sizes,
                 machine);
         process = new Incarnation(
                 ServerCore.start(rig.cluster, node, resources, catalog, () -> readP99Micros),

@@ -85,6 +85,11 @@ public final class DeltaStore implements AutoCloseable {
         return chunk != null;
     }
 
+    /** How far it has folded. Only the thread that folds may ask, or one that has waited for it. */
+    public long position() {
+        return position;
+    }
+
     /** Whether it lacks only what the stream has taken since its last step began. */
     public boolean isCloseBehind() {
         return closeBehind;

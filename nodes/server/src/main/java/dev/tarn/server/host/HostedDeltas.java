@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's deltas: one store for each push that it serves or may soon. A store is opened once the push's bases are
@@ -60,6 +61,16 @@ public final class HostedDeltas {
     private Optional<Set<Long>> sweptFor = Optional.empty();
     /** By the last step. It is charged before the next, so that a full disk stops no store that has little to fold. */
     private long grownBytes;
+
+    /** A store that lost ground in its last background step. The loop reads it between jobs. */
+    private @Nullable Arrears arrears;
+
+    /** Live threads fold until the store is at most so far behind. That takes about as long as if it were attached. */
+    private record Arrears(long pushId, DeltaStore deltas, long allowed) {
+        boolean remain() {
+            return backlog(deltas) > allowed && !deltas.isCloseBehind();
+        }
+    }
 
     /**
      * The stores that the replica should have.
@@ -148,11 +159,30 @@ public final class HostedDeltas {
                 });
             }
         }
-        return replica.jobs().change(activity, resources.slowWork(), () -> step(aim, replica.dataset()));
+        Arrears due = arrears;
+        if (due != null
+                && due.remain()
+                && due.deltas().layers().beneath().equals(aim.wanted().get(due.pushId()))) {
+            return replica.jobs().change(activity, resources.live().work(), () -> {
+                build(due.pushId(), due.deltas().layers().beneath(), replica.dataset());
+                return true;
+            });
+        }
+        arrears = null;
+        long askedAt = stream.state().position();
+        return replica.jobs().change(activity, resources.slowWork(), () -> step(aim, replica.dataset(), askedAt));
     }
 
-    /** False if the goal was reached already. */
-    private boolean step(Goal aim, Dataset dataset) {
+    private static long backlog(DeltaStore deltas) {
+        return deltas.layers().stream().state().position() - deltas.position();
+    }
+
+    /**
+     * False if the goal was reached already.
+     *
+     * @param askedAt the stream's position before this job waited for its turn
+     */
+    private boolean step(Goal aim, Dataset dataset, long askedAt) {
         open.forEach((pushId, deltas) -> {
             Beneath beneath = deltas.layers().beneath();
             if (!beneath.equals(aim.wanted().get(pushId))
@@ -166,7 +196,13 @@ public final class HostedDeltas {
         sweep(aim.kept());
         for (Map.Entry<Long, Beneath> wanted : aim.wanted().entrySet()) {
             if (!ready.containsKey(wanted.getKey())) {
+                DeltaStore deltas = open.get(wanted.getKey());
+                long from = deltas == null ? 0 : deltas.position();
                 build(wanted.getKey(), wanted.getValue(), dataset);
+                if (deltas != null) {
+                    // Half of each step must be a gain, or a fast stream would keep the version from ever being ready.
+                    arrears = new Arrears(wanted.getKey(), deltas, askedAt - from - (deltas.position() - from) / 2);
+                }
                 return true;
             }
         }
