@@ -2,9 +2,11 @@ package dev.tarn.protocol.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.TryPush;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +41,18 @@ class CanaryColumnsTest {
     @ParameterizedTest
     @ValueSource(strings = {"nobody", "a writer", "another push"})
     void aFirstSchemaGoesWithItsCanaryUnlessOthersMayHaveUsedIt(String user) {
+        abortFirstCanaryBeside(user);
+        assertThat(List.of(shownIn("east"), shownIn("west"))).containsOnly(user.equals("nobody") ? 0 : 1);
+    }
+
+    @Test
+    @KnownBug(value = "W54", failsWith = "the schema that reads show")
+    void itsColumnsGoThoughTheDatasetTookWrites() {
+        abortFirstCanaryBeside("a writer");
+        assertThat(shownIn("west")).as("the schema that reads show").isNotEqualTo(1);
+    }
+
+    private void abortFirstCanaryBeside(String user) {
         long id = tarn.begin("a", 200, begin -> {});
         tarn.run("a", Command.newBuilder().setAddSchema("stray").setSchemaOfPush(id));
         tarn.seal("a", id, "stray", seal -> {});
@@ -54,7 +68,6 @@ class CanaryColumnsTest {
         }
 
         tarn.run("a", Operator.abort(id));
-        assertThat(List.of(shownIn("east"), shownIn("west"))).containsOnly(user.equals("nobody") ? 0 : 1);
     }
 
     private int shownIn(String region) {
