@@ -4,6 +4,7 @@ import static dev.tarn.simulation.ErasuresTest.WITHIN_MS;
 import static dev.tarn.simulation.ErasuresTest.erase;
 import static dev.tarn.simulation.ErasuresTest.remake;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.client.ReadOptions;
 import dev.tarn.log.Ledger;
@@ -17,6 +18,8 @@ import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Keys;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An erasure outlives a loss of its ledger while anything else in the cluster knows it. */
 class LostErasuresTest {
@@ -71,6 +74,36 @@ class LostErasuresTest {
             quiet.acceptLoss();
             quiet.runFor(15_000);
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noLossIsAcceptedUntilSilentServersAnswerOrAreNamed(boolean named) {
+        Quiet.play(quiet -> {
+            eraseAndLose(quiet, 2_000);
+            SimServer last = quiet.world.line("east", 0).getLast();
+            quiet.servers().forEach(SimNode::crash);
+            for (SimServer server : quiet.servers()) {
+                if (!server.equals(last)) {
+                    server.disk.suffer(SimDisk.Fate.EMPTY);
+                    server.start();
+                }
+            }
+            quiet.runFor(8_000);
+
+            assertThatThrownBy(() -> quiet.acceptLoss("west"))
+                    .hasStackTraceContaining("--without " + last.config.name() + ",");
+            assertThat(quiet.dataset().getLossesAccepted()).isZero();
+            if (named) {
+                quiet.acceptLoss(last.config.name());
+            } else {
+                last.start();
+                quiet.runFor(8_000);
+                quiet.acceptLoss();
+            }
+            quiet.runFor(15_000);
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(named ? 1_000 : Quiet.ABSENT);
         });
     }
 

@@ -170,10 +170,11 @@ final class Quiet {
         return await(world.log.memory().endOffsets(stream(), 1)).getFirst();
     }
 
-    void acceptLoss() {
+    void acceptLoss(String... without) {
         await(admin().submit(Command.newBuilder()
                 .setDataset(Rows.DATASET)
                 .setDatasetId(dataset().getId())
+                .addAllWithout(List.of(without))
                 .setAcceptLoss(Nothing.getDefaultInstance())
                 .build()));
     }

@@ -192,7 +192,7 @@ final class Commands {
         return log.catchUp()
                 .thenCompose(_ -> {
                     States.requireFormat(log.state(), 4, "Accepting a loss");
-                    return new LedgerRecovery(erasures).run(dataset(command));
+                    return new LedgerRecovery(erasures).runBefore(command, dataset(command));
                 })
                 .thenComposeAsync(_ -> append(command), loop)
                 .thenCompose(_ -> marker.markLoss(log, dataset(command)));

@@ -6,19 +6,26 @@ import com.google.common.collect.Iterables;
 import dev.tarn.log.Ledger;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ErasureReport;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.KeyPrints;
 import dev.tarn.proto.LogFault;
+import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErasedKeys;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Servers;
 import dev.tarn.protocol.control.States;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Puts the erasures that a ledger has lost back into it, as far as replicas or rewrites know them. That may be done twice. */
 record LedgerRecovery(Erasures erasures) {
@@ -31,6 +38,33 @@ record LedgerRecovery(Erasures erasures) {
                                 || dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST))
                 .map(this::run)
                 .orElseGet(() -> completedFuture(ErasureReport.getDefaultInstance()));
+    }
+
+    /** Fails if a server is silent that the acceptance doesn't name, since its replicas would delete the erasures that only they know. */
+    CompletableFuture<Void> runBefore(Command acceptance, Dataset dataset) {
+        return run(dataset)
+                .thenAcceptAsync(
+                        report -> requireNamed(report.getWaitingForList(), acceptance),
+                        erasures.world().loop());
+    }
+
+    private void requireNamed(List<String> silent, Command acceptance) {
+        ClusterState state = erasures.control().state();
+        List<String> named = acceptance.getWithoutList();
+        String others = silent.stream()
+                .flatMap(name -> Stream.ofNullable(Servers.of(state).get(name)))
+                .filter(server -> !named.contains(server.getName()) && !named.contains(server.getRegion()))
+                .map(Server::getName)
+                .collect(Collectors.joining(","));
+        boolean isResend = acceptance.getId() != 0
+                && state.getChangesList().stream().anyMatch(change -> change.getCommandId() == acceptance.getId());
+        if (!others.isEmpty() && !isResend) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The loss is not accepted, because some servers didn't say which erasures they know, and the log may"
+                            + " have lost those. Start them, and try again. If they will never return, add --without "
+                            + others + ", and then repeat the erasures of the lost period");
+        }
     }
 
     /** It asks even without a ledger, since the control log may have lost that too. The caller has the stream told. */

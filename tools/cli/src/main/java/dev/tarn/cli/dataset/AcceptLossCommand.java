@@ -11,6 +11,8 @@ import dev.tarn.proto.ErasureReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,6 +27,13 @@ final class AcceptLossCommand extends AdminCommand {
     @Option(names = "--confirm", description = "Halted replicas may hold the only copy, which they then delete.")
     boolean confirmed;
 
+    @Option(
+            names = "--without",
+            paramLabel = "SERVER",
+            split = ",",
+            description = "Servers or regions that will never return. An erasure that only they know is lost.")
+    List<String> without = new ArrayList<>();
+
     @Override
     protected void run(Admin admin) {
         Dataset dataset = await(admin.describe(name));
@@ -38,6 +47,7 @@ final class AcceptLossCommand extends AdminCommand {
         await(admin.submit(dev.tarn.proto.Command.newBuilder()
                 .setDataset(name)
                 .setDatasetId(dataset.getId())
+                .addAllWithout(without)
                 .setAcceptLoss(Nothing.getDefaultInstance())
                 .build()));
         ObjectNode document = Output.object().put("accepted", name).put("recovered_erased_keys", recovered.getKeys());
