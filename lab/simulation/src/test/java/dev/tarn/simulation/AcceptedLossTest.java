@@ -9,7 +9,6 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -158,7 +157,6 @@ class AcceptedLossTest {
     }
 
     @Test
-    @KnownBug(value = "S1012", failsWith = "the pushed row")
     void aPushWhoseTopicWasLostOutlastsALaterLossOfAllServers() {
         Quiet.play(quiet -> {
             long kept = writeWhatWillBeLost(quiet);

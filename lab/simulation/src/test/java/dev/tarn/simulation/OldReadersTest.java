@@ -75,7 +75,7 @@ class OldReadersTest {
                 2);
     }
 
-    private static List<Call.Builder> readsOf(Quiet quiet, int format) {
+    static List<Call.Builder> readsOf(Quiet quiet, int format) {
         long id = quiet.dataset().getId();
         Version version = States.currentVersion(quiet.dataset());
         return List.of(

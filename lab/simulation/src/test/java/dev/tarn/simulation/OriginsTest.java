@@ -3,10 +3,10 @@ package dev.tarn.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -15,6 +15,8 @@ import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.SetSettings;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.control.States;
@@ -301,7 +303,6 @@ class OriginsTest {
     }
 
     @Test
-    @KnownBug(value = "W1011", failsWith = "the sum after retries")
     void thoughEveryReplicaIsLostTooAndThePushIsNot() {
         play(DatasetSpec.newBuilder(), quiet -> {
             long kept = sendWhatSurvives(quiet, Sender.IDS);
@@ -309,12 +310,64 @@ class OriginsTest {
             quiet.push(AsOf.NOW, 5_200);
             quiet.lose(quiet.stream(), kept);
             quiet.rebuildAll();
-            accept(quiet);
+            assertThatThrownBy(() -> accept(quiet)).hasStackTraceContaining("when the ids expire");
 
-            send(quiet, Sender.IDS, 0, 200);
-            assertThat(quiet.read(KEY, ReadOptions.DEFAULT))
-                    .as("the sum after retries")
-                    .isEqualTo(5_200);
+            quiet.runFor(Limits.ID_WINDOW_MS - 60_000);
+            assertThat(quiet.await(trySend(quiet, Sender.IDS, 0, 200)).outcome())
+                    .isEqualTo(WriteResult.Outcome.REFUSED);
+            quiet.runFor(Limits.ID_MARGIN_MS + 70_000);
+            send(quiet, Sender.IDS, 200, 210);
+            assertAllRead(quiet, 5_210);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(Sender.class)
+    void theCheckpointToRollBackToStaysThoughItHasLostWrites(Sender sender) {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, sender);
+            Cut cut = quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET));
+            send(quiet, sender, 10, 200);
+            setCheckpointAge(quiet, 2_000);
+            setCheckpointAge(quiet, 3_600_000);
+            assertThat(States.neededPushes(quiet.dataset())).anyMatch(Push::hasCheckpointOf);
+            quiet.push(AsOf.cut(cut), 5_010);
+            lose(quiet, kept);
+            send(quiet, sender, 0, 210);
+            assertAllRead(quiet, 5_210);
+
+            quiet.await(
+                    quiet.admin().versions(Rows.DATASET, Duration.ofMinutes(1)).rollBack(null, false));
+            assertAllRead(quiet, 1_210);
+            quiet.rebuildAll();
+            assertAllRead(quiet, 1_210);
+        });
+    }
+
+    private static void setCheckpointAge(Quiet quiet, long ms) {
+        quiet.await(quiet.admin()
+                .submit(Command.newBuilder()
+                        .setDataset(Rows.DATASET)
+                        .setSetSettings(SetSettings.newBuilder().setCheckpointMs(ms))
+                        .build()));
+        quiet.runFor(40_000);
+    }
+
+    @Test
+    void writersWaitForTheReplicasThatHaveTheIds() {
+        play(DatasetSpec.newBuilder(), quiet -> {
+            long kept = sendWhatSurvives(quiet, Sender.IDS);
+            send(quiet, Sender.IDS, 10, 200);
+            quiet.push(AsOf.NOW, 5_200);
+            quiet.runFor(8_000);
+            quiet.servers().forEach(SimNode::crash);
+            quiet.lose(quiet.stream(), kept);
+            assertThatThrownBy(() -> accept(quiet)).hasStackTraceContaining("when the ids expire");
+
+            quiet.servers().forEach(SimNode::start);
+            quiet.runFor(30_000);
+            send(quiet, Sender.IDS, 0, 210);
+            assertAllRead(quiet, 5_210);
         });
     }
 

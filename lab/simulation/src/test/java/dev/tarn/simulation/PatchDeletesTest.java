@@ -1,6 +1,7 @@
 package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.client.ReadOptions;
@@ -10,6 +11,7 @@ import dev.tarn.proto.Delta;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.Part;
+import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
@@ -91,6 +93,26 @@ class PatchDeletesTest {
             if (pushedOver) {
                 pushAnotherKey(quiet, quiet.begin(AsOf.NOW));
             }
+        });
+    }
+
+    @Test
+    void aReaderOfTheLastReleaseIsRefusedSuchABackup() {
+        assertOlderPutReads(Quiet.ABSENT, quiet -> {
+            delete(quiet, beginPatch(quiet));
+            pushBackupWithDelete(quiet, AsOf.DEFAULT, OLDER - 1);
+            assertThat(OldReadersTest.readsOf(quiet, 4))
+                    .allSatisfy(call ->
+                            assertThatThrownBy(() -> quiet.callServer(call)).hasStackTraceContaining("release 0.4.0"));
+        });
+    }
+
+    @Test
+    void itsDeletesAreWrittenBackWithIt() {
+        assertOlderPutReads(Quiet.ABSENT, quiet -> {
+            delete(quiet, beginPatch(quiet));
+            pushBackupWithDelete(quiet, AsOf.DEFAULT, OLDER - 1);
+            WriteBackTest.assertOutlastsLosses(quiet, PushKind.DELTAS);
         });
     }
 

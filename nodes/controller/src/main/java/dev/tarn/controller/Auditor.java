@@ -1,5 +1,6 @@
 package dev.tarn.controller;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
@@ -303,7 +304,12 @@ final class Auditor {
         LogFault.Kind before =
                 none ? suspected.remove(dataset.getId()) : suspected.put(dataset.getId(), worst.getKind());
         boolean sure = none || before == worst.getKind() || worst.getKind() == LogFault.Kind.STREAM_LOST;
-        LogFault fault = sure ? worst : dataset.getLogFault();
+        List<Long> lostPushes = States.storedPushes(dataset).stream()
+                .map(Push::getId)
+                .filter(id -> States.inFormat(log.state(), 5)
+                        && requireNonNull(findings.get(id)).join().fault().getKind() == LogFault.Kind.RECORDS_MISSING)
+                .toList();
+        LogFault fault = sure ? worst.toBuilder().addAllLostPushes(lostPushes).build() : dataset.getLogFault();
         if (fault.equals(dataset.getLogFault()) && audit.getTopicIdsCount() == 0) {
             return completedFuture(null);
         }

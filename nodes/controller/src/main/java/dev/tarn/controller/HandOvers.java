@@ -11,10 +11,12 @@ import dev.tarn.proto.Generation;
 import dev.tarn.proto.HandOver;
 import dev.tarn.proto.HandedOver;
 import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Generations;
 import dev.tarn.protocol.control.Origins;
@@ -26,11 +28,13 @@ import dev.tarn.protocol.runtime.Transport;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Has one replica of each partition that lost records hand over their marks and ids, while the loss is being accepted. See {@link Origins}. */
@@ -57,7 +61,7 @@ final class HandOvers {
     }
 
     /** Call it on the loop. */
-    CompletableFuture<?> run(ClusterState state) {
+    CompletableFuture<?> run(ClusterState state, long logMs) {
         if (!States.inFormat(state, 5) || (dataset.getFeedsCount() == 0 && !dataset.getTakesIds())) {
             return completedFuture(null);
         }
@@ -69,6 +73,7 @@ final class HandOvers {
                         answers -> {
                             List<Holder> all =
                                     answers.stream().flatMap(List::stream).toList();
+                            requireIds(all, state, logMs);
                             marked.setMarksLost(States.lossReported(state, dataset.getId())
                                     && all.stream().noneMatch(holder -> holder.replica.getLogLost()));
                             Queue<List<Holder>> partitions = new ArrayDeque<>(all.stream()
@@ -82,6 +87,35 @@ final class HandOvers {
                                     .toList());
                         },
                         loop);
+    }
+
+    /** A retry of a write that a layer has would count again without its id. So writers wait for a replica that has it, or until it is too old to count. */
+    private void requireIds(List<Holder> holders, ClusterState state, long logMs) {
+        Map<Integer, Long> reached = holders.stream()
+                .map(Holder::replica)
+                .filter(replica -> !replica.getLogLost() || replica.getHoldsLost())
+                .collect(Collectors.toMap(ReplicaReport::getPartition, ReplicaReport::getPosition, Math::max));
+        long waitMs = Origins.layers(dataset).stream()
+                .filter(layer -> IntStream.range(0, Partitions.count(dataset))
+                        .anyMatch(partition ->
+                                Partitions.at(Origins.ends(layer), partition) > reached.getOrDefault(partition, 0L)))
+                .mapToLong(layer -> Limits.ID_WINDOW_MS + Limits.ID_MARGIN_MS - ageMs(layer, state, logMs))
+                .max()
+                .orElse(0);
+        if (dataset.getTakesIds() && waitMs > 0) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The loss is accepted, but a push has writes whose ids no replica that answers has, so their retries"
+                            + " would count twice. The dataset goes on by itself once a server with those writes is"
+                            + " back, or when the ids expire in about " + Math.ceilDiv(waitMs, 60_000) + " min");
+        }
+    }
+
+    /** Of the layer's last write, at least. A checkpoint has writes from after its as-of time. */
+    private static long ageMs(Push layer, ClusterState state, long logMs) {
+        return layer.hasActivatedHeartbeats()
+                ? Pushes.ageMs(state, layer.getActivatedHeartbeats())
+                : logMs - layer.getAsOfMs();
     }
 
     /** A replica that has missed an earlier acceptance holds what was given up then. */

@@ -90,7 +90,7 @@ final class Janitor {
         log.state().getDatasetsMap().values().forEach(this::trim);
         log.state().getDatasetsMap().values().forEach(this::finishAcceptance);
         log.state().getDatasetsMap().values().forEach(this::deleteForgotten);
-        log.state().getDatasetsMap().values().forEach(new RewriteStarter(term, loop, log, admin)::splitIfGrown);
+        log.state().getDatasetsMap().values().forEach(new RewriteStarter(term, loop, log, admin)::beginIfDue);
         term.once(new Job("sweep", Topic.CONTROL), () -> admin.topics().thenAcceptAsync(this::sweep, loop));
     }
 

@@ -6,11 +6,14 @@ import dev.tarn.proto.BeginRewrite;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.control.ErasureRules;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Rewrites;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,22 +26,48 @@ record RewriteStarter(Term term, Loop loop, ControlLog log, LogAdmin admin) {
 
     private record Job(long datasetId) {}
 
-    void splitIfGrown(Dataset dataset) {
-        boolean failedLately = dataset.getPushesList().stream()
-                .anyMatch(push -> push.getRewrites() != 0
-                        && push.hasFailure()
-                        && log.state().getNextOffset() - push.getTouchedOffset() < RECORDS_BETWEEN_TRIES);
+    void beginIfDue(Dataset dataset) {
+        if (Rewrites.running(dataset).isEmpty() && !dataset.hasGrowth()) {
+            writeBackIfLost(dataset);
+            splitIfGrown(dataset);
+        }
+    }
+
+    /** The newest goes first, and one that no server has either holds up no other. */
+    private void writeBackIfLost(Dataset dataset) {
+        if (States.inFormat(log.state(), 5)
+                && !States.lossReported(log.state(), dataset.getId())
+                && !dataset.getLossUnmarked()
+                && !ErasureRules.awaitsMending(dataset)) {
+            Rewrites.lost(dataset).reversed().stream()
+                    .filter(push -> failedLately(dataset).noneMatch(failed -> failed.getRewrites() == push.getId()))
+                    .findFirst()
+                    .ifPresent(push -> term.once(
+                            new Job(dataset.getId()), () -> begin(dataset, push, "since the log has lost it", true)));
+        }
+    }
+
+    private void splitIfGrown(Dataset dataset) {
         if (dataset.getSpec().getDoublings() > 0
-                && !dataset.hasGrowth()
-                && !failedLately
-                && Rewrites.running(dataset).isEmpty()) {
+                && failedLately(dataset).findAny().isEmpty()) {
             Rewrites.unsplit(dataset)
                     .ifPresent(push ->
                             term.once(new Job(dataset.getId()), () -> begin(dataset, push, "in more partitions")));
         }
     }
 
+    private Stream<Push> failedLately(Dataset dataset) {
+        return dataset.getPushesList().stream()
+                .filter(push -> push.getRewrites() != 0
+                        && push.hasFailure()
+                        && log.state().getNextOffset() - push.getTouchedOffset() < RECORDS_BETWEEN_TRIES);
+    }
+
     CompletableFuture<Long> begin(Dataset dataset, Push original, String how) {
+        return begin(dataset, original, how, false);
+    }
+
+    private CompletableFuture<Long> begin(Dataset dataset, Push original, String how, boolean writesBack) {
         long id = KeyHash.of((original.getId() + "/" + term.region() + "/"
                                 + log.state().getNextOffset())
                         .getBytes(StandardCharsets.UTF_8))
@@ -48,7 +77,10 @@ record RewriteStarter(Term term, Loop loop, ControlLog log, LogAdmin admin) {
                 Long.toHexString(original.getId()),
                 dataset.getSpec().getName(),
                 how);
-        BeginRewrite.Builder begin = BeginRewrite.newBuilder().setPushId(id).setRewrites(original.getId());
+        BeginRewrite.Builder begin = BeginRewrite.newBuilder()
+                .setPushId(id)
+                .setRewrites(original.getId())
+                .setWritesBack(writesBack);
         return admin.create(Topic.batch(dataset.getId(), id), Partitions.placed(dataset), term.region())
                 .thenComposeAsync(
                         topicId -> term.command(

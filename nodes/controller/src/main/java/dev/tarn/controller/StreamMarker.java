@@ -26,7 +26,7 @@ record StreamMarker(Loop loop, Log log, Transport transport) {
                             marks.forEach(mark ->
                                     marked.getGenerationBuilder().addStarts(Generations.ownOffset(mark.offset())));
                             return new HandOvers(loop, transport, dataset, marked)
-                                    .run(control.state())
+                                    .run(control.state(), marks.getFirst().appendTimeMs())
                                     .thenComposeAsync(_ -> control.append(ControlFold.record(marked.build())), loop);
                         },
                         loop)

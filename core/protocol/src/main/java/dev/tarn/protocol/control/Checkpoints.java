@@ -153,11 +153,12 @@ public final class Checkpoints {
                         push.hasCheckpointOf() ? relaid.setBaseHeartbeats(state.getHeartbeats()) : relaid);
             }
         }
+        Push.Builder activated = push.toBuilder()
+                .setStage(Push.Stage.ACTIVATED)
+                .setVersion(source.get().getNumber());
         PushRules.replace(
                 dataset,
-                push.toBuilder()
-                        .setStage(Push.Stage.ACTIVATED)
-                        .setVersion(source.get().getNumber()));
+                push.getRowsEndsCount() > 0 ? activated.setActivatedHeartbeats(state.getHeartbeats()) : activated);
         Pins.release(state, dataset, push);
         KeptVersions.evict(dataset);
     }

@@ -111,7 +111,7 @@ public final class DeleteRules {
         return push.hasRows() || !carriesDeletes(push);
     }
 
-    private static boolean carriesDeletes(Push push) {
+    public static boolean carriesDeletes(Push push) {
         return push.getManifest().getPartitionsList().stream().anyMatch(partition -> partition.getDeletes() > 0);
     }
 

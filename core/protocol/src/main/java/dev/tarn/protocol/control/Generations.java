@@ -92,6 +92,10 @@ public final class Generations {
                         .forEach(feed -> next.addLostEpochs(feed.getTrust() == Feed.Trust.LOST ? feed.getEpoch() : 0));
             }
             dataset.setLossUnmarked(false).addGenerations(next);
+            if (next.getLostEpochsList().stream().anyMatch(epoch -> epoch != 0)) {
+                // The operator will set those feeds by what the served version has.
+                RollbackRules.retireCheckpointsOfOthers(dataset, checkpoint -> checkpoint.getRowsEndsCount() == 0);
+            }
         }
     }
 }

@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The rules for a <em>rewrite</em>: a push, made by the servers, of another push's rows without the erased ones, and in all of the dataset's partitions. It takes the place
  * of that push's topic and files, and of nothing else. So versions, deltas and rollbacks go on naming the original.
+ * A rewrite also writes back a layer whose topic the log has lost. It then leaves no erased row out, and may be of a checkpoint.
  */
 public final class Rewrites {
     private Rewrites() {}
@@ -72,6 +74,16 @@ public final class Rewrites {
                 .reduce((earlier, later) -> later);
     }
 
+    /** The layers, of any kind, whose rows only the servers still have. Oldest first. */
+    public static List<Push> lost(DatasetOrBuilder dataset) {
+        List<Long> topics = dataset.getLogFault().getLostPushesList();
+        return topics.isEmpty()
+                ? List.of()
+                : served(dataset)
+                        .filter(push -> topics.contains(storage(dataset, push).getId()))
+                        .toList();
+    }
+
     /** With erasures a rewrite drops the push's dictionary. Checkpoints that need it are replaced within the time for a purge. */
     public static boolean mayRewrite(DatasetOrBuilder dataset, Push push) {
         return push.getStage() == Push.Stage.ACTIVATED
@@ -91,11 +103,10 @@ public final class Rewrites {
     static void begin(ClusterState.Builder state, Dataset.Builder dataset, long offset, Command command) {
         BeginRewrite begin = command.getBeginRewrite();
         DatasetRules.checkNewId(state, begin.getPushId());
-        if (running(dataset).isPresent()
-                || original(dataset, begin.getRewrites()).isEmpty()) {
-            throw Rejections.conflict("Another rewrite is running, or the push is no longer kept");
-        }
-        dataset.addPushes(Push.newBuilder()
+        Push original = original(dataset, begin.getRewrites(), begin.getWritesBack())
+                .filter(push -> running(dataset).isEmpty())
+                .orElseThrow(() -> Rejections.conflict("Another rewrite is running, or the push is no longer kept"));
+        Push.Builder rewrite = Push.newBuilder()
                 .setId(begin.getPushId())
                 .setRewrites(begin.getRewrites())
                 .setTopicId(command.getTopicId())
@@ -104,18 +115,43 @@ public final class Rewrites {
                 .addAllMinPosition(States.currentVersion(dataset).getCutList())
                 .setCarriesErasures(!dataset.hasLedger())
                 .setWithoutDictionary(dataset.hasLedger())
-                .setTouchedOffset(offset));
+                .setTouchedOffset(offset);
+        if (begin.getWritesBack()) {
+            States.requireFormat(state, 5, "Writing a push back to the log");
+            if (ErasureRules.awaitsMending(dataset)) {
+                throw Rejections.conflict("The dataset's erasures have yet to be applied again");
+            }
+            Push lost = storage(dataset, original);
+            // From there on a replica knows the erasures that the lost topic left out.
+            List<Long> position =
+                    VersionRules.highest(States.currentVersion(dataset).getMinPositionList(), States.minPosition(lost));
+            rewrite.setWritesBack(true)
+                    .setCarriesErasures(true)
+                    .clearWithoutDictionary()
+                    .setOmitsThrough(lost.getOmitsThrough())
+                    .clearMinPosition()
+                    .addAllMinPosition(position);
+        }
+        dataset.addPushes(rewrite);
     }
 
     static void finish(Dataset.Builder dataset, Push rewrite) {
-        original(dataset, rewrite.getRewrites())
+        original(dataset, rewrite.getRewrites(), rewrite.getWritesBack())
                 .ifPresent(push -> PushRules.replace(dataset, push.toBuilder().setStoredAs(rewrite.getId())));
         PushRules.replace(dataset, rewrite.toBuilder().setStage(Push.Stage.ACTIVATED));
     }
 
-    private static Optional<Push> original(DatasetOrBuilder dataset, long id) {
+    private static Optional<Push> original(DatasetOrBuilder dataset, long id, boolean writesBack) {
+        if (writesBack) {
+            return served(dataset).filter(push -> push.getId() == id).findFirst();
+        }
         return layers(dataset).stream()
                 .filter(push -> push.getId() == id && mayRewrite(dataset, push))
                 .findFirst();
+    }
+
+    private static Stream<Push> served(DatasetOrBuilder dataset) {
+        return States.neededPushes(dataset).stream()
+                .filter(push -> push.getRewrites() == 0 && push.getStage() == Push.Stage.ACTIVATED);
     }
 }

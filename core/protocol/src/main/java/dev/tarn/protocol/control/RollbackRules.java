@@ -117,7 +117,8 @@ final class RollbackRules {
         PushRules.abortCheckpoint(dataset, "A loss of the log was accepted");
         Checkpoints.revert(dataset);
         Reading served = reading(dataset, States.currentVersion(dataset));
-        retireCheckpointsOfOthers(dataset, served);
+        // One that says where its rows end gets origins, by which no write counts twice over it.
+        retireCheckpointsOfOthers(dataset, checkpoint -> checkpoint.getRowsEndsCount() > 0);
         List<Version> alike = dataset.getVersionsList().stream()
                 .filter(version -> reading(dataset, version).equals(served))
                 .toList();
@@ -146,11 +147,14 @@ final class RollbackRules {
         return renewed.getNumber();
     }
 
-    private static void retireCheckpointsOfOthers(Dataset.Builder dataset, Reading served) {
+    /** Gives up the earlier pushes' checkpoints over which a lost write could count twice if it is sent again. */
+    static void retireCheckpointsOfOthers(Dataset.Builder dataset, Predicate<Push> spared) {
+        Reading served = reading(dataset, States.currentVersion(dataset));
         for (Version version : List.copyOf(dataset.getVersionsList())) {
             Push checkpoint = push(dataset, version);
             if (checkpoint.hasCheckpointOf()
                     && !reading(dataset, version).equals(served)
+                    && !spared.test(checkpoint)
                     && !outlastsLoss(dataset, checkpoint, served)) {
                 dataset.removeVersions(Iterables.indexOf(
                         dataset.getVersionsList(), other -> other.getNumber() == version.getNumber()));

@@ -149,7 +149,9 @@ public final class Bases {
                 .orElse(0L);
         return id == 0 || rows.checkpoint() != null
                 ? Optional.of(rows)
-                : get(id).flatMap(HostedBase::whole)
+                : States.push(replica.dataset(), id)
+                        .flatMap(this::storage)
+                        .flatMap(HostedBase::whole)
                         .map(base -> rows.under(new Checkpoint(base, id), rows.cut(), rows.eventsFromMs()));
     }
 

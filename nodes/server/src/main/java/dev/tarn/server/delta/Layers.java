@@ -134,11 +134,13 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
                     laterOrigins);
         }
 
-        /** Whether the other differs at most in which files hold the push's rows, as after a rewrite. */
+        /** Whether the other differs at most in which files hold the push's or the checkpoint's rows, as after a rewrite. */
         public boolean hasSameRowsAs(Beneath other) {
+            boolean sameCheckpoint =
+                    checkpoint != null && other.checkpoint != null && checkpoint.mark() == other.checkpoint.mark();
             return equals(new Beneath(
                     base,
-                    other.checkpoint,
+                    sameCheckpoint ? checkpoint : other.checkpoint,
                     other.cut,
                     other.eventsFromMs,
                     other.copiedBelow,

@@ -5,11 +5,11 @@ import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.DeleteRules;
 import dev.tarn.protocol.control.States;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +21,19 @@ final class OldReaders {
 
     /** Before a caller gets the rows of that push, checkpoint or rewrite. */
     static void check(int knownFormat, Dataset dataset, long pushId) {
-        if (knownFormat < FORMAT
-                && States.pushBeneath(dataset, pushId)
-                        .flatMap(push ->
-                                push.getRewrites() == 0 ? Optional.of(push) : States.push(dataset, push.getRewrites()))
-                        .filter(Push::hasEventsNotedBeforeMs)
-                        .isPresent()) {
+        if (knownFormat >= FORMAT) {
+            return;
+        }
+        long original = States.push(dataset, pushId)
+                .map(Push::getRewrites)
+                .filter(id -> id != 0)
+                .orElse(pushId);
+        Push rows = States.pushBeneath(dataset, original).orElse(Push.getDefaultInstance());
+        if (rows.hasEventsNotedBeforeMs()) {
             throw refusal(dataset, "a restored backup whose keys have event times of their own");
+        }
+        if (rows.getRestoredDeltas() != 0 && DeleteRules.carriesDeletes(rows)) {
+            throw refusal(dataset, "a pushed backup that has taken over ordered deletes");
         }
     }
 

@@ -14,7 +14,6 @@ import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
-import dev.tarn.protocol.control.Rewrites;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.base.HostedBase;
 import dev.tarn.server.delta.CarriedDeletes;
@@ -46,6 +45,9 @@ public final class RewriteWriter {
     private final BaseScan scan;
     private final StreamErasures erasures;
     private final boolean withoutDictionary;
+    /** A checkpoint's parts don't name their keys, so it is copied whole. */
+    private final boolean isCheckpoint;
+
     private final CompletableFuture<Predicate<byte[]>> omitted;
     private final BatchPartition batchLog;
     private final BatchAppender blocks;
@@ -84,11 +86,12 @@ public final class RewriteWriter {
         long original = rewrite.push().getRewrites();
         target = rewrite.activity();
         withoutDictionary = rewrite.push().getWithoutDictionary();
-        base = Rewrites.layers(replica.dataset()).stream()
+        Push layer = States.neededPushes(replica.dataset()).stream()
                 .filter(push -> push.getId() == original)
                 .findFirst()
-                .flatMap(replica.bases()::rowsOf)
                 .orElseThrow(unready);
+        base = replica.bases().rowsOf(layer).orElseThrow(unready);
+        isCheckpoint = layer.hasOver();
         scan = new BaseScan(base);
         erasures = new StreamErasures(
                 replica.stream(), KeyPlacement.of(replica.dataset().getSpec()));
@@ -104,6 +107,9 @@ public final class RewriteWriter {
     /** A patch must keep the keys of later erasures, which the replica knows too, but not by their numbers. */
     private static CompletableFuture<Predicate<byte[]>> omittedBy(
             Push rewrite, HostedReplica replica, StreamErasures erasures) {
+        if (rewrite.getWritesBack()) {
+            return CompletableFuture.completedFuture(_ -> false);
+        }
         KeyPlacement placement = erasures.placement();
         if (States.push(replica.dataset(), rewrite.getRewrites())
                 .filter(Push::getPatch)
@@ -165,6 +171,10 @@ public final class RewriteWriter {
         Predicate<byte[]> isOmitted = omitted.join();
         boolean more = scan.step(resources.sizes().bulkChunk(), (key, stored) -> {
             bytes[0] += (long) key.length + stored.length;
+            if (isCheckpoint) {
+                blocks.add(key, stored);
+                return;
+            }
             boolean carried = isCarried.test(key);
             byte[] named = carried
                     ? CarriedDeletes.deletedKey(stored)
