@@ -1,5 +1,7 @@
 package dev.tarn.client;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.write.Writer;
@@ -144,6 +146,18 @@ public final class RawDataset {
             Function<Dataset, List<Write>> writes,
             @Nullable Session session,
             Supplier<Optional<TarnException>> lastRefusal) {
-        return writer.write(name, writes, session, lastRefusal);
+        return writer.write(name, writes, session, lastRefusal, null);
+    }
+
+    /** The same for a caller who needs each write's position, by its index. It fails unless all are saved. */
+    @Internal
+    public CompletableFuture<Map<Integer, Long>> save(
+            Function<Dataset, List<Write>> writes, Session session, Supplier<Optional<TarnException>> lastRefusal) {
+        Map<Integer, Long> positions = new ConcurrentHashMap<>(1);
+        return writer.write(name, writes, session, lastRefusal, (index, offset, failure) -> positions.put(index, offset))
+                .thenApply(result -> {
+                    result.requireSaved();
+                    return positions;
+                });
     }
 }

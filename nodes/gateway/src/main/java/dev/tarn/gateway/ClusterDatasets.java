@@ -1,5 +1,7 @@
 package dev.tarn.gateway;
 
+import dev.tarn.client.StreamEnd;
+import java.util.Map;
 import dev.tarn.client.Admin;
 import dev.tarn.client.Cut;
 import dev.tarn.client.ErasureAdmin;
@@ -29,12 +31,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The datasets of a real cluster. */
-record ClusterDatasets(TarnClient client, Admin admin, OverviewCache overviews, HeardDeletions deletions)
+record ClusterDatasets(TarnClient client, Admin admin, StreamEnds ends, OverviewCache overviews, HeardDeletions deletions)
         implements Datasets, Management {
     private static final Duration CATCH_UP = Duration.ofSeconds(10);
 
     ClusterDatasets(TarnClient client) {
-        this(client, client.admin(), new OverviewCache(client), new HeardDeletions());
+        this(client, client.admin(), new StreamEnds(client), new OverviewCache(client), new HeardDeletions());
         admin.onState(deletions::note);
     }
 
@@ -56,16 +58,15 @@ record ClusterDatasets(TarnClient client, Admin admin, OverviewCache overviews, 
     }
 
     @Override
-    public CompletableFuture<Void> write(
+    public CompletableFuture<Map<Integer, Long>> write(
             String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer) {
         return client.raw(dataset)
-                .writeAsync(current -> writes.apply(DatasetCodec.of(current)), session, peer::refusalIfGone)
-                .thenAccept(WriteResult::requireSaved);
+                .save(current -> writes.apply(DatasetCodec.of(current)), session, peer::refusalIfGone);
     }
 
     @Override
     public Management onBehalfOf(CallerSocket peer) {
-        return new ClusterDatasets(client, admin.onBehalfOf(peer::refusalIfGone), overviews, deletions);
+        return new ClusterDatasets(client, admin.onBehalfOf(peer::refusalIfGone), ends, overviews, deletions);
     }
 
     @Override
@@ -104,8 +105,8 @@ record ClusterDatasets(TarnClient client, Admin admin, OverviewCache overviews, 
     }
 
     @Override
-    public CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
-        return StreamEnds.reach(client, dataset, keys, session);
+    public CompletableFuture<StreamEnd> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+        return ends.reach(dataset, keys, session);
     }
 
     @Override

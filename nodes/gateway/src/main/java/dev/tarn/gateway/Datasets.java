@@ -1,5 +1,7 @@
 package dev.tarn.gateway;
 
+import dev.tarn.client.StreamEnd;
+import java.util.Map;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -21,14 +23,15 @@ interface Datasets {
             String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, ReadOptions options);
 
     /**
+     * Gives the position of each write, by its index.
      * Fails with OUTCOME_UNKNOWN if some write may have been saved, and with another code if none was. None is sent to the log
      * once the peer has gone.
      */
-    CompletableFuture<Void> write(
+    CompletableFuture<Map<Integer, Long>> write(
             String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer);
 
     /** See {@link dev.tarn.client.StreamEnds#reach}. */
-    CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session);
+    CompletableFuture<StreamEnd> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session);
 
     /** The dataset that is known to have this name now, or else the default instance. */
     Dataset known(String dataset);

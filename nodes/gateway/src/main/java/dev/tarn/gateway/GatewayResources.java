@@ -40,7 +40,6 @@ final class GatewayResources implements AutoCloseable {
     final BufferBudget writeTrees;
 
     final BufferBudget rows;
-    final CountClaims countClaims = new CountClaims();
     final SplitCalls splitCalls = new SplitCalls();
     /** Of all connections' {@link Spill}s. */
     final AtomicLong spilledBytes = new AtomicLong();

@@ -1,5 +1,7 @@
 package dev.tarn.gateway;
 
+import dev.tarn.client.StreamEnd;
+import java.util.Map;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -35,13 +37,13 @@ record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datas
     }
 
     @Override
-    public CompletableFuture<Void> write(
+    public CompletableFuture<Map<Integer, Long>> write(
             String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer) {
         return datasets.write(dataset, writes, session, peer);
     }
 
     @Override
-    public CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+    public CompletableFuture<StreamEnd> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         return datasets.reachEnd(dataset, keys, session);
     }
 

@@ -1,5 +1,7 @@
 package dev.tarn.gateway;
 
+import dev.tarn.client.StreamEnd;
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.client.ReadOptions;
@@ -27,13 +29,13 @@ record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements 
     }
 
     @Override
-    public CompletableFuture<Void> write(
+    public CompletableFuture<Map<Integer, Long>> write(
             String dataset, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer) {
         return require(Right.WRITE, dataset).thenCompose(_ -> datasets.write(dataset, writes, session, peer));
     }
 
     @Override
-    public CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+    public CompletableFuture<StreamEnd> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         return require(Right.WRITE, dataset).thenCompose(_ -> datasets.reachEnd(dataset, keys, session));
     }
 

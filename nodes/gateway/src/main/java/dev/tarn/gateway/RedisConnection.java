@@ -71,8 +71,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
                 permitted,
                 sessions,
                 new RedisRows.Source(permitted, room.metered(datasets), sessions, room, channel.eventLoop()),
-                writeRoom,
-                resources.countClaims);
+                writeRoom);
     }
 
     void start() {

@@ -1,5 +1,15 @@
 package dev.tarn.gateway;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.ArrayList;
+import java.util.Queue;
+import dev.tarn.client.StreamEnd;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -32,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which of some keys exist, and which of some fields they have, for the counts that Redis's writes return. It is read at
- * the log's end, and then follows the writes of one run. Only a write that another connection makes meanwhile escapes it.
+ * the log's end, and then follows the log's order through the writes of one run, and the rival writes that came in between.
  */
 final class RedisRows {
     /**
@@ -46,12 +56,14 @@ final class RedisRows {
             Session session = new Session();
             session.shareWith(sessions.get(dataset));
             return permitted
-                    .reachEnd(dataset, found -> new RedisRows(found).encode(keys), session)
+                    .reachEnd(dataset, found -> encode(keys, DatasetCodec.of(found)), session)
                     .thenComposeAsync(
-                            found -> {
-                                RedisRows rows = new RedisRows(found);
+                            end -> {
+                                RedisRows rows = new RedisRows(end);
+                                List<byte[]> encoded = encode(keys, rows.codec);
+                                encoded.forEach(key -> rows.rivals.put(ByteBuffer.wrap(key), new ConcurrentLinkedQueue<>()));
                                 rows.counted.addAll(rows.fields(names));
-                                return fill(dataset, rows, rows.encode(keys), rows.fields(names), session)
+                                return fill(dataset, rows, encoded, rows.fields(names), session)
                                         .thenApply(done -> rows);
                             },
                             eventLoop);
@@ -97,6 +109,8 @@ final class RedisRows {
         }
     }
 
+    private static final String ROW = "";
+
     private final DatasetCodec codec;
     /** Null for opaque bytes, and before the first schema. */
     private final @Nullable Schema value;
@@ -106,7 +120,18 @@ final class RedisRows {
     /** The fields that some count depends on. */
     private final Set<String> counted = new HashSet<>();
 
-    private RedisRows(Dataset dataset) {
+    /** For each key that was read, the rival writes that are yet to be applied. */
+    private final Map<ByteBuffer, Queue<RivalWrite>> rivals = new HashMap<>();
+    /** By encoded key: the fields that may or may not be null, and {@link #ROW} if the row may or may not exist. */
+    private final SetMultimap<ByteBuffer, String> doubts = HashMultimap.create();
+
+    private final StreamEnd end;
+    private final List<StreamEnd.OwnWrite> own = new ArrayList<>();
+    private @Nullable Throwable rivalsUnread;
+
+    private RedisRows(StreamEnd end) {
+        this.end = end;
+        Dataset dataset = end.dataset();
         codec = DatasetCodec.of(dataset);
         value = PushSchemas.newestShown(dataset) == 0 ? null : codec.schemas().newestValue();
     }
@@ -144,13 +169,96 @@ final class RedisRows {
     /** Returns how many fields are new. */
     long set(RedisKey key, Collection<String> names) {
         long before = count(key, names);
-        boolean starts = !exists(key);
-        Set<String> row = row(id(key).array());
-        row.addAll(fields(names));
+        update(id(key), Maps.toMap(fields(names), _ -> true));
+        return names.size() - before;
+    }
+
+    private void update(ByteBuffer id, Map<String, Boolean> fields) {
+        boolean starts = !present.containsKey(id);
+        Set<String> row = row(id.array());
+        row.addAll(fields.keySet());
         if (starts && value != null) {
             addDefaults(value.getFields(), row);
         }
-        return names.size() - before;
+        row.removeIf(field -> !fields.getOrDefault(field, true));
+        doubts.get(id).removeIf(name -> name.equals(ROW) || fields.containsKey(name));
+    }
+
+    void noteSaved(RedisKey key, long position) {
+        encode(List.of(key), codec).forEach(id -> own.add(new StreamEnd.OwnWrite(id, position)));
+    }
+
+    /** Call it once all of the run's writes are noted. It doesn't fail, but the counts then may. */
+    CompletableFuture<?> readRivals() {
+        return completedFuture(own)
+                .thenCompose(saved -> end.readOthers(saved, (write, position) -> {
+                    Queue<RivalWrite> ofKey = rivals.get(write.getKey().asReadOnlyByteBuffer());
+                    if (ofKey != null) {
+                        RivalWrite.of(write, position, end.dataset()).ifPresent(rival -> {
+                            rival.fields().keySet().removeIf(field -> write.hasPut() && !counted.contains(field));
+                            ofKey.add(rival);
+                        });
+                    }
+                }))
+                .handle((_, failure) -> rivalsUnread = failure);
+    }
+
+    /**
+     * Applies the key's rival writes before this position. The read may have had the first of them, and applying those again in order
+     * gives the same row.
+     */
+    void catchUp(RedisKey key, long position) {
+        ByteBuffer id = id(key);
+        Queue<RivalWrite> ofKey = rivals.get(id);
+        while (ofKey != null && !ofKey.isEmpty() && ofKey.element().position() <= position) {
+            RivalWrite rival = ofKey.remove();
+            if (rival.position() == position) {
+                return;
+            }
+            Set<String> before = shape(id);
+            Set<String> doubted = Set.copyOf(doubts.get(id));
+            apply(rival, id);
+            if (!rival.certain()) {
+                doubts.putAll(id, Sets.union(doubted, Sets.symmetricDifference(before, shape(id))));
+            }
+        }
+    }
+
+    private void apply(RivalWrite rival, ByteBuffer id) {
+        switch (rival.kind()) {
+            case PUT -> {
+                remove(id);
+                row(id.array()).addAll(rival.fields().keySet());
+            }
+            case DELETE -> remove(id);
+            case UPDATE -> update(id, rival.fields());
+            case UPDATE_IF_PRESENT -> {
+                if (doubts.containsEntry(id, ROW)) {
+                    doubts.putAll(id, rival.fields().keySet());
+                } else if (present.containsKey(id)) {
+                    update(id, rival.fields());
+                }
+            }
+            case UNREADABLE -> doubts.putAll(id, Sets.union(counted, Set.of(ROW)));
+        }
+    }
+
+    private Set<String> shape(ByteBuffer id) {
+        Set<String> row = present.get(id);
+        return row == null ? Set.of() : Sets.union(row, Set.of(ROW)).immutableCopy();
+    }
+
+    /** Why a count of these fields can't be told, or without any, that of the row. */
+    Optional<TarnException> doubt(RedisKey key, Collection<String> names) {
+        if (rivalsUnread == null && Collections.disjoint(doubts.get(id(key)), names.isEmpty() ? List.of(ROW) : fields(names))) {
+            return Optional.empty();
+        }
+        return Optional.of(TarnException.remote(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "The write is saved, but its count isn't known. "
+                        + (rivalsUnread != null
+                                ? TarnException.from(rivalsUnread).getMessage()
+                                : "Another write of the key came just before it, which replicas may have ignored")));
     }
 
     /** A row that lacks a required field isn't shown, and so has none. */
@@ -172,8 +280,8 @@ final class RedisRows {
     }
 
     void put(RedisKey key, byte[] text) {
+        remove(id(key));
         Set<String> row = row(id(key).array());
-        row.clear();
         if (value != null) {
             addCells(codec.values().reader(), codec.values().putFromJson(Json.parse(text)), row);
         }
@@ -181,7 +289,12 @@ final class RedisRows {
 
     /** Returns whether it existed. */
     boolean delete(RedisKey key) {
-        return present.remove(id(key)) != null;
+        return remove(id(key));
+    }
+
+    private boolean remove(ByteBuffer id) {
+        doubts.removeAll(id);
+        return present.remove(id) != null;
     }
 
     private ByteBuffer id(RedisKey key) {
@@ -189,9 +302,9 @@ final class RedisRows {
     }
 
     /** A bad key is left out, and fails its own command alone. */
-    private List<byte[]> encode(List<RedisKey> keys) {
+    private static List<byte[]> encode(List<RedisKey> keys, DatasetCodec codec) {
         return keys.stream()
-                .map(key -> RedisReplies.attempt(() -> id(key)))
+                .map(key -> RedisReplies.attempt(() -> ByteBuffer.wrap(key.encode(codec.keys()))))
                 .filter(ByteBuffer.class::isInstance)
                 .distinct()
                 .map(id -> ((ByteBuffer) id).array())

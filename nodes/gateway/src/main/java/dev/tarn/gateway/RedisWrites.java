@@ -1,5 +1,9 @@
 package dev.tarn.gateway;
 
+import static java.util.Objects.requireNonNull;
+import dev.tarn.protocol.ErrorCode;
+import java.util.function.ToLongBiFunction;
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.node.NullNode;
@@ -30,76 +34,55 @@ record RedisWrites(
         Datasets datasets,
         RedisSessions sessions,
         RedisRows.Source rows,
-        ReplyRoom room,
-        CountClaims claims) {
+        ReplyRoom room) {
     /**
      * A command that only writes.
      *
-     * @param counted the keys whose rows its count needs, with these fields; none if it replies OK
-     * @param follow applies it to such rows once it is saved, and gives its count
+     * @param keys of each of its writes
+     * @param counts false if it replies OK
+     * @param fields those that its count is of, or none if that is of rows
+     * @param follow applies the write of an index to the rows once it is saved, and gives its count
      */
     private record Change(
             String dataset,
             WriteEncodings.Encoder writes,
-            List<RedisKey> counted,
+            List<RedisKey> keys,
+            boolean counts,
             Set<String> fields,
-            Function<RedisRows, Object> follow) {
-        /** Whether it deletes a row, or sets a new field. A bad key does neither. */
-        boolean counts(RedisKey key, RedisRows known) {
-            return RedisReplies.attempt(
-                            () -> fields.isEmpty() ? known.exists(key) : known.count(key, fields) < fields.size())
-                    .equals(true);
-        }
-    }
+            ToLongBiFunction<RedisRows, Integer> follow) {}
 
     private record Encoded(Change change, Function<DatasetCodec, List<Write>> writes) {}
+
+    private record Saved(Change change, Map<Integer, Long> positions) {
+        Object count(RedisRows known) {
+            long count = 0;
+            Optional<TarnException> doubt = Optional.empty();
+            for (int i = 0; i < change.keys().size(); i++) {
+                RedisKey key = change.keys().get(i);
+                known.catchUp(key, requireNonNull(positions.get(i)));
+                doubt = doubt.or(() -> known.doubt(key, change.fields()));
+                count += change.follow().applyAsLong(known, i);
+            }
+            return doubt.isPresent() ? doubt.get() : count;
+        }
+    }
 
     /** Reads what the counts need, and then sends all at once, in order. Gives each one's reply or failure. */
     CompletableFuture<List<Object>> run(List<RedisCommand> commands, Executor parser) {
         if (commands.getFirst().verb() == RedisVerb.HDEL) {
             return completedFuture(commands.getFirst())
-                    .thenCompose(command -> claims.<Object>run(
-                            () -> List.of(RedisKey.parse(command.bytes(0))),
-                            rows.eventLoop(),
-                            attempt -> clearFields(command, attempt)))
+                    .thenCompose(command -> clearFields(command, parser))
                     .exceptionally(TarnException::from)
                     .thenApply(List::of);
         }
         List<Object> parsed = commands.stream()
                 .map(command -> RedisReplies.attempt(() -> parse(command)))
                 .toList();
-        return claims.run(
-                () -> countedKeys(parsed), rows.eventLoop(), attempt -> countAndSend(parsed, parser, attempt));
-    }
-
-    private CompletableFuture<List<Object>> countAndSend(
-            List<Object> parsed, Executor parser, CountClaims.Attempt<List<Object>> attempt) {
         return readCounted(parsed)
                 .whenComplete((_, _) -> rows.room().release())
                 .thenCompose(before -> room.run(0, () -> CompletableFuture.supplyAsync(() -> encode(parsed), parser))
                         .exceptionally(noRoom -> Collections.nCopies(parsed.size(), TarnException.from(noRoom)))
-                        .thenComposeAsync(
-                                encoded -> attempt.send(
-                                        countingKeys(parsed, before), () -> sendAll(encoded, before, parser)),
-                                parser));
-    }
-
-    private static List<RedisKey> countedKeys(List<Object> parsed) {
-        return parsed.stream()
-                .flatMap(one -> one instanceof Change change ? change.counted().stream() : Stream.empty())
-                .toList();
-    }
-
-    private static List<RedisKey> countingKeys(List<Object> parsed, Map<String, Object> before) {
-        List<RedisKey> keys = new ArrayList<>();
-        for (Object one : parsed) {
-            if (one instanceof Change change && before.get(change.dataset()) instanceof RedisRows known) {
-                change.counted().stream()
-                        .filter(key -> change.counts(key, known))
-                        .forEach(keys::add);
-            }
-        }
-        return keys;
+                        .thenComposeAsync(encoded -> sendAll(encoded, before, parser), parser));
     }
 
     private List<Object> encode(List<Object> parsed) {
@@ -116,7 +99,20 @@ record RedisWrites(
                 .map(one -> one instanceof Encoded encoded ? send(encoded, before) : completedFuture(one))
                 .toList();
         return CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
+                .thenComposeAsync(done -> readRivals(saves, before), parser)
                 .thenApplyAsync(done -> replies(saves, before), parser);
+    }
+
+    private static CompletableFuture<Void> readRivals(List<CompletableFuture<Object>> saves, Map<String, Object> before) {
+        for (CompletableFuture<Object> save : saves) {
+            if (save.join() instanceof Saved(Change change, Map<Integer, Long> positions)
+                    && before.get(change.dataset()) instanceof RedisRows known) {
+                positions.forEach((index, position) -> known.noteSaved(change.keys().get(index), position));
+            }
+        }
+        return CompletableFuture.allOf(before.values().stream()
+                .flatMap(read -> read instanceof RedisRows known ? Stream.of(known.readRivals()) : Stream.empty())
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** By dataset: its rows, or why they couldn't be read. */
@@ -124,8 +120,8 @@ record RedisWrites(
         Map<String, List<RedisKey>> keys = new LinkedHashMap<>();
         Map<String, Set<String>> fields = new HashMap<>();
         for (Object one : parsed) {
-            if (one instanceof Change change && !change.counted().isEmpty()) {
-                keys.computeIfAbsent(change.dataset(), _ -> new ArrayList<>()).addAll(change.counted());
+            if (one instanceof Change change && change.counts()) {
+                keys.computeIfAbsent(change.dataset(), _ -> new ArrayList<>()).addAll(change.keys());
                 fields.computeIfAbsent(change.dataset(), _ -> new HashSet<>()).addAll(change.fields());
             }
         }
@@ -142,31 +138,30 @@ record RedisWrites(
         return read;
     }
 
-    /** Completes with the change once it is saved, or with its failure. One that can't be counted is not sent. */
+    /** Completes with a {@link Saved}, or with the failure. One that can't be counted is not sent. */
     private CompletableFuture<Object> send(Encoded encoded, Map<String, Object> before) {
         Change change = encoded.change();
-        return !change.counted().isEmpty() && before.get(change.dataset()) instanceof TarnException unread
+        return change.counts() && before.get(change.dataset()) instanceof TarnException unread
                 ? completedFuture(unread)
                 : completedFuture(change)
-                        .thenCompose(_ -> save(change.dataset(), change, encoded.writes()))
+                        .thenCompose(_ -> datasets.write(change.dataset(), encoded.writes(), sessions.get(change.dataset()), peer))
+                        .<Object>thenApply(positions -> new Saved(change, positions))
                         .exceptionally(TarnException::from);
     }
 
     private static List<Object> replies(List<CompletableFuture<Object>> saves, Map<String, Object> before) {
         List<Object> replies = new ArrayList<>();
         for (CompletableFuture<Object> save : saves) {
-            if (!(save.join() instanceof Change saved)) {
+            if (!(save.join() instanceof Saved saved)) {
                 replies.add(save.join());
                 continue;
             }
-            // It is saved, so it must not fail for a schema that came after the read. Nothing was there to count then.
-            Object count = before.get(saved.dataset()) instanceof RedisRows known
-                    ? RedisReplies.attempt(() -> saved.follow().apply(known))
+            Object count = before.get(saved.change().dataset()) instanceof RedisRows known
+                    ? RedisReplies.attempt(() -> saved.count(known))
                     : Resp.OK;
-            replies.add(
-                    saved.counted().isEmpty()
-                            ? Resp.OK
-                            : count instanceof Number ? count : saved.fields().size());
+            // It is saved, so it must not fail for a schema that came after the read. Nothing was there to count then.
+            boolean misfit = count instanceof TarnException failure && failure.code() != ErrorCode.OUTCOME_UNKNOWN;
+            replies.add(!saved.change().counts() ? Resp.OK : misfit ? saved.change().fields().size() : count);
         }
         return replies;
     }
@@ -189,8 +184,9 @@ record RedisWrites(
     private static Change put(RedisCommand command) {
         command.require(command.size() % 2 == 0);
         List<List<byte[]>> pairs = Lists.partition(command.from(0), 2);
+        List<RedisKey> keys = Lists.transform(pairs, pair -> RedisKey.parse(pair.getFirst()));
         return new Change(
-                RedisKey.oneDataset(RedisKey.parseAll(Lists.transform(pairs, List::getFirst))),
+                RedisKey.oneDataset(keys),
                 (codec, counted) -> pairs.stream()
                         .map(pair -> Write.put(
                                 RedisKey.parse(pair.getFirst()).encode(codec.keys()),
@@ -199,11 +195,12 @@ record RedisWrites(
                                         : codec.values().putFromJson(Json.parse(pair.getLast()))))
                         .map(counted)
                         .toList(),
-                List.of(),
+                keys,
+                false,
                 Set.of(),
-                known -> {
-                    pairs.forEach(pair -> known.put(RedisKey.parse(pair.getFirst()), pair.getLast()));
-                    return Resp.OK;
+                (known, index) -> {
+                    known.put(keys.get(index), pairs.get(index).getLast());
+                    return 0;
                 });
     }
 
@@ -218,9 +215,10 @@ record RedisWrites(
                 key.dataset(),
                 (codec, counted) -> List.of(counted.apply(
                         Write.set(key.encode(codec.keys()), codec.updates().fromJava(fields)))),
-                command.name().equals("HSET") ? List.of(key) : List.of(),
+                List.of(key),
+                command.name().equals("HSET"),
                 fields.keySet(),
-                known -> known.set(key, fields.keySet()));
+                (known, _) -> known.set(key, fields.keySet()));
     }
 
     private static Change delete(RedisCommand command) {
@@ -232,15 +230,16 @@ record RedisWrites(
                         .map(counted)
                         .toList(),
                 keys,
+                true,
                 Set.of(),
-                known -> keys.stream().filter(known::delete).count());
+                (known, index) -> known.delete(keys.get(index)) ? 1 : 0);
     }
 
     /**
      * The log's order decides whether there is a row to change, and the read is only for the reply's count. A name that the
      * schema lacks is left out only once the control state can't lack a change from before the command came.
      */
-    private CompletableFuture<Object> clearFields(RedisCommand command, CountClaims.Attempt<Object> attempt) {
+    private CompletableFuture<Object> clearFields(RedisCommand command, Executor parser) {
         RedisKey key = RedisKey.parse(command.bytes(0));
         List<String> names = command.from(1).stream().map(RedisCommand::text).toList();
         long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - command.arrivalNanos());
@@ -253,19 +252,17 @@ record RedisWrites(
                     if (nulls.isEmpty()) {
                         return completedFuture(known.holdsBytes(key) ? Resp.WRONG_TYPE : 0);
                     }
-                    long count = known.count(key, names);
-                    return attempt.send(
-                            count == 0 ? List.of() : List.of(key),
-                            () -> save(
-                                    key.dataset(),
-                                    count,
-                                    codec -> List.of(Write.setIfPresent(
-                                            key.encode(codec.keys()),
-                                            codec.updates().fromJava(nulls)))));
+                    Function<DatasetCodec, List<Write>> writes = codec -> List.of(
+                            Write.setIfPresent(key.encode(codec.keys()), codec.updates().fromJava(nulls)));
+                    Change change = new Change(
+                            key.dataset(),
+                            (codec, _) -> writes.apply(codec),
+                            List.of(key),
+                            true,
+                            nulls.keySet(),
+                            (after, _) -> after.count(key, names));
+                    return sendAll(List.of(new Encoded(change, writes)), Map.of(key.dataset(), known), parser)
+                            .thenApply(List::getFirst);
                 });
-    }
-
-    private CompletableFuture<Object> save(String dataset, Object reply, Function<DatasetCodec, List<Write>> writes) {
-        return datasets.write(dataset, writes, sessions.get(dataset), peer).thenApply(saved -> reply);
     }
 }

@@ -1,5 +1,9 @@
 package dev.tarn.gateway;
 
+import java.util.stream.IntStream;
+import java.util.function.ObjLongConsumer;
+import java.util.Collections;
+import dev.tarn.client.StreamEnd;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -92,6 +96,7 @@ final class MemoryDatasets implements Datasets, Management {
     /** What servers know at the log's end, which the gateway may not have heard. */
     private final Map<String, Dataset> fullest = new ConcurrentHashMap<>();
 
+    private final Map<String, List<StreamRecord>> streams = new HashMap<>();
     private final Random random = new Random(5);
     private Map<List<Object>, byte[]> shown = values;
     private final List<Change> deletions = new ArrayList<>();
@@ -146,7 +151,7 @@ final class MemoryDatasets implements Datasets, Management {
     }
 
     @Override
-    public synchronized CompletableFuture<Void> write(
+    public synchronized CompletableFuture<Map<Integer, Long>> write(
             String name, Function<DatasetCodec, List<Write>> writes, Session session, CallerSocket peer) {
         peer.refusalIfGone().ifPresent(gone -> {
             throw gone;
@@ -154,8 +159,10 @@ final class MemoryDatasets implements Datasets, Management {
         DatasetCodec codec = codec(name);
         lastWriter = peer;
         writeSessions.add(session);
+        Map<Integer, Long> positions = new HashMap<>();
         for (Write write : writes.apply(codec)) {
             StreamRecord record = WriteRecords.of(write);
+            positions.put(positions.size(), log(name, record));
             values.compute(List.of(name, record.getKey()), (key, before) -> switch (record.getChangeCase()) {
                 case PUT -> PackedValues.unpack(record.getPut().toByteArray());
                 case SET ->
@@ -169,7 +176,14 @@ final class MemoryDatasets implements Datasets, Management {
                 () -> peer.refusalIfGone().ifPresent(gone -> {
                     throw gone;
                 }),
-                soon());
+                soon()).thenApply(_ -> positions);
+    }
+
+    /** By itself, it is a write that the replicas ignore. Nothing is kept until a caller has asked for an end. */
+    synchronized long log(String name, StreamRecord record) {
+        List<StreamRecord> stream = streams.getOrDefault(name, new ArrayList<>());
+        stream.add(record);
+        return stream.size() - 1L;
     }
 
     @Override
@@ -246,10 +260,20 @@ final class MemoryDatasets implements Datasets, Management {
     }
 
     @Override
-    public CompletableFuture<Dataset> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+    public synchronized CompletableFuture<StreamEnd> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         codec(dataset);
         atTheEnd.add(session);
-        return CompletableFuture.supplyAsync(() -> known(dataset), soon());
+        List<StreamRecord> stream = streams.computeIfAbsent(dataset, _ -> Collections.synchronizedList(new ArrayList<>()));
+        int end = stream.size();
+        return CompletableFuture.supplyAsync(() -> new End(known(dataset), stream, end), soon());
+    }
+
+    private record End(Dataset dataset, List<StreamRecord> stream, int from) implements StreamEnd {
+        @Override
+        public CompletableFuture<?> readOthers(List<OwnWrite> own, ObjLongConsumer<StreamRecord> reader) {
+            IntStream.range(from, stream.size()).forEach(position -> reader.accept(stream.get(position), position));
+            return CompletableFuture.completedFuture(null);
+        }
     }
 
     @Override

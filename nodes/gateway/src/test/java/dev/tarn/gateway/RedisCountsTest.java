@@ -1,10 +1,15 @@
 package dev.tarn.gateway;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.client.WriteRecords;
+import dev.tarn.client.Write;
+import java.io.InputStreamReader;
+import java.io.BufferedReader;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tarn.known.KnownBug;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.Collections;
@@ -14,8 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -64,25 +67,40 @@ class RedisCountsTest {
         }
     }
 
-    @Test
-    void aTurnEndsOnceItsWritesAreSent() {
-        CountClaims claims = new CountClaims();
-        List<RedisKey> keys = List.of(new RedisKey("d", new byte[1]));
-        Supplier<CompletableFuture<Integer>> rival = () -> claims.run(
-                () -> keys, Runnable::run, run -> run.send(keys, () -> CompletableFuture.completedFuture(1)));
-        AtomicInteger reads = new AtomicInteger();
-        var _ = claims.<Integer>run(() -> keys, Runnable::run, run -> {
-            if (reads.incrementAndGet() <= 3) {
-                rival.get().join();
-            }
-            return run.send(keys, CompletableFuture::new);
-        });
-        assertThat(reads).hasValue(4);
-        assertThat(rival.get()).isCompleted();
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "DEL members:2 | HMSET members:2 connections 1 | :1",
+                "HSET members:1 name Bo | SET members:1 {\"connections\":2} | :1",
+                "HSET members:1 embedding [2] | HMSET members:1 embedding [1] | :0",
+                "HDEL members:1 embedding | HMSET members:1 embedding [1] | :1"
+            })
+    void aCountHasAWriteThatCameAfterItsRead(String command, String between, String count) throws Exception {
+        assertThat(answer(command, () -> assertThat(gateway.redis(TestGateway.command(between.split(" ")))).isEqualTo("+OK")))
+                .isEqualTo(count);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, '-OUTCOME_UNKNOWN The write is saved, but'", "2, :0"})
+    void aCountThatDependsOnWhetherAWriteWasARepeatIsNotGuessed(String key, String reply) throws Exception {
+        gateway.redis("SET blobs:1 v\n");
+        StreamRecord repeat = WriteRecords.of(Write.delete(key.getBytes(ISO_8859_1)).withId("again"));
+        assertThat(answer("DEL blobs:" + key, () -> gateway.datasets.log("blobs", repeat))).startsWith(reply);
+    }
+
+    private String answer(String command, Callable<?> afterItsRead) throws Exception {
+        assertThat(gateway.redis("HMSET members:1 connections 1 name Ann\n")).isEqualTo("+OK");
+        gateway.datasets.answering = new CompletableFuture<>();
+        try (Socket socket = TestGateway.send(gateway.redisPort, command + "\n")) {
+            await().until(() -> gateway.datasets.batchSizes.size() == 1);
+            afterItsRead.call();
+            gateway.datasets.answering.complete(null);
+            return new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1)).readLine();
+        }
     }
 
     @Test
-    @KnownBug(value = "W657", failsWith = "the counts at two gateways")
     void soItIsAtTwoGateways() throws IOException {
         try (TestGateway other = new TestGateway(gateway.datasets)) {
             assertThat(atOnce("DEL members:1", gateway, other))

@@ -53,7 +53,8 @@ public final class Writer {
             Function<Dataset, List<Write>> encoder,
             @Nullable Session session,
             Supplier<Optional<TarnException>> lastRefusal,
-            Way way) {}
+            Way way,
+            Log.@Nullable Ends positions) {}
 
     private static final Supplier<Optional<TarnException>> NO_REFUSAL = Optional::empty;
     private static final int PACKERS = 64;
@@ -100,15 +101,16 @@ public final class Writer {
 
     public CompletableFuture<WriteResult> write(
             String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
-        return submit(new Request(name, schemas, encoder, session, NO_REFUSAL, plain));
+        return submit(new Request(name, schemas, encoder, session, NO_REFUSAL, plain, null));
     }
 
     public CompletableFuture<WriteResult> write(
             String name,
             Function<Dataset, List<Write>> encoder,
             @Nullable Session session,
-            Supplier<Optional<TarnException>> lastRefusal) {
-        return submit(new Request(name, List.of(), encoder, session, lastRefusal, plain));
+            Supplier<Optional<TarnException>> lastRefusal,
+            Log.@Nullable Ends positions) {
+        return submit(new Request(name, List.of(), encoder, session, lastRefusal, plain, positions));
     }
 
     /** For a sequence. {@code inTurn} is asked once nothing else keeps the batch from the log, and may refuse it */
@@ -116,7 +118,7 @@ public final class Writer {
             String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Way way) {
         Supplier<Optional<TarnException>> halted =
                 () -> inTurn.getAsBoolean() ? Optional.empty() : Optional.of(WriteSequence.halted());
-        return submit(new Request(name, List.of(), encoder, null, halted, way));
+        return submit(new Request(name, List.of(), encoder, null, halted, way, null));
     }
 
     public WriteSequence sequence(String name) {
@@ -339,6 +341,9 @@ public final class Writer {
         Log.Ends ends = (index, offset, failure) -> {
             try {
                 ended.accept(index);
+                if (request.positions() != null) {
+                    request.positions().ended(index, offset, failure);
+                }
                 int partition = writes.partitions[index];
                 if (failure == null) {
                     requirePastCuts(writes.dataset, partition, offset);
@@ -387,7 +392,7 @@ public final class Writer {
         private final ObjIntConsumer<WriteResult> each;
 
         Gathered(String name, EncodedWrites encoded, ObjIntConsumer<WriteResult> each) {
-            request = new Request(name, List.of(), dataset -> List.of(), null, NO_REFUSAL, plain);
+            request = new Request(name, List.of(), dataset -> List.of(), null, NO_REFUSAL, plain, null);
             this.encoded = encoded;
             this.each = each;
         }

@@ -1,0 +1,83 @@
+package dev.tarn.gateway;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.FieldUpdates;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Names;
+import dev.tarn.records.StreamRecords;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.avro.Schema;
+import org.apache.avro.io.DecoderFactory;
+
+/**
+ * What another's write does to a row, as far as a Redis count can tell.
+ *
+ * @param fields whether each field that it writes then has a value, by its present name
+ * @param certain false if only a replica knows whether it counts
+ */
+record RivalWrite(long position, Kind kind, Map<String, Boolean> fields, boolean certain) {
+    enum Kind {
+        PUT,
+        DELETE,
+        UPDATE,
+        UPDATE_IF_PRESENT,
+        UNREADABLE
+    }
+
+    /** Empty for a record that writes no row. */
+    static Optional<RivalWrite> of(StreamRecord write, long position, Dataset dataset) {
+        Kind kind = switch (write.getChangeCase()) {
+            case PUT -> Kind.PUT;
+            case DELETE -> Kind.DELETE;
+            case SET, ADD, APPEND -> write.getIfPresent() ? Kind.UPDATE_IF_PRESENT : Kind.UPDATE;
+            default -> null;
+        };
+        if (kind == null) {
+            return Optional.empty();
+        }
+        boolean certain = write.getIdBytes().isEmpty()
+                && write.getMarksCount() == 0
+                && write.getLabel().isEmpty()
+                && !write.hasEventMs()
+                && dataset.getSpec().getOrderBy().isEmpty();
+        try {
+            return Optional.of(new RivalWrite(position, kind, fields(write, DatasetCodec.of(dataset)), certain));
+        } catch (IOException | RuntimeException malformedOrOfANewerSchema) {
+            return Optional.of(new RivalWrite(position, Kind.UNREADABLE, Map.of(), false));
+        }
+    }
+
+    private static Map<String, Boolean> fields(StreamRecord write, DatasetCodec codec) throws IOException {
+        Map<String, Boolean> fields = new HashMap<>();
+        if (codec.isBytes() || write.hasDelete()) {
+            return fields;
+        }
+        if (write.hasPut()) {
+            byte[] value = ByteString.copyFrom(StreamRecords.row(write)).toByteArray();
+            codec.values().reader().cells(value).forEach(cell -> fields.put(cell.field().name(), true));
+            return fields;
+        }
+        FieldUpdates updates = StreamRecords.fields(write);
+        Schema written = codec.schemas().value(updates.getSchemaId());
+        for (Map.Entry<String, ByteString> update : updates.getFieldsMap().entrySet()) {
+            Schema.Field shown = Names.find(codec.schemas().newestValue(), update.getKey());
+            if (shown != null) {
+                Schema type = written.getField(update.getKey()).schema();
+                fields.put(shown.name(), !write.hasSet() || !isNull(type, update.getValue()));
+            }
+        }
+        return fields;
+    }
+
+    private static boolean isNull(Schema type, ByteString value) throws IOException {
+        Schema branch = type.isUnion()
+                ? type.getTypes().get(DecoderFactory.get().directBinaryDecoder(value.newInput(), null).readIndex())
+                : type;
+        return branch.getType() == Schema.Type.NULL;
+    }
+}
