@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
@@ -64,3 +65,18 @@ def test_a_write_moves_on_from_a_connection_that_ends_before_it_is_used(
     monkeypatch.setattr(asyncio.BaseEventLoop, "create_connection", on_a_busy_loop)
     monkeypatch.setattr("tarn._http.CONNECT_S", 60)
     asyncio.run(write())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S617")
+def test_a_cancelled_write_that_a_proxy_holds_can_no_longer_land(frozen: socket.socket) -> None:
+    async def write() -> None:
+        async with tarn.AsyncClient(url(frozen)) as client:
+            with suppress(asyncio.TimeoutError):
+                await asyncio.wait_for(client.records("d").delete(1), 1)
+
+    asyncio.run(write())
+    frozen.settimeout(10)
+    with frozen.accept()[0] as proxy:
+        held = proxy.recv(10_000).lower()
+    deadline_ms = int(held.partition(b"tarn-deadline: ")[2].split()[0])
+    assert deadline_ms <= time.time() * 1000, "A gateway would take the held write after its caller's next one"

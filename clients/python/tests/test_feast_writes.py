@@ -1,6 +1,8 @@
 """The online store's writes, against a mock."""
 
+import asyncio
 import json
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -12,6 +14,7 @@ import httpx
 import pytest
 from feast.protos.feast.types.EntityKey_pb2 import EntityKey
 from feast.protos.feast.types.Value_pb2 import Value
+from test_connections import Server
 
 import tarn
 from tarn._owners import Owned, this_process
@@ -142,3 +145,19 @@ def test_a_read_that_is_too_large_for_one_answer_is_split(gateway: LaggingGatewa
     gateway.most_keys = 0
     with pytest.raises(tarn.TarnError, match="large"):
         store.clicks(0, 1)
+
+
+def test_async_reads_with_deadlines_leave_a_frozen_gateway(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def read() -> Any:
+        for _ in range(10):
+            with suppress(asyncio.TimeoutError):
+                return await asyncio.wait_for(Store().online_read_async(CONFIG, VIEW, [entity(1)], ["clicks"]), 0.6)
+        frozen.close()
+
+    healthy = Server()
+    body = b'{"version":1,"lag_ms":0,"session":"s","values":[null]}'
+    healthy.script = [[b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%b" % (len(body), body)]] * 10
+    with healthy.listener, socket.create_server(("127.0.0.1", 0)) as frozen:
+        monkeypatch.setattr("tarn.feast.Client", tarn.Client)
+        monkeypatch.setattr(OPTIONS, "gateways", [f"http://127.0.0.1:{frozen.getsockname()[1]}", healthy.url])
+        assert asyncio.run(read()) == [(None, None)]

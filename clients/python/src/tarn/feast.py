@@ -8,7 +8,7 @@ import asyncio
 import threading
 import time
 from binascii import a2b_base64
-from collections.abc import Callable, Coroutine, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -24,7 +24,7 @@ from feast.protos.feast.types.Value_pb2 import Value
 from feast.repo_config import FeastConfigBaseModel, RepoConfig
 from pandas import isna
 
-from . import Batch, Client, Credentials, Put, Record, Session, TarnError
+from . import AsyncClient, Batch, Client, Credentials, Put, Record, Session, TarnError
 from ._owners import Owned, this_process
 
 T = TypeVar("T")
@@ -108,12 +108,14 @@ class _Writes:
 class _Link:
     """A process's client of one cluster, and its recent writes. Each FeatureStore makes an online store of its own."""
 
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, async_client: AsyncClient) -> None:
         self.client = client
+        self._async_client = async_client
         self._lock = threading.Lock()
         self._written: dict[str, _Writes] = {}
 
-    def write(self, name: str, rows: _Rows) -> None:
+    async def write(self, name: str, rows: _Rows) -> None:
+        """It blocks."""
         with self._lock:
             writes = self._written[name] = self._recent(name) or _Writes(self.client.records(name).session())
             writes.running += 1
@@ -124,11 +126,11 @@ class _Link:
             with self._lock:
                 writes.running -= 1
 
-    def in_sessions(self, names: Sequence[str], call: Callable[[], T]) -> T:
+    async def in_sessions(self, names: Sequence[str], call: Callable[[], Awaitable[T]]) -> T:
         """A dataset that was made again refuses the session of its predecessor, and the call then gets new ones."""
         used = {name: self._written.get(name) for name in names}
         try:
-            return call()
+            return await call()
         except TarnError as error:
             if error.code != "INVALID" or _FOREIGN_SESSION not in error.message:
                 raise
@@ -138,14 +140,17 @@ class _Link:
                         self.forget(name)
             if all(self._written.get(name) is writes for name, writes in used.items()):
                 raise
-        return self.in_sessions(names, call)
+        return await self.in_sessions(names, call)
 
-    def get_many(self, gets: list[tuple[str, list[bytes], list[str]]]) -> list[Batch[Any]]:
-        return self.client.get_many([(self._reader(name), keys, fields) for name, keys, fields in gets])
+    async def get_many(self, gets: list[tuple[str, list[bytes], list[str]]], may_block: bool) -> list[Batch[Any]]:
+        """A thread can't be cancelled, so threads would all go on waiting for a frozen gateway."""
+        client = self.client if may_block else self._async_client
+        reads = [(self._reader(client, name), keys, fields) for name, keys, fields in gets]
+        return self.client.get_many(reads) if may_block else await self._async_client.get_many(reads)
 
-    def _reader(self, name: str) -> Any:
+    def _reader(self, client: Client | AsyncClient, name: str) -> Any:
         """It shows what this process has just written."""
-        dataset, writes = self.client.records(name), self._recent(name)
+        dataset, writes = client.records(name), self._recent(name)
         return dataset.session(writes.session.token) if writes else dataset
 
     def forget(self, name: str) -> None:
@@ -184,7 +189,7 @@ class TarnOnlineStore(OnlineStore):
     ) -> None:
         link, name = self._link(config), _dataset(config, table)
         for rows in _batches(config, table, data):
-            link.in_sessions([name], partial(link.write, name, rows))
+            _in_turns(link.in_sessions([name], partial(link.write, name, rows)))
             if progress:
                 progress(len(rows))
 
@@ -192,7 +197,7 @@ class TarnOnlineStore(OnlineStore):
         self, config: RepoConfig, table: Any, entity_keys: list[Any], requested_features: list[str] | None = None
     ) -> list[Row]:
         read = _read(config, table, entity_keys, requested_features)
-        self._fetch(config, [read])
+        _in_turns(self._fetch(config, _Gathering(may_block=True, reads=[read])))
         return read.rows
 
     async def online_read_async(
@@ -204,11 +209,11 @@ class TarnOnlineStore(OnlineStore):
         if gathering.may_block:
             # The other views add their reads meanwhile.
             await asyncio.sleep(0)
-            self._fetch(config, gathering.take())
+            await self._fetch(config, gathering)
         else:
             if gathering.fetched is None:
                 # It starts after the tasks of the other views, which were made before it.
-                gathering.fetched = asyncio.ensure_future(self._fetch_gathered(config, gathering))
+                gathering.fetched = asyncio.ensure_future(self._fetch(config, gathering))
             await gathering.fetched
         return read.rows
 
@@ -225,23 +230,20 @@ class TarnOnlineStore(OnlineStore):
         request = config, features, entity_rows, _RequestRegistry(registry), *args
         return await _gather(False, super().get_online_features_async(*request, **kwargs))
 
-    async def _fetch_gathered(self, config: RepoConfig, gathering: _Gathering) -> None:
-        await asyncio.to_thread(self._fetch, config, gathering.take())
+    async def _fetch(self, config: RepoConfig, gathering: _Gathering) -> None:
+        for call in _calls(gathering.take()):
+            await self._get(config, call, gathering.may_block)
 
-    def _fetch(self, config: RepoConfig, reads: list[_Read]) -> None:
-        for call in _calls(reads):
-            self._get(config, call)
-
-    def _get(self, config: RepoConfig, call: list[tuple[_Read, list[bytes]]]) -> None:
+    async def _get(self, config: RepoConfig, call: list[tuple[_Read, list[bytes]]], may_block: bool) -> None:
         link = self._link(config)
         gets = [(_dataset(config, read.view), keys, [_TIME, *read.features]) for read, keys in call]
         try:
-            batches = link.in_sessions([name for name, _, _ in gets], partial(link.get_many, gets))
+            batches = await link.in_sessions([name for name, _, _ in gets], partial(link.get_many, gets, may_block))
         except TarnError as error:
             if error.code != "TOO_LARGE" or sum(len(keys) for _, keys in call) == 1:
                 raise
             for half in _halves(call):
-                self._get(config, half)
+                await self._get(config, half, may_block)
             return
         for (read, _), batch in zip(call, batches, strict=True):
             read.rows.extend([_row(record, read.features) for record in batch.values])
@@ -284,7 +286,8 @@ class TarnOnlineStore(OnlineStore):
             if (options.password_file is None) != (options.ca_file is None):
                 raise ValueError("Give both password_file and ca_file, or neither")
             credentials = options.password_file and Credentials(options.password_file, options.ca_file)
-            links.setdefault(key, _Link(Client(options.gateways, credentials=credentials)))
+            client = Client(options.gateways, credentials=credentials)
+            links.setdefault(key, _Link(client, AsyncClient(options.gateways, credentials=credentials)))
         return links[key]
 
 

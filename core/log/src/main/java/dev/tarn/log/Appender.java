@@ -57,7 +57,7 @@ final class Appender implements AutoCloseable {
     private final TrafficClass lane;
     private final Function<ProducerHooks, Producer<byte[], byte[]>> producers;
     private final TopicIdentities identities = new TopicIdentities();
-    private final Attempts attempts = new Attempts();
+    private final Attempts attempts;
     private final BlockingQueue<Append> arrivals = new LinkedBlockingQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final @Nullable Pacer pacer;
@@ -95,6 +95,17 @@ final class Appender implements AutoCloseable {
             @Nullable Pacer pacer,
             @Nullable WriterClock clock,
             boolean halts) {
+        this(lane, producers, pacer, clock, halts, new KeySharing());
+    }
+
+    Appender(
+            TrafficClass lane,
+            Function<ProducerHooks, Producer<byte[], byte[]>> producers,
+            @Nullable Pacer pacer,
+            @Nullable WriterClock clock,
+            boolean halts,
+            KeySharing sharing) {
+        attempts = new Attempts(sharing);
         this.clock = clock;
         this.halts = halts;
         this.lane = lane;

@@ -40,8 +40,6 @@ final class Attempts {
     /** A writer that is put off twice within this time at one node is not just wrong about that node's clock. */
     private static final long AGAIN_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final long SHARING_NANOS = TimeUnit.MINUTES.toNanos(10);
-
     /** How much longer than an earlier attempt the next may take, and still count as prompt. */
     private static final long SLACK_MS = 250;
 
@@ -60,8 +58,12 @@ final class Attempts {
     private final Map<String, Reading> clocks = new HashMap<>();
     private final Map<String, Long> putOffNanos = new HashMap<>();
     private final AtomicLong inDoubt = new AtomicLong();
-    private long sharesKeysUntilNanos = System.nanoTime();
+    private final KeySharing sharing;
     private long farTurnUntilNanos = System.nanoTime();
+
+    Attempts(KeySharing sharing) {
+        this.sharing = sharing;
+    }
 
     /** How many may have been saved though they failed. Kafka reports only a record's last failure. */
     long inDoubt() {
@@ -78,7 +80,7 @@ final class Attempts {
         if (clock == null) {
             return AttemptStamps.UNTIMED;
         }
-        boolean hasGrace = !mayBeGivenUp && System.nanoTime() - sharesKeysUntilNanos < 0;
+        boolean hasGrace = !mayBeGivenUp && sharing.isRecent();
         return AttemptStamps.of(clock.earliestNowMs(), hasGrace ? clock.tookMs + SLACK_MS : 0);
     }
 
@@ -132,7 +134,7 @@ final class Attempts {
         long nowNanos = System.nanoTime();
         Long beforeNanos = putOffNanos.put(node, nowNanos);
         if (beforeNanos != null && nowNanos - beforeNanos < AGAIN_NANOS) {
-            sharesKeysUntilNanos = nowNanos + SHARING_NANOS;
+            sharing.note();
         }
         if (tookMs >= FAR_MS) {
             farTurnUntilNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(2 * tookMs + SLACK_MS);

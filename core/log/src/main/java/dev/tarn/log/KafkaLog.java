@@ -42,6 +42,7 @@ public final class KafkaLog implements Log {
     private final Set<KafkaLog> halting = ConcurrentHashMap.newKeySet();
     private final KafkaClients clients;
     private final WriterClock clock;
+    private final KeySharing sharing;
     private final String region;
     private final LoadingCache<Topic, String> names;
     private final int bulkProducers;
@@ -66,6 +67,7 @@ public final class KafkaLog implements Log {
         this.clock = clock;
         this.cluster = cluster;
         this.parent = parent;
+        sharing = parent == null ? new KeySharing() : parent.sharing;
         this.clients = clients;
         this.region = region;
         pacer = new Pacer(cluster.kafka() == null ? Pacer.OWN_LOG : Pacer.SHARED_LOG);
@@ -162,7 +164,8 @@ public final class KafkaLog implements Log {
                         hooks -> clients.producer(lane, hooks),
                         paced ? pacer : null,
                         lane == TrafficClass.LIVE ? clock : null,
-                        parent != null));
+                        parent != null,
+ sharing));
     }
 
     @Override

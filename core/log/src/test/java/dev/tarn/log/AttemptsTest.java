@@ -28,7 +28,8 @@ class AttemptsTest {
         }
     };
 
-    private final Attempts attempts = new Attempts();
+    private final KeySharing sharing = new KeySharing();
+    private Attempts attempts = new Attempts(sharing);
 
     @Test
     void onlyAWriterOfSharedKeysAsksForAGraceAndNeverForOneWhoMayGiveUp() {
@@ -65,7 +66,24 @@ class AttemptsTest {
         assertThat(passesAfter(TOOK_MS * 3 / 4, OWN)).isTrue();
     }
 
-    /** Each sequence is a new writer. Its second attempt is overtaken too, and that earns it a turn. */
+    @Test
+    void aNewSequenceOfAClientThatSharesKeysNeedsNoTurn() {
+        putOff();
+        putOff();
+        attempts = new Attempts(sharing);
+        putOff();
+        assertThat(passesAfter(TOOK_MS, OWN)).isTrue();
+    }
+
+    @Test
+    void sequencesThatOnlyLearnTheTimeGetNoGrace() {
+        putOff();
+        attempts = new Attempts(sharing);
+        putOff();
+        assertThat(passesAfter(0, OWN)).isFalse();
+    }
+
+    /** A new client's second attempt is overtaken too, and that earns it a turn. */
     @Test
     @KnownBug(value = "H1142", failsWith = "a new far writer's second attempt has a grace")
     void aNewFarWriterNeedsNoTurn() {

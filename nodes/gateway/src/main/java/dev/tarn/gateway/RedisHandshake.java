@@ -95,7 +95,8 @@ final class RedisHandshake {
     }
 
     private Object describeCluster(RedisCommand command) {
-        if (librarySplits && Set.of("NODES", "SHARDS", "SLOTS").contains(command.keyword(0))) {
+        // After a gateway's restart, MYID is all that a running client asks.
+        if (librarySplits && Set.of("NODES", "SHARDS", "SLOTS", "MYID").contains(command.keyword(0))) {
             splitCalls.askedForLayout(new SplitCalls.Client(address, userName));
         }
         return cluster.answer(command);

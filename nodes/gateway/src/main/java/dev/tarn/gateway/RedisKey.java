@@ -7,16 +7,20 @@ import dev.tarn.records.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
 
-/** A Redis key, which is DATASET:KEY. As {DATASET}:KEY, all keys of a dataset have one slot, so no cluster client splits a call. */
+/** A Redis key, which is DATASET:KEY. As {DATASET}:KEY, all keys of a dataset have one slot, so no cluster client splits a call.
+ * As {TAG}DATASET:KEY, so do the keys of several datasets. */
 record RedisKey(String dataset, byte[] key) {
     static RedisKey parse(byte[] bytes) {
         int colon = Bytes.indexOf(bytes, (byte) ':');
         if (colon <= 0) {
             throw Inputs.invalid("A key must be DATASET:KEY, unlike " + Inputs.quote(new String(bytes, UTF_8)));
         }
-        int tag = colon > 2 && bytes[0] == '{' && bytes[colon - 1] == '}' ? 1 : 0;
-        return new RedisKey(
-                new String(bytes, tag, colon - 2 * tag, UTF_8), Arrays.copyOfRange(bytes, colon + 1, bytes.length));
+        String name = new String(bytes, 0, colon, UTF_8);
+        int close = bytes[0] == '{' ? name.indexOf('}') : -1;
+        if (close > 1) {
+            name = close == name.length() - 1 ? name.substring(1, close) : name.substring(close + 1);
+        }
+        return new RedisKey(name, Arrays.copyOfRange(bytes, colon + 1, bytes.length));
     }
 
     static List<RedisKey> parseAll(List<byte[]> keys) {

@@ -59,6 +59,19 @@ class RedisTest {
     }
 
     @Test
+    void severalDatasetsMayShareAHashTag() throws IOException {
+        assertThat(gateway.redis("SET {all}blobs:a 1\nMGET {all}blobs:a {all}members:1\n"))
+                .isEqualTo("+OK *2 $1 1 $-1");
+    }
+
+    @Test
+    void aRestartedGatewayKnowsAClusterClientAsItReconnects() throws IOException {
+        String lettuce = "CLIENT SETINFO lib-name Lettuce\n";
+        gateway.redis(lettuce + "CLUSTER MYID\n");
+        assertThat(gateway.redis(lettuce + "MGET blobs:a\n")).contains("-ERR", "{DATASET}:KEY");
+    }
+
+    @Test
     void hashesAreFields() throws IOException {
         assertThat(gateway.redis("""
                         SET members:1 '{"connections": 3}'

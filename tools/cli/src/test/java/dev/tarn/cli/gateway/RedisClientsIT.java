@@ -1,5 +1,12 @@
 package dev.tarn.cli.gateway;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Callable;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
+import java.util.Collections;
 import static dev.tarn.cli.gateway.GatewayFixture.assumeInstalled;
 import static dev.tarn.cli.gateway.GatewayFixture.json;
 import static dev.tarn.cli.gateway.GatewayFixture.run;
@@ -222,6 +229,46 @@ class RedisClientsIT {
         assertThat(savedByARefusedMset("{redis}:705", "{redis-bytes}:706"))
                 .as("the other dataset's part of the refused call")
                 .isFalse();
+    }
+
+    @Test
+    void andOneOfTwoDatasetsUnderOneTag() {
+        assertThat(savedByARefusedMset("{all}redis:707", "{all}redis-bytes:708")).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "W675", failsWith = "the sound key of a refused del")
+    void andADelOfPlainKeys() {
+        try (RedisClusterClient client = RedisClusterClient.create("redis://" + HOST + ":" + port);
+                StatefulRedisClusterConnection<String, String> lettuce = client.connect()) {
+            lettuce.sync().set("redis:709", MEMBER);
+            assertThatThrownBy(() -> lettuce.sync().del("redis:709", "redis:no-number")).hasMessageContaining("ERR");
+            assertThat(lettuce.sync().get("redis:709")).as("the sound key of a refused del").isEqualTo(MEMBER);
+        }
+    }
+
+    @Test
+    void connectionsThatRaceCountEachChangeOnce() throws Exception {
+        List<String> keys = IntStream.range(800, 806).mapToObj(id -> "redis:" + id).toList();
+        List<ToLongBiFunction<Jedis, String>> changes = List.of(
+                (redis, key) -> redis.hset(key, "connections", "1"),
+                (redis, key) -> redis.hset(key, "embedding", "[1]"),
+                (redis, key) -> redis.hdel(key, "embedding"),
+                (redis, key) -> redis.del(key));
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            for (ToLongBiFunction<Jedis, String> change : changes) {
+                Callable<Long> caller = () -> {
+                    try (Jedis redis = connect(RedisProtocol.RESP2)) {
+                        return keys.stream().mapToLong(key -> change.applyAsLong(redis, key)).sum();
+                    }
+                };
+                long counted = 0;
+                for (Future<Long> count : threads.invokeAll(Collections.nCopies(4, caller))) {
+                    counted += count.get();
+                }
+                assertThat(counted).isEqualTo(keys.size());
+            }
+        }
     }
 
     private static boolean savedByARefusedMset(String bad, String good) {
