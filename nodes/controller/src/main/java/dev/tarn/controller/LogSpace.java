@@ -56,6 +56,12 @@ final class LogSpace {
     private List<BrokerDisk> measured = List.of();
     private Optional<String> full = Optional.empty();
 
+    /** By disk. */
+    private final Map<String, Relief> reliefs = new HashMap<>();
+
+    /** What the abort of the largest push frees, and by when a measurement shows that. */
+    private record Relief(long bytes, long dueMs) {}
+
     private record Abort(long pushId) {}
 
     LogSpace(Term term, Loop loop, ControlLog log, LogAdmin admin) {
@@ -153,11 +159,7 @@ final class LogSpace {
             freeBytes.put(disk.name(), disk.freeBytes());
             long takenBytes = Math.max(0, lastFreeBytes.getOrDefault(disk.name(), 0L) - disk.freeBytes());
             if (roomBytes(disk) < takenBytes * (REACTION_MS + periodMs() - PERIOD_MS) / elapsedMs) {
-                log.state()
-                        .getDatasetsMap()
-                        .values()
-                        .forEach(
-                                dataset -> abortPushes(dataset, "The disk of " + disk.name() + " is about to be full"));
+                makeRoom(disk);
             }
         }
         lastFreeBytes = freeBytes;
@@ -172,15 +174,44 @@ final class LogSpace {
             if (isOver(quota, topic -> topic.datasetId() == dataset.getId() && topic.kind() == Topic.Kind.BATCH)) {
                 abortPushes(
                         dataset,
+                        _ -> true,
                         "The dataset's pushes have passed its quota of " + quota
                                 + " bytes of the log. Retire a version, or raise that with `tarn dataset quota`");
             }
         }
     }
 
-    private void abortPushes(Dataset dataset, String reason) {
+    /** The pushes that together take a small part of what the largest does go on, unless its end leaves the disk as full. */
+    private void makeRoom(BrokerDisk disk) {
+        List<Long> sizes = log.state().getDatasetsMap().values().stream()
+                .flatMap(dataset -> dataset.getPushesList().stream()
+                        .filter(push -> push.getStage() == Push.Stage.WRITING)
+                        .map(push -> bytesOn(disk, dataset, push)))
+                .toList();
+        if (sizes.isEmpty()) {
+            return;
+        }
+        Relief relief = reliefs.compute(
+                disk.name(),
+                (_, last) -> last != null && loop.nowMs() < last.dueMs
+                        ? last
+                        : new Relief(Collections.max(sizes), loop.nowMs() + REACTION_MS + periodMs()));
+        long smallBytes = relief.bytes / TIMES_THE_ROOM / sizes.size();
+        for (Dataset dataset : log.state().getDatasetsMap().values()) {
+            abortPushes(
+                    dataset,
+                    push -> bytesOn(disk, dataset, push) >= smallBytes,
+                    "The disk of " + disk.name() + " is about to be full");
+        }
+    }
+
+    private static long bytesOn(BrokerDisk disk, Dataset dataset, Push push) {
+        return disk.topicBytes().getOrDefault(Topic.batch(dataset.getId(), push.getId()), 0L);
+    }
+
+    private void abortPushes(Dataset dataset, Predicate<Push> which, String reason) {
         for (Push push : dataset.getPushesList()) {
-            if (push.getStage() == Push.Stage.WRITING) {
+            if (push.getStage() == Push.Stage.WRITING && which.test(push)) {
                 AbortPush.Builder abort = AbortPush.newBuilder()
                         .setPushId(push.getId())
                         .setFailure(PushFailure.newBuilder().setMessage(reason));

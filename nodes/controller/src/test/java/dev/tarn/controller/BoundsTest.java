@@ -158,6 +158,26 @@ class BoundsTest {
     }
 
     @Test
+    void aPushThatFillsTheLogTakesNoSmallOneWithIt() {
+        FakeCluster cluster = new FakeCluster();
+        cluster.run(create(1));
+        setFree(cluster, 50 * GB, 50 * GB);
+        cluster.run(begin(5, 0));
+        cluster.run(begin(6, 0));
+        cluster.join(cluster.admin.append(Topic.batch(FakeCluster.DATASET_ID, 5), 0, new byte[500_000]));
+        cluster.join(cluster.admin.append(Topic.batch(FakeCluster.DATASET_ID, 6), 0, new byte[5_000]));
+
+        setFree(cluster, GB / 2, 50 * GB);
+        cluster.loop.runFor(3_000);
+
+        assertThat(States.push(cluster.dataset(), 5).filter(States::running)).isEmpty();
+        assertThat(States.push(cluster.dataset(), 6).filter(States::running)).isPresent();
+        // The disk stays full.
+        cluster.loop.runFor(6_000);
+        assertThat(States.push(cluster.dataset(), 6).filter(States::running)).isEmpty();
+    }
+
+    @Test
     void oneWriterLeavesTheOthersRoomInTheLog() {
         FakeCluster cluster = new FakeCluster();
         cluster.run(create(1));
