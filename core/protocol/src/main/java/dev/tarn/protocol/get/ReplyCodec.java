@@ -46,7 +46,6 @@ public final class ReplyCodec {
         out.writeInt(entryBytes);
     }
 
-    /** The load is only for a request that had a priority, since a client of 0.3.0 can't read it */
     public static void writeTrailer(ByteBuf out, long streamLagMs, @Nullable ServerLoad load) {
         out.writeInt((int) Math.min(streamLagMs, GetReply.UNKNOWN_LAG_MS) | (load == null ? 0 : HAS_LOAD));
         if (load != null) {

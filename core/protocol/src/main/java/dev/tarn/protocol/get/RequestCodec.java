@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * held    = key:2 position:6                   the key by its index
  * </pre>
  *
- * The top bit of {@code schemas} is {@link GetRequest#abroad}, and the next asks a server of 0.3.0 for packed values. Such a
- * server takes a rank for a held value of the first key, at a position that no stream reaches.
+ * The top bit of {@code schemas} is {@link GetRequest#abroad}. The next means nothing, but clients of 0.4.0 set it.
  *
  * <p>An instance reads requests one after another, without allocating for their keys.
  */
@@ -31,7 +30,7 @@ public final class RequestCodec {
     private static final int HEADER_BYTES = 29;
     private static final int HAS_POSITION = 0x8000;
     private static final int ABROAD = Integer.MIN_VALUE;
-    private static final int UNPACKS = 1 << 30;
+    private static final int UNUSED = 1 << 30;
     private static final int HELD_POSITION_BITS = 48;
     private static final long RANK = 1L << (HELD_POSITION_BITS - 1);
     private static final long TRACED = 1L << Short.SIZE;
@@ -78,7 +77,7 @@ public final class RequestCodec {
             }
             bytes.put(keys[i]);
         }
-        bytes.putInt(request.timeoutMs()).putInt(request.schemas() | UNPACKS | (request.abroad() ? ABROAD : 0));
+        bytes.putInt(request.timeoutMs()).putInt(request.schemas() | (request.abroad() ? ABROAD : 0));
         if (request.priority() != Priority.NONE && keys.length > 0) {
             bytes.putLong(RANK | (request.traced() ? TRACED : 0) | request.priority());
         }
@@ -193,7 +192,7 @@ public final class RequestCodec {
     }
 
     public int schemas() {
-        return schemas & ~(ABROAD | UNPACKS);
+        return schemas & ~(ABROAD | UNUSED);
     }
 
     public boolean abroad() {
