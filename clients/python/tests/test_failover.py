@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import Any
 
 import pytest
-from test_connections import Server, ok
+from test_connections import SILENCE, Server, ok
 
 import tarn
 
@@ -68,15 +68,17 @@ def test_a_write_moves_on_from_a_connection_that_ends_before_it_is_used(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="S617")
-def test_a_cancelled_write_that_a_proxy_holds_can_no_longer_land(frozen: socket.socket) -> None:
+def test_a_cancelled_write_that_a_proxy_holds_can_no_longer_land(healthy: Server) -> None:
     async def write() -> None:
-        async with tarn.AsyncClient(url(frozen)) as client:
-            with suppress(asyncio.TimeoutError):
-                await asyncio.wait_for(client.records("d").delete(1), 1)
+        async with tarn.AsyncClient(healthy.url) as client:
+            await client.records("d").get(1)
+            held = asyncio.ensure_future(client.records("d").delete(1))
+            while len(healthy.heads) < 2 and not held.done():
+                await asyncio.sleep(0.01)
+            held.cancel()
+            await asyncio.wait([held])
 
+    healthy.script = [[ok(headers=b"tarn-time: %d\r\n" % (time.time() * 1000))], [SILENCE]]
     asyncio.run(write())
-    frozen.settimeout(10)
-    with frozen.accept()[0] as proxy:
-        held = proxy.recv(10_000).lower()
-    deadline_ms = int(held.partition(b"tarn-deadline: ")[2].split()[0])
+    deadline_ms = int(healthy.heads[1].partition("tarn-deadline: ")[2].split()[0])
     assert deadline_ms <= time.time() * 1000, "A gateway would take the held write after its caller's next one"

@@ -1,7 +1,5 @@
 package dev.tarn.client;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.write.Writer;
@@ -10,8 +8,10 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -154,7 +154,8 @@ public final class RawDataset {
     public CompletableFuture<Map<Integer, Long>> save(
             Function<Dataset, List<Write>> writes, Session session, Supplier<Optional<TarnException>> lastRefusal) {
         Map<Integer, Long> positions = new ConcurrentHashMap<>(1);
-        return writer.write(name, writes, session, lastRefusal, (index, offset, failure) -> positions.put(index, offset))
+        return writer.write(
+                        name, writes, session, lastRefusal, (index, offset, failure) -> positions.put(index, offset))
                 .thenApply(result -> {
                     result.requireSaved();
                     return positions;

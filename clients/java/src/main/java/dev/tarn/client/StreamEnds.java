@@ -78,12 +78,14 @@ public final class StreamEnds {
 
         @Override
         public CompletableFuture<?> readOthers(List<OwnWrite> own, ObjLongConsumer<StreamRecord> reader) {
-            Dataset now = States.requireDataset(client.admin().state(), dataset.getSpec().getName(), dataset.getId());
+            Dataset now = States.requireDataset(
+                    client.admin().state(), dataset.getSpec().getName(), dataset.getId());
             if (!KeyPlacement.of(now.getSpec()).equals(placement)) {
                 throw new TarnException(ErrorCode.UNAVAILABLE, "The dataset has grown meanwhile");
             }
             Map<Integer, LongSummaryStatistics> written = new HashMap<>();
-            own.forEach(write -> written.computeIfAbsent(placement.partition(write.key()), unused -> new LongSummaryStatistics())
+            own.forEach(write -> written.computeIfAbsent(
+                            placement.partition(write.key()), unused -> new LongSummaryStatistics())
                     .accept(write.position()));
             List<CompletableFuture<Void>> reads = new ArrayList<>();
             written.forEach((partition, writes) -> {

@@ -16,12 +16,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,7 @@ class SharedConnectionTest {
     /** The writes that count, in the log's order. */
     private final List<Integer> logged = new ArrayList<>();
 
+    private boolean stalls;
     private final List<Connection> connections = new ArrayList<>();
     private final RawDataset data = cluster.connect(new Connection(false)).raw("d");
 
@@ -52,6 +55,34 @@ class SharedConnectionTest {
             cluster.loop.runFor(everyMs);
         }
         cluster.loop.runFor(1_000);
+        assertThat(logged.size()).as("saved writes").isEqualTo(calls.size());
+        assertOrderKept();
+    }
+
+    /** H550: sequences come and go as in the run that showed it, and the link stalls for 3 s in every 8. */
+    @ParameterizedTest
+    @CsvSource({"3, 2", "12, 4", "40, 8", "300, 8"})
+    void stallsLeaveNoConvoy(int keys, int atOnce) {
+        stalls = true;
+        WriteSequence[] sequences =
+                Stream.generate(data::sequence).limit(atOnce).toArray(WriteSequence[]::new);
+        LongSummaryStatistics waits = new LongSummaryStatistics();
+        for (int i = 0; i < 6_000; i++) {
+            int way = random.nextInt(2 * atOnce);
+            WriteSequence sequence = way < atOnce ? sequences[way] : null;
+            long sentMs = cluster.loop.nowMs();
+            var ended = write(
+                            sequence,
+                            random.ints(1 + random.nextInt(4), 0, keys).toArray())
+                    .thenRun(() -> waits.accept(cluster.loop.nowMs() - sentMs));
+            if (sequence != null && random.nextInt(60) == 0) {
+                var unused = ended.thenRun(sequence::close);
+                sequences[way] = data.sequence();
+            }
+            cluster.loop.runFor(random.nextInt(200 / atOnce));
+        }
+        cluster.loop.runFor(30_000);
+        assertThat(waits.getMax()).as("the longest wait").isLessThan(8_000);
         assertThat(logged.size()).as("saved writes").isEqualTo(calls.size());
         assertOrderKept();
     }
@@ -194,7 +225,9 @@ class SharedConnectionTest {
                 cluster.loop.schedule(
                         random.nextInt(250), () -> answers.remove().run());
             });
-            cluster.loop.schedule(random.nextInt(250), () -> onTheirWay.remove().run());
+            long stallMs = stalls ? Math.max(0, 3_000 - cluster.loop.nowMs() % 8_000) : 0;
+            cluster.loop.schedule(
+                    stallMs + random.nextInt(250), () -> onTheirWay.remove().run());
             return saved;
         }
 

@@ -165,7 +165,7 @@ public final class KafkaLog implements Log {
                         paced ? pacer : null,
                         lane == TrafficClass.LIVE ? clock : null,
                         parent != null,
- sharing));
+                        sharing));
     }
 
     @Override

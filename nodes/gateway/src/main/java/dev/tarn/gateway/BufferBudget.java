@@ -161,11 +161,15 @@ final class BufferBudget {
             }
         }
 
-        /** It holds nothing from now on. */
+        /** It holds nothing from now on. A wait fails, so that its request lets go of what it holds in other budgets. */
         void close() {
             synchronized (BufferBudget.this) {
+                Waiter waiting = waiter;
                 hold(0);
                 closed = true;
+                if (waiting != null) {
+                    waiting.granted().completeExceptionally(noRoom());
+                }
             }
         }
 

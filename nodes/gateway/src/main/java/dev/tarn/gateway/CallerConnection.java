@@ -143,8 +143,7 @@ abstract class CallerConnection<R> {
         channel.closeFuture().addListener(closed -> {
             watch.cancel(false);
             spill.clear();
-            waiting.clear();
-            requestMemory.close();
+            dropUnbegun();
             replyMemory.close();
         });
         if (!resources.connections.admit(channel, () -> System.nanoTime() - awaitingClientNanos())) {
@@ -154,6 +153,25 @@ abstract class CallerConnection<R> {
                             + " connections; try again later"));
             channel.eventLoop().execute(this::advance);
             closeSoon();
+        }
+    }
+
+    /** A request under way keeps its bytes though its caller has gone, so those count until it ends. */
+    private void dropUnbegun() {
+        waiting.forEach(_ -> waitingBytes -= sizes.removeLast());
+        waiting.clear();
+        partialBytes = 0;
+        if (turn == Turn.ANSWERING) {
+            requestMemory.hold(inputBytes());
+        } else {
+            requestMemory.close();
+        }
+    }
+
+    /** Throws OVERLOADED unless {@link #keptBytes} may grow by so much. */
+    final void requireRoomToKeep(long bytes) {
+        if (inputBytes() + bytes > resources.limits.requestBytes() || !requestMemory.tryHold(inputBytes() + bytes)) {
+            throw BufferBudget.noRoom();
         }
     }
 
@@ -211,7 +229,9 @@ abstract class CallerConnection<R> {
             if (!watchesChange) {
                 watchChange();
             }
-            answer(waiting).whenCompleteAsync(this::send, channel.eventLoop());
+            CompletableFuture.completedFuture(waiting)
+                    .thenCompose(this::answer)
+                    .whenCompleteAsync(this::send, channel.eventLoop());
         } else if (discarded > 0) {
             refuseDiscarded();
         } else if (ending) {
@@ -353,12 +373,15 @@ abstract class CallerConnection<R> {
 
     private void send(ByteBuf reply, @Nullable Throwable failure) {
         writeRoom.release();
+        waitingSinceNanos = System.nanoTime();
+        turn = Turn.SENDING;
+        if (!channel.isOpen()) {
+            requestMemory.close();
+        }
         if (failure != null) {
             fail(failure);
             return;
         }
-        waitingSinceNanos = System.nanoTime();
-        turn = Turn.SENDING;
         while (sizes.size() > waiting.size()) {
             waitingBytes -= sizes.remove();
         }

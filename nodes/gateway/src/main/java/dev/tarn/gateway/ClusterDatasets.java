@@ -1,7 +1,5 @@
 package dev.tarn.gateway;
 
-import dev.tarn.client.StreamEnd;
-import java.util.Map;
 import dev.tarn.client.Admin;
 import dev.tarn.client.Cut;
 import dev.tarn.client.ErasureAdmin;
@@ -9,11 +7,11 @@ import dev.tarn.client.GroupAdmin;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
+import dev.tarn.client.StreamEnd;
 import dev.tarn.client.StreamEnds;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.VersionAdmin;
 import dev.tarn.client.Write;
-import dev.tarn.client.WriteResult;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -26,12 +24,14 @@ import dev.tarn.security.Caller;
 import dev.tarn.status.OverviewCache;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The datasets of a real cluster. */
-record ClusterDatasets(TarnClient client, Admin admin, StreamEnds ends, OverviewCache overviews, HeardDeletions deletions)
+record ClusterDatasets(
+        TarnClient client, Admin admin, StreamEnds ends, OverviewCache overviews, HeardDeletions deletions)
         implements Datasets, Management {
     private static final Duration CATCH_UP = Duration.ofSeconds(10);
 
@@ -105,7 +105,8 @@ record ClusterDatasets(TarnClient client, Admin admin, StreamEnds ends, Overview
     }
 
     @Override
-    public CompletableFuture<StreamEnd> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+    public CompletableFuture<StreamEnd> reachEnd(
+            String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         return ends.reach(dataset, keys, session);
     }
 

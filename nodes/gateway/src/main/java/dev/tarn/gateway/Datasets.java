@@ -1,10 +1,9 @@
 package dev.tarn.gateway;
 
-import dev.tarn.client.StreamEnd;
-import java.util.Map;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
+import dev.tarn.client.StreamEnd;
 import dev.tarn.client.Together;
 import dev.tarn.client.Write;
 import dev.tarn.proto.Dataset;
@@ -12,6 +11,7 @@ import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;

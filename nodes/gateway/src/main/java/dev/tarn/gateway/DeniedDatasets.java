@@ -1,10 +1,9 @@
 package dev.tarn.gateway;
 
-import dev.tarn.client.StreamEnd;
-import java.util.Map;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
+import dev.tarn.client.StreamEnd;
 import dev.tarn.client.Write;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
@@ -13,6 +12,7 @@ import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,7 +55,8 @@ final class DeniedDatasets implements Datasets {
     }
 
     @Override
-    public CompletableFuture<StreamEnd> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+    public CompletableFuture<StreamEnd> reachEnd(
+            String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         return unlessDenied(dataset, () -> datasets.reachEnd(dataset, keys, session));
     }
 

@@ -1,12 +1,11 @@
 package dev.tarn.gateway;
 
-import dev.tarn.client.StreamEnd;
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
+import dev.tarn.client.StreamEnd;
 import dev.tarn.client.Write;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
@@ -15,6 +14,7 @@ import dev.tarn.records.KeyCodec;
 import dev.tarn.security.Caller;
 import dev.tarn.security.Right;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,7 +35,8 @@ record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements 
     }
 
     @Override
-    public CompletableFuture<StreamEnd> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+    public CompletableFuture<StreamEnd> reachEnd(
+            String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         return require(Right.WRITE, dataset).thenCompose(_ -> datasets.reachEnd(dataset, keys, session));
     }
 

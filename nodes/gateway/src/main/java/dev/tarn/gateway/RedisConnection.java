@@ -122,7 +122,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
 
     @Override
     long keptBytes() {
-        return transaction == null ? 0 : transaction.bytes();
+        return sessions.tokenBytes() + (transaction == null ? 0 : transaction.bytes());
     }
 
     @Override
@@ -171,7 +171,7 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
                 yield open == null ? Inputs.invalid(command.name() + " without MULTI") : Resp.OK;
             }
             case "MGET", "MSET" -> SplitCalls.refusal();
-            case "TARN.SESSION" -> sessions.answer(command);
+            case "TARN.SESSION" -> sessions.answer(command, this::requireRoomToKeep);
             case "TARN.UNSHARE" -> sessions.unshare(command);
             case "TARN.LAG" -> reads.takeLagMs(command);
             default -> handshake.answer(command);

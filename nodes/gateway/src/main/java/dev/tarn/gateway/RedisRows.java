@@ -1,21 +1,16 @@
 package dev.tarn.gateway;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Collections;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.Queue;
-import dev.tarn.client.StreamEnd;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
+import dev.tarn.client.StreamEnd;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -27,14 +22,20 @@ import dev.tarn.records.Json;
 import dev.tarn.records.Names;
 import dev.tarn.records.ValueReader;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import org.apache.avro.Schema;
 import org.apache.avro.util.internal.Accessor;
@@ -51,7 +52,8 @@ final class RedisRows {
      * @param permitted asks for the write right alone, as Redis does for these counts
      */
     record Source(Datasets permitted, Datasets metered, RedisSessions sessions, ReplyRoom room, Executor eventLoop) {
-        CompletableFuture<RedisRows> read(String dataset, List<RedisKey> keys, Collection<String> names) {
+        CompletableFuture<RedisRows> read(String dataset, Map<RedisKey, Collection<String>> fieldsByKey) {
+            List<RedisKey> keys = List.copyOf(fieldsByKey.keySet());
             // A session of its own, since the log may stop before any replica has reached its end.
             Session session = new Session();
             session.shareWith(sessions.get(dataset));
@@ -60,10 +62,10 @@ final class RedisRows {
                     .thenComposeAsync(
                             end -> {
                                 RedisRows rows = new RedisRows(end);
-                                List<byte[]> encoded = encode(keys, rows.codec);
-                                encoded.forEach(key -> rows.rivals.put(ByteBuffer.wrap(key), new ConcurrentLinkedQueue<>()));
-                                rows.counted.addAll(rows.fields(names));
-                                return fill(dataset, rows, encoded, rows.fields(names), session)
+                                Set<String> names = new LinkedHashSet<>();
+                                fieldsByKey.values().forEach(names::addAll);
+                                fieldsByKey.forEach(rows::watch);
+                                return fill(dataset, rows, encode(keys, rows.codec), rows.fields(names), session)
                                         .thenApply(done -> rows);
                             },
                             eventLoop);
@@ -87,7 +89,7 @@ final class RedisRows {
                                     return failedFuture(failure);
                                 }
                                 if (keys.size() == 1 && fields.size() <= 1) {
-                                    rows.row(keys.getFirst()).addAll(fields);
+                                    rows.add(ByteBuffer.wrap(keys.getFirst()), fields);
                                     return completedFuture(null);
                                 }
                                 boolean byKeys = keys.size() > 1;
@@ -114,11 +116,11 @@ final class RedisRows {
     private final DatasetCodec codec;
     /** Null for opaque bytes, and before the first schema. */
     private final @Nullable Schema value;
-    /** By encoded key: the fields that aren't null. */
+    /** By encoded key: the counted fields that aren't null. */
     private final Map<ByteBuffer, Set<String>> present = new HashMap<>();
 
-    /** The fields that some count depends on. */
-    private final Set<String> counted = new HashSet<>();
+    /** By encoded key: the fields that some count depends on. All fields of all keys could fill the heap. */
+    private final SetMultimap<ByteBuffer, String> counted = HashMultimap.create();
 
     /** For each key that was read, the rival writes that are yet to be applied. */
     private final Map<ByteBuffer, Queue<RivalWrite>> rivals = new HashMap<>();
@@ -134,6 +136,13 @@ final class RedisRows {
         Dataset dataset = end.dataset();
         codec = DatasetCodec.of(dataset);
         value = PushSchemas.newestShown(dataset) == 0 ? null : codec.schemas().newestValue();
+    }
+
+    private void watch(RedisKey key, Collection<String> names) {
+        for (byte[] encoded : encode(List.of(key), codec)) {
+            rivals.put(ByteBuffer.wrap(encoded), new ConcurrentLinkedQueue<>());
+            counted.putAll(ByteBuffer.wrap(encoded), fields(names));
+        }
     }
 
     /** Those of the names that are fields, each once and by its present name. */
@@ -174,13 +183,11 @@ final class RedisRows {
     }
 
     private void update(ByteBuffer id, Map<String, Boolean> fields) {
-        boolean starts = !present.containsKey(id);
-        Set<String> row = row(id.array());
-        row.addAll(fields.keySet());
-        if (starts && value != null) {
-            addDefaults(value.getFields(), row);
+        Set<String> filled = new HashSet<>(fields.keySet());
+        if (!present.containsKey(id) && value != null) {
+            addDefaults(value.getFields(), counted.get(id), filled);
         }
-        row.removeIf(field -> !fields.getOrDefault(field, true));
+        add(id, filled).removeIf(field -> !fields.getOrDefault(field, true));
         doubts.get(id).removeIf(name -> name.equals(ROW) || fields.containsKey(name));
     }
 
@@ -192,12 +199,11 @@ final class RedisRows {
     CompletableFuture<?> readRivals() {
         return completedFuture(own)
                 .thenCompose(saved -> end.readOthers(saved, (write, position) -> {
-                    Queue<RivalWrite> ofKey = rivals.get(write.getKey().asReadOnlyByteBuffer());
+                    ByteBuffer id = write.getKey().asReadOnlyByteBuffer();
+                    Queue<RivalWrite> ofKey = rivals.get(id);
                     if (ofKey != null) {
-                        RivalWrite.of(write, position, end.dataset()).ifPresent(rival -> {
-                            rival.fields().keySet().removeIf(field -> write.hasPut() && !counted.contains(field));
-                            ofKey.add(rival);
-                        });
+                        RivalWrite.of(write, position, end.dataset(), field -> counted.containsEntry(id, field))
+                                .ifPresent(ofKey::add);
                     }
                 }))
                 .handle((_, failure) -> rivalsUnread = failure);
@@ -228,7 +234,7 @@ final class RedisRows {
         switch (rival.kind()) {
             case PUT -> {
                 remove(id);
-                row(id.array()).addAll(rival.fields().keySet());
+                add(id, rival.fields().keySet());
             }
             case DELETE -> remove(id);
             case UPDATE -> update(id, rival.fields());
@@ -239,7 +245,7 @@ final class RedisRows {
                     update(id, rival.fields());
                 }
             }
-            case UNREADABLE -> doubts.putAll(id, Sets.union(counted, Set.of(ROW)));
+            case UNREADABLE -> doubts.putAll(id, Sets.union(counted.get(id), Set.of(ROW)));
         }
     }
 
@@ -250,7 +256,8 @@ final class RedisRows {
 
     /** Why a count of these fields can't be told, or without any, that of the row. */
     Optional<TarnException> doubt(RedisKey key, Collection<String> names) {
-        if (rivalsUnread == null && Collections.disjoint(doubts.get(id(key)), names.isEmpty() ? List.of(ROW) : fields(names))) {
+        if (rivalsUnread == null
+                && Collections.disjoint(doubts.get(id(key)), names.isEmpty() ? List.of(ROW) : fields(names))) {
             return Optional.empty();
         }
         return Optional.of(TarnException.remote(
@@ -262,7 +269,7 @@ final class RedisRows {
     }
 
     /** A row that lacks a required field isn't shown, and so has none. */
-    private void addDefaults(List<Schema.Field> fields, Set<String> row) {
+    private static void addDefaults(List<Schema.Field> fields, Set<String> counted, Set<String> row) {
         if (fields.stream()
                 .allMatch(field -> row.contains(field.name())
                         || field.hasDefaultValue()
@@ -281,10 +288,11 @@ final class RedisRows {
 
     void put(RedisKey key, byte[] text) {
         remove(id(key));
-        Set<String> row = row(id(key).array());
-        if (value != null) {
-            addCells(codec.values().reader(), codec.values().putFromJson(Json.parse(text)), row);
-        }
+        add(
+                id(key),
+                value == null
+                        ? List.of()
+                        : filled(codec.values().reader(), codec.values().putFromJson(Json.parse(text))));
     }
 
     /** Returns whether it existed. */
@@ -315,19 +323,21 @@ final class RedisRows {
         for (int i = 0; i < keys.size(); i++) {
             byte[] found = result.values().get(i);
             if (found != null) {
-                Set<String> row = row(keys.get(i));
-                if (!fields.isEmpty()) {
-                    addCells(GetDocument.reader(result, fields), found, row);
-                }
+                add(
+                        ByteBuffer.wrap(keys.get(i)),
+                        fields.isEmpty() ? fields : filled(GetDocument.reader(result, fields), found));
             }
         }
     }
 
-    private static void addCells(ValueReader reader, byte[] value, Set<String> row) {
-        reader.cells(value).forEach(cell -> row.add(cell.field().name()));
+    private static List<String> filled(ValueReader reader, byte[] value) {
+        return reader.cells(value).stream().map(cell -> cell.field().name()).toList();
     }
 
-    private Set<String> row(byte[] key) {
-        return present.computeIfAbsent(ByteBuffer.wrap(key), _ -> new HashSet<>());
+    /** Starts the row if there is none, and returns it. */
+    private Set<String> add(ByteBuffer id, Collection<String> fields) {
+        Set<String> row = present.computeIfAbsent(id, _ -> new HashSet<>());
+        fields.stream().filter(counted.get(id)::contains).forEach(row::add);
+        return row;
     }
 }

@@ -1,6 +1,7 @@
 package dev.tarn.gateway;
 
 import dev.tarn.client.Session;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -8,6 +9,9 @@ import java.util.function.Supplier;
  * user's other connections to this gateway. A token stays with the connection, as it could be ahead of every replica in reach.
  */
 final class RedisSessions {
+    /** The most that a token takes once it is parsed. */
+    private static final long HEAP_BYTES_PER_CHARACTER = 18;
+
     private final SessionTable own;
     private final Supplier<SessionTable> users;
     private volatile boolean shares = true;
@@ -18,13 +22,20 @@ final class RedisSessions {
         this.users = users;
     }
 
+    long tokenBytes() {
+        return own.tokenBytes();
+    }
+
     /** TARN.SESSION DATASET [TOKEN] */
-    Object answer(RedisCommand command) {
+    Object answer(RedisCommand command, LongConsumer requireRoom) {
         command.require(command.size() == 1 || command.size() == 2);
         if (command.size() == 1) {
             return get(command.text(0)).token();
         }
-        own.give(command.text(0), Session.fromToken(command.text(1)));
+        long heapBytes = HEAP_BYTES_PER_CHARACTER * command.bytes(1).length;
+        Session given = Session.fromToken(command.text(1));
+        requireRoom.accept(heapBytes);
+        own.give(command.text(0), given, heapBytes);
         return Resp.OK;
     }
 

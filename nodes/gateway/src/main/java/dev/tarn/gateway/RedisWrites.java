@@ -1,40 +1,36 @@
 package dev.tarn.gateway;
 
 import static java.util.Objects.requireNonNull;
-import dev.tarn.protocol.ErrorCode;
-import java.util.function.ToLongBiFunction;
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.tarn.client.Write;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Untyped;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 
 /** Carries out the writes of one Redis connection, in its sessions. */
 record RedisWrites(
-        CallerSocket peer,
-        Datasets datasets,
-        RedisSessions sessions,
-        RedisRows.Source rows,
-        ReplyRoom room) {
+        CallerSocket peer, Datasets datasets, RedisSessions sessions, RedisRows.Source rows, ReplyRoom room) {
     /**
      * A command that only writes.
      *
@@ -103,11 +99,13 @@ record RedisWrites(
                 .thenApplyAsync(done -> replies(saves, before), parser);
     }
 
-    private static CompletableFuture<Void> readRivals(List<CompletableFuture<Object>> saves, Map<String, Object> before) {
+    private static CompletableFuture<Void> readRivals(
+            List<CompletableFuture<Object>> saves, Map<String, Object> before) {
         for (CompletableFuture<Object> save : saves) {
             if (save.join() instanceof Saved(Change change, Map<Integer, Long> positions)
                     && before.get(change.dataset()) instanceof RedisRows known) {
-                positions.forEach((index, position) -> known.noteSaved(change.keys().get(index), position));
+                positions.forEach(
+                        (index, position) -> known.noteSaved(change.keys().get(index), position));
             }
         }
         return CompletableFuture.allOf(before.values().stream()
@@ -117,19 +115,20 @@ record RedisWrites(
 
     /** By dataset: its rows, or why they couldn't be read. */
     private CompletableFuture<Map<String, Object>> readCounted(List<Object> parsed) {
-        Map<String, List<RedisKey>> keys = new LinkedHashMap<>();
-        Map<String, Set<String>> fields = new HashMap<>();
+        Map<String, Map<RedisKey, Collection<String>>> fields = new LinkedHashMap<>();
         for (Object one : parsed) {
             if (one instanceof Change change && change.counts()) {
-                keys.computeIfAbsent(change.dataset(), _ -> new ArrayList<>()).addAll(change.keys());
-                fields.computeIfAbsent(change.dataset(), _ -> new HashSet<>()).addAll(change.fields());
+                // Each command has its own instance of a key, which equals no other.
+                change.keys()
+                        .forEach(key -> fields.computeIfAbsent(change.dataset(), _ -> new LinkedHashMap<>())
+                                .put(key, change.fields()));
             }
         }
         CompletableFuture<Map<String, Object>> read = completedFuture(new HashMap<>());
-        for (Map.Entry<String, List<RedisKey>> wanted : keys.entrySet()) {
+        for (Map.Entry<String, Map<RedisKey, Collection<String>>> wanted : fields.entrySet()) {
             String dataset = wanted.getKey();
             read = read.thenCompose(all -> completedFuture(dataset)
-                    .thenCompose(name -> rows.read(name, wanted.getValue(), fields.getOrDefault(name, Set.of())))
+                    .thenCompose(name -> rows.read(name, wanted.getValue()))
                     .handle((found, failure) -> {
                         all.put(dataset, failure == null ? found : TarnException.from(failure));
                         return all;
@@ -144,7 +143,8 @@ record RedisWrites(
         return change.counts() && before.get(change.dataset()) instanceof TarnException unread
                 ? completedFuture(unread)
                 : completedFuture(change)
-                        .thenCompose(_ -> datasets.write(change.dataset(), encoded.writes(), sessions.get(change.dataset()), peer))
+                        .thenCompose(_ -> datasets.write(
+                                change.dataset(), encoded.writes(), sessions.get(change.dataset()), peer))
                         .<Object>thenApply(positions -> new Saved(change, positions))
                         .exceptionally(TarnException::from);
     }
@@ -161,7 +161,10 @@ record RedisWrites(
                     : Resp.OK;
             // It is saved, so it must not fail for a schema that came after the read. Nothing was there to count then.
             boolean misfit = count instanceof TarnException failure && failure.code() != ErrorCode.OUTCOME_UNKNOWN;
-            replies.add(!saved.change().counts() ? Resp.OK : misfit ? saved.change().fields().size() : count);
+            replies.add(
+                    !saved.change().counts()
+                            ? Resp.OK
+                            : misfit ? saved.change().fields().size() : count);
         }
         return replies;
     }
@@ -243,17 +246,17 @@ record RedisWrites(
         RedisKey key = RedisKey.parse(command.bytes(0));
         List<String> names = command.from(1).stream().map(RedisCommand::text).toList();
         long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - command.arrivalNanos());
-        return rows.read(key.dataset(), List.of(key), names)
+        return rows.read(key.dataset(), Map.of(key, names))
                 .thenCompose(known -> known.mayGainAny(names)
-                        ? datasets.catchUp(ageMs).thenCompose(_ -> rows.read(key.dataset(), List.of(key), names))
+                        ? datasets.catchUp(ageMs).thenCompose(_ -> rows.read(key.dataset(), Map.of(key, names)))
                         : completedFuture(known))
                 .thenCompose(known -> {
                     Map<String, ?> nulls = Maps.toMap(known.fields(names), name -> NullNode.getInstance());
                     if (nulls.isEmpty()) {
                         return completedFuture(known.holdsBytes(key) ? Resp.WRONG_TYPE : 0);
                     }
-                    Function<DatasetCodec, List<Write>> writes = codec -> List.of(
-                            Write.setIfPresent(key.encode(codec.keys()), codec.updates().fromJava(nulls)));
+                    Function<DatasetCodec, List<Write>> writes = codec -> List.of(Write.setIfPresent(
+                            key.encode(codec.keys()), codec.updates().fromJava(nulls)));
                     Change change = new Change(
                             key.dataset(),
                             (codec, _) -> writes.apply(codec),

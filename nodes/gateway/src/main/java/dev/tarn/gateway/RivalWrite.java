@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.avro.Schema;
 import org.apache.avro.io.DecoderFactory;
 
@@ -30,7 +31,7 @@ record RivalWrite(long position, Kind kind, Map<String, Boolean> fields, boolean
     }
 
     /** Empty for a record that writes no row. */
-    static Optional<RivalWrite> of(StreamRecord write, long position, Dataset dataset) {
+    static Optional<RivalWrite> of(StreamRecord write, long position, Dataset dataset, Predicate<String> counted) {
         Kind kind = switch (write.getChangeCase()) {
             case PUT -> Kind.PUT;
             case DELETE -> Kind.DELETE;
@@ -46,20 +47,25 @@ record RivalWrite(long position, Kind kind, Map<String, Boolean> fields, boolean
                 && !write.hasEventMs()
                 && dataset.getSpec().getOrderBy().isEmpty();
         try {
-            return Optional.of(new RivalWrite(position, kind, fields(write, DatasetCodec.of(dataset)), certain));
+            return Optional.of(
+                    new RivalWrite(position, kind, fields(write, DatasetCodec.of(dataset), counted), certain));
         } catch (IOException | RuntimeException malformedOrOfANewerSchema) {
             return Optional.of(new RivalWrite(position, Kind.UNREADABLE, Map.of(), false));
         }
     }
 
-    private static Map<String, Boolean> fields(StreamRecord write, DatasetCodec codec) throws IOException {
+    private static Map<String, Boolean> fields(StreamRecord write, DatasetCodec codec, Predicate<String> counted)
+            throws IOException {
         Map<String, Boolean> fields = new HashMap<>();
         if (codec.isBytes() || write.hasDelete()) {
             return fields;
         }
         if (write.hasPut()) {
             byte[] value = ByteString.copyFrom(StreamRecords.row(write)).toByteArray();
-            codec.values().reader().cells(value).forEach(cell -> fields.put(cell.field().name(), true));
+            codec.values().reader().cells(value).stream()
+                    .map(cell -> cell.field().name())
+                    .filter(counted)
+                    .forEach(name -> fields.put(name, true));
             return fields;
         }
         FieldUpdates updates = StreamRecords.fields(write);
@@ -76,7 +82,10 @@ record RivalWrite(long position, Kind kind, Map<String, Boolean> fields, boolean
 
     private static boolean isNull(Schema type, ByteString value) throws IOException {
         Schema branch = type.isUnion()
-                ? type.getTypes().get(DecoderFactory.get().directBinaryDecoder(value.newInput(), null).readIndex())
+                ? type.getTypes()
+                        .get(DecoderFactory.get()
+                                .directBinaryDecoder(value.newInput(), null)
+                                .readIndex())
                 : type;
         return branch.getType() == Schema.Type.NULL;
     }

@@ -9,19 +9,25 @@ final class SessionTable {
     private static final int PRUNE_ABOVE = 64;
 
     /** @param ahead the session is of that dataset, which this gateway has yet to know by its name */
-    private record Entry(Session session, long datasetId, boolean ahead) {}
+    private record Entry(Session session, long datasetId, boolean ahead, long tokenBytes) {}
 
     private final Datasets datasets;
     private final Map<String, Entry> entries = new HashMap<>();
+    private volatile long tokenBytes;
 
     SessionTable(Datasets datasets) {
         this.datasets = datasets;
     }
 
-    synchronized void give(String dataset, Session session) {
+    /** What the sessions that were given take. */
+    long tokenBytes() {
+        return tokenBytes;
+    }
+
+    synchronized void give(String dataset, Session session, long heapBytes) {
         long id = datasets.known(dataset).getId();
         boolean ahead = session.datasetId() != 0 && session.datasetId() != id;
-        put(dataset, new Entry(session, ahead ? session.datasetId() : id, ahead));
+        put(dataset, new Entry(session, ahead ? session.datasetId() : id, ahead, heapBytes));
     }
 
     /** A dataset that takes a deleted one's name gets a new session, since a pooled connection can't ask for one. */
@@ -31,9 +37,11 @@ final class SessionTable {
         if (entry != null && (entry.ahead() ? entry.datasetId() != id : entry.datasetId() == id)) {
             return entry.session();
         }
-        Session session = entry != null && goesOn(entry, id) ? entry.session() : new Session();
-        put(dataset, new Entry(session, id, false));
-        return session;
+        Entry next = entry != null && goesOn(entry, id)
+                ? new Entry(entry.session(), id, false, entry.tokenBytes())
+                : new Entry(new Session(), id, false, 0);
+        put(dataset, next);
+        return next.session();
     }
 
     private static boolean goesOn(Entry entry, long id) {
@@ -47,5 +55,6 @@ final class SessionTable {
             entries.keySet().removeIf(name -> datasets.known(name).getId() == 0);
         }
         entries.put(dataset, entry);
+        tokenBytes = entries.values().stream().mapToLong(Entry::tokenBytes).sum();
     }
 }

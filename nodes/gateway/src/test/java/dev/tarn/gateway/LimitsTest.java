@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import dev.tarn.client.Session;
+import dev.tarn.proto.Dataset;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +104,50 @@ class LimitsTest {
                 assertThat(gateway.datasets.batchSizes).hasSizeLessThan(300);
                 assertThat(gateway.gauge("buffered.bytes")).isZero();
             }
+        }
+    }
+
+    @Test
+    void aRequestWhoseCallerHasResetItsConnectionCountsUntilItEnds() throws IOException {
+        try (TestGateway gateway = new TestGateway()) {
+            gateway.datasets.answering = new CompletableFuture<>();
+            try (Socket impatient =
+                    send(gateway.redisPort, command("HSET", "members:1", "name", "v".repeat(200_000)))) {
+                impatient.setSoLinger(true, 0);
+                await().until(() -> !gateway.datasets.batchSizes.isEmpty());
+            }
+            GatewayResources resources = gateway.listeners.resources;
+            await().until(() -> resources.connections.count() == 0);
+            assertThat(resources.requests.heldBytes()).isGreaterThan(200_000);
+
+            gateway.datasets.answering.complete(null);
+            await().until(() -> resources.requests.heldBytes() == 0);
+        }
+    }
+
+    @Test
+    void aWaitForRoomFailsWhenItsConnectionCloses() {
+        BufferBudget budget = new BufferBudget(GatewayLimits.DEFAULT, 100_000);
+        budget.open(() -> 0, () -> {}).hold(100_000);
+        BufferBudget.Account closing = budget.open(() -> 0, () -> {});
+        CompletableFuture<Void> wait = closing.awaitHold(100_000);
+        assertThat(wait).isNotDone();
+
+        closing.close();
+
+        assertThat(wait).isCompletedExceptionally();
+    }
+
+    @Test
+    void theTokensThatAConnectionKeepsNeedRoom() throws IOException {
+        Session wide = new Session();
+        wide.bind(Dataset.newBuilder().setId(7).build());
+        IntStream.range(0, 8_193).forEach(partition -> wide.observe(1, partition, 1));
+        try (TestGateway gateway = new TestGateway()) {
+            String replies = gateway.redis(IntStream.range(0, 8)
+                    .mapToObj(name -> command("TARN.SESSION", "none" + name, wide.token()))
+                    .collect(Collectors.joining()));
+            assertThat(replies).startsWith("+OK").contains("-OVERLOADED");
         }
     }
 }

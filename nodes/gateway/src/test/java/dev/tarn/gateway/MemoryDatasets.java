@@ -1,9 +1,5 @@
 package dev.tarn.gateway;
 
-import java.util.stream.IntStream;
-import java.util.function.ObjLongConsumer;
-import java.util.Collections;
-import dev.tarn.client.StreamEnd;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +9,7 @@ import dev.tarn.client.OutdatedRevisionException;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
+import dev.tarn.client.StreamEnd;
 import dev.tarn.client.VersionAdmin;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteRecords;
@@ -34,6 +31,7 @@ import dev.tarn.security.Caller;
 import dev.tarn.status.Overview;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +44,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 
 /** Stands in for a cluster with the datasets "members" and "blobs". Calls finish late, and out of order. */
 final class MemoryDatasets implements Datasets, Management {
@@ -173,10 +173,11 @@ final class MemoryDatasets implements Datasets, Management {
             });
         }
         return saving.thenRunAsync(
-                () -> peer.refusalIfGone().ifPresent(gone -> {
-                    throw gone;
-                }),
-                soon()).thenApply(_ -> positions);
+                        () -> peer.refusalIfGone().ifPresent(gone -> {
+                            throw gone;
+                        }),
+                        soon())
+                .thenApply(_ -> positions);
     }
 
     /** By itself, it is a write that the replicas ignore. Nothing is kept until a caller has asked for an end. */
@@ -260,10 +261,12 @@ final class MemoryDatasets implements Datasets, Management {
     }
 
     @Override
-    public synchronized CompletableFuture<StreamEnd> reachEnd(String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
+    public synchronized CompletableFuture<StreamEnd> reachEnd(
+            String dataset, Function<Dataset, List<byte[]>> keys, Session session) {
         codec(dataset);
         atTheEnd.add(session);
-        List<StreamRecord> stream = streams.computeIfAbsent(dataset, _ -> Collections.synchronizedList(new ArrayList<>()));
+        List<StreamRecord> stream =
+                streams.computeIfAbsent(dataset, _ -> Collections.synchronizedList(new ArrayList<>()));
         int end = stream.size();
         return CompletableFuture.supplyAsync(() -> new End(known(dataset), stream, end), soon());
     }

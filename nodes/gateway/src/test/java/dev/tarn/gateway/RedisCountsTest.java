@@ -1,19 +1,19 @@
 package dev.tarn.gateway;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.tarn.proto.StreamRecord;
-import dev.tarn.client.WriteRecords;
-import dev.tarn.client.Write;
-import java.io.InputStreamReader;
-import java.io.BufferedReader;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tarn.client.Write;
+import dev.tarn.client.WriteRecords;
+import dev.tarn.proto.StreamRecord;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RedisCountsTest {
@@ -77,7 +78,10 @@ class RedisCountsTest {
                 "HDEL members:1 embedding | HMSET members:1 embedding [1] | :1"
             })
     void aCountHasAWriteThatCameAfterItsRead(String command, String between, String count) throws Exception {
-        assertThat(answer(command, () -> assertThat(gateway.redis(TestGateway.command(between.split(" ")))).isEqualTo("+OK")))
+        assertThat(answer(
+                        command,
+                        () -> assertThat(gateway.redis(TestGateway.command(between.split(" "))))
+                                .isEqualTo("+OK")))
                 .isEqualTo(count);
     }
 
@@ -85,8 +89,10 @@ class RedisCountsTest {
     @CsvSource({"1, '-OUTCOME_UNKNOWN The write is saved, but'", "2, :0"})
     void aCountThatDependsOnWhetherAWriteWasARepeatIsNotGuessed(String key, String reply) throws Exception {
         gateway.redis("SET blobs:1 v\n");
-        StreamRecord repeat = WriteRecords.of(Write.delete(key.getBytes(ISO_8859_1)).withId("again"));
-        assertThat(answer("DEL blobs:" + key, () -> gateway.datasets.log("blobs", repeat))).startsWith(reply);
+        StreamRecord repeat =
+                WriteRecords.of(Write.delete(key.getBytes(ISO_8859_1)).withId("again"));
+        assertThat(answer("DEL blobs:" + key, () -> gateway.datasets.log("blobs", repeat)))
+                .startsWith(reply);
     }
 
     private String answer(String command, Callable<?> afterItsRead) throws Exception {
@@ -123,5 +129,25 @@ class RedisCountsTest {
 
     private static String count(Socket socket) throws IOException {
         return new String(socket.getInputStream().readNBytes(2), ISO_8859_1);
+    }
+
+    @Test
+    void aRunKeepsOfEachRowOnlyTheFieldsThatItCountsThere() {
+        gateway.datasets.putDataset(
+                "d", "{'name':'a','type':'long','default':0},{'name':'b','type':'long','default':0}");
+        RedisKey one = new RedisKey("d", new byte[] {'1'});
+        RedisKey other = new RedisKey("d", new byte[] {'2'});
+        ReplyRoom room = new ReplyRoom(
+                gateway.listeners.resources.replies.open(() -> 0, () -> {}), Runnable::run, Runnable::run);
+        RedisSessions sessions = new RedisSessions(gateway.datasets, () -> new SessionTable(gateway.datasets));
+        RedisRows rows = new RedisRows.Source(gateway.datasets, gateway.datasets, sessions, room, Runnable::run)
+                .read("d", Map.of(one, List.of("a"), other, List.of("b")))
+                .join();
+
+        assertThat(rows.set(one, List.of("a"))).isOne();
+
+        assertThat(rows.count(one, List.of("a", "b")))
+                .as("the fields that are kept")
+                .isOne();
     }
 }

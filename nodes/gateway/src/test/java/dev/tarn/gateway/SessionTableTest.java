@@ -18,7 +18,7 @@ class SessionTableTest {
     @Test
     void aTokenOfTheSuccessorIsKeptUntilThatIsDeletedToo() {
         Session given = Session.fromToken("AZFkpWjajDVLAAAJTAMP1Q");
-        sessions.give("d", given);
+        sessions.give("d", given, 0);
         for (long id : new long[] {1, 0, given.datasetId(), given.datasetId()}) {
             knownId = id;
             assertThat(sessions.get("d")).as("with the id %d", id).isSameAs(given);

@@ -38,7 +38,8 @@ public final class Stretches {
         Stretch stretch = new Stretch(from, to, reader, new CompletableFuture<>());
         Loop.Timer timeout = loop.schedule(
                 Log.STREAM_PATIENCE_MS,
-                () -> stretch.done.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "The log doesn't answer")));
+                () -> stretch.done.completeExceptionally(
+                        new TarnException(ErrorCode.UNAVAILABLE, "The log doesn't answer")));
         loop.execute(() -> {
             boolean idle = !waiting.containsKey(place);
             waiting.computeIfAbsent(place, unused -> new ArrayList<>()).add(stretch);
@@ -77,7 +78,8 @@ public final class Stretches {
     }
 
     private void readOn(Log.Cursor cursor, List<Stretch> pass) {
-        List<Stretch> open = pass.stream().filter(stretch -> !stretch.done.isDone()).toList();
+        List<Stretch> open =
+                pass.stream().filter(stretch -> !stretch.done.isDone()).toList();
         if (open.isEmpty()) {
             return;
         }

@@ -1,12 +1,5 @@
 package dev.tarn.cli.gateway;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.Callable;
-import java.util.function.ToLongBiFunction;
-import java.util.stream.IntStream;
-import java.util.Collections;
 import static dev.tarn.cli.gateway.GatewayFixture.assumeInstalled;
 import static dev.tarn.cli.gateway.GatewayFixture.json;
 import static dev.tarn.cli.gateway.GatewayFixture.run;
@@ -27,8 +20,15 @@ import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.protocol.ProtocolVersion;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -233,7 +233,8 @@ class RedisClientsIT {
 
     @Test
     void andOneOfTwoDatasetsUnderOneTag() {
-        assertThat(savedByARefusedMset("{all}redis:707", "{all}redis-bytes:708")).isFalse();
+        assertThat(savedByARefusedMset("{all}redis:707", "{all}redis-bytes:708"))
+                .isFalse();
     }
 
     @Test
@@ -242,24 +243,30 @@ class RedisClientsIT {
         try (RedisClusterClient client = RedisClusterClient.create("redis://" + HOST + ":" + port);
                 StatefulRedisClusterConnection<String, String> lettuce = client.connect()) {
             lettuce.sync().set("redis:709", MEMBER);
-            assertThatThrownBy(() -> lettuce.sync().del("redis:709", "redis:no-number")).hasMessageContaining("ERR");
-            assertThat(lettuce.sync().get("redis:709")).as("the sound key of a refused del").isEqualTo(MEMBER);
+            assertThatThrownBy(() -> lettuce.sync().del("redis:709", "redis:no-number"))
+                    .hasMessageContaining("ERR");
+            assertThat(lettuce.sync().get("redis:709"))
+                    .as("the sound key of a refused del")
+                    .isEqualTo(MEMBER);
         }
     }
 
     @Test
     void connectionsThatRaceCountEachChangeOnce() throws Exception {
-        List<String> keys = IntStream.range(800, 806).mapToObj(id -> "redis:" + id).toList();
+        tarn.cluster.tarn("dataset", "create", "raced", "--key", "id", "--partitions", "2", "--schema", """
+                {"type": "record", "name": "r", "fields": [{"name": "id", "type": "int"}, {"name": "x", "type": ["null", "int"]}]}""");
+        List<String> keys = IntStream.range(0, 6).mapToObj(id -> "raced:" + id).toList();
         List<ToLongBiFunction<Jedis, String>> changes = List.of(
-                (redis, key) -> redis.hset(key, "connections", "1"),
-                (redis, key) -> redis.hset(key, "embedding", "[1]"),
-                (redis, key) -> redis.hdel(key, "embedding"),
+                (redis, key) -> redis.hset(key, "x", "1"),
+                (redis, key) -> redis.hdel(key, "x"),
                 (redis, key) -> redis.del(key));
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             for (ToLongBiFunction<Jedis, String> change : changes) {
                 Callable<Long> caller = () -> {
                     try (Jedis redis = connect(RedisProtocol.RESP2)) {
-                        return keys.stream().mapToLong(key -> change.applyAsLong(redis, key)).sum();
+                        return keys.stream()
+                                .mapToLong(key -> change.applyAsLong(redis, key))
+                                .sum();
                     }
                 };
                 long counted = 0;
