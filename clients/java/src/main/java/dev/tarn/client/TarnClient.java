@@ -75,7 +75,7 @@ public final class TarnClient implements AutoCloseable {
         control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
         this.log = NoLog.is(log) ? log : new PositionedLog(log, control::state);
         long seed = random.nextLong();
-        peers = new Peers(region, loop, lanes, control::state, lifetime, (int) seed);
+        peers = new Peers(region, loop, lanes, control, lifetime, (int) seed);
         router = new Router(region, loop, peers, control, seed);
         CommandSender commands = new CommandSender(control, loop, transport, lifetime, random);
         reader = new Reader(loop, lanes, control, router, new Codings(loop, transport), lifetime, random.nextInt());
@@ -119,8 +119,8 @@ public final class TarnClient implements AutoCloseable {
             Lifetime rehearsal = new Lifetime();
             Function<Transport, RawDataset> over = transport -> {
                 List<Lane> lanes = List.of(Lane.of(loop, transport));
-                Router standIns = new Router(
-                        region, loop, new Peers(region, loop, lanes, control::state, rehearsal, 0), control, 0);
+                Router standIns =
+                        new Router(region, loop, new Peers(region, loop, lanes, control, rehearsal, 0), control, 0);
                 Codings codings = new Codings(loop, transport);
                 return new RawDataset(name, new Reader(loop, lanes, control, standIns, codings, lifetime, 0), writer);
             };

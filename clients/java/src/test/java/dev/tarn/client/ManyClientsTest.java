@@ -205,6 +205,47 @@ class ManyClientsTest {
         assertThat(outage.getsAbroad() / 4000.0).isBetween(0.08, 0.12);
     }
 
+    @ParameterizedTest(
+            name = "{0} servers, {1} clients, {2} keys, {3} reads a second, a timeout of {4} ms, queues: {5}")
+    @CsvSource({
+        "3,1,1,2,700,false",
+        "3,1,8,5000,700,false",
+        "6,100,8,2000,300,false",
+        "6,100,8,2000,1000,false",
+        "6,10,8,2000,700,true",
+        "6,10,8,2000,2500,true",
+        "300,10,20,100,700,false"
+    })
+    void readsWithShortTimeoutsLeaveASilentRegionInTime(
+            int servers, int clientCount, int batchKeys, int perSecond, int timeoutMs, boolean queues) {
+        start(servers, clientCount, batchKeys);
+        options = options.withTimeout(Duration.ofMillis(timeoutMs));
+        offer(perSecond, 3);
+        cluster.nodes("east").forEach(node -> node.stall(queues ? 15 : 0, cluster.loop.nowMs()));
+        offer(perSecond, 1);
+
+        cluster.nodes("east").forEach(node -> node.silent = true);
+        Period outage = offer(perSecond, 6);
+        cluster.nodes("east").forEach(node -> node.silent = false);
+        Period healing = offer(perSecond, 8);
+        Period after = offer(perSecond, 1);
+
+        assertThat(outage.failed()).hasValue(0);
+        assertThat(healing.failed()).hasValue(0);
+        assertThat(after.getsAbroad()).isZero();
+    }
+
+    @ParameterizedTest(name = "{0} clients, a timeout of {1} ms")
+    @CsvSource({"100,300", "1000,700"})
+    void anOverloadThatLooksLikeSilenceStaysAtHome(int clientCount, int timeoutMs) {
+        start(6, clientCount, 8);
+        options = options.withTimeout(Duration.ofMillis(timeoutMs));
+        limitServersTo(4000, 6);
+        cluster.nodes("").forEach(node -> node.queuesProbes = true);
+
+        assertThat(offer(40_000, 1.5).getsAbroad()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void onlyADeadSlicesKeysLeaveAndGoToTheNearestRegion(boolean silently) {

@@ -5,6 +5,7 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.ErrorCode;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -53,6 +55,11 @@ public final class ControlView {
     private CompletableFuture<?> runningSync = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<ClusterState> nextSync;
     private volatile @Nullable Sources lastSources;
+    /** The log that a server has been heard to follow, when this client did too. */
+    private volatile @Nullable Long witnessedLog;
+
+    private long nextWitnessMs = Long.MIN_VALUE;
+    private int witnessesAsked;
 
     /** Only the loop touches these. */
     private final Queue<Proof> proofs = new ArrayDeque<>();
@@ -63,6 +70,7 @@ public final class ControlView {
             long askedMs,
             long deadlineMs,
             Predicate<ClusterState> needless,
+            Predicate<ClusterState> denies,
             String doubt,
             CompletableFuture<ClusterState> result) {}
 
@@ -127,7 +135,7 @@ public final class ControlView {
 
     /** See {@link Admin#currentState}. The proof is a later heartbeat in the control log, so it takes about a second. */
     public CompletableFuture<ClusterState> current(long timeoutMs) {
-        return awaitProof(state -> false, timeoutMs, "");
+        return awaitProof(state -> false, state -> state.getDatasetsCount() == 0, timeoutMs, "");
     }
 
     /** A state that has the dataset, or else a {@link #current} one. */
@@ -148,7 +156,7 @@ public final class ControlView {
             long hopelessMs =
                     Math.max(loop.nowMs(), follower.freshness().asOfMs() + PROOF_PATIENCE_MS) + PROOF_PATIENCE_MS;
             return awaitProof(
-                    hasIt,
+                    hasIt, later -> !later.containsDatasets(dataset),
                     Math.min(deadlineMs, hopelessMs) - loop.nowMs(),
                     "No such dataset is known here, but it may be new. ");
         });
@@ -171,6 +179,11 @@ public final class ControlView {
                 });
     }
 
+    /** A small call to the server of our region that the state usually comes from, so it needs no handshake. */
+    public CompletableFuture<?> callNearestServer() {
+        return notableOffset(sources().get(0), CATCH_UP_TIMEOUT_MS);
+    }
+
     /** -1 if none of the first few answers. */
     private CompletableFuture<Long> newestOffset(List<String> servers) {
         return servers.stream()
@@ -179,9 +192,10 @@ public final class ControlView {
                 .reduce(CompletableFuture.completedFuture(-1L), (one, other) -> one.thenCombine(other, Math::max));
     }
 
-    private CompletableFuture<ClusterState> awaitProof(Predicate<ClusterState> needless, long timeoutMs, String doubt) {
+    /** @param denies whether the caller would take a state to mean that a dataset doesn't exist */
+    private CompletableFuture<ClusterState> awaitProof(Predicate<ClusterState> needless, Predicate<ClusterState> denies, long timeoutMs, String doubt) {
         long nowMs = loop.nowMs();
-        Proof proof = new Proof(nowMs, nowMs + timeoutMs, needless, doubt, lifetime.bound(new CompletableFuture<>()));
+        Proof proof = new Proof(nowMs, nowMs + timeoutMs, needless, denies, doubt, lifetime.bound(new CompletableFuture<>()));
         loop.execute(() -> {
             proofs.add(proof);
             if (!proving) {
@@ -194,8 +208,13 @@ public final class ControlView {
     private void prove() {
         for (int left = proofs.size(); left > 0; left--) {
             Proof proof = proofs.remove();
-            if (follower.freshness().asOfMs() > proof.askedMs || proof.needless.test(state())) {
+            boolean fresh = follower.freshness().asOfMs() > proof.askedMs;
+            boolean needsWitness = needsWitness(proof.denies);
+            if ((fresh && !needsWitness) || proof.needless.test(state())) {
                 proof.result.complete(state());
+            } else if (fresh && loop.nowMs() >= proof.deadlineMs) {
+                proof.result.completeExceptionally(new TarnException(
+                        ErrorCode.UNAVAILABLE, "No server is in reach, and only servers can confirm which datasets don't exist"));
             } else if (loop.nowMs() >= proof.deadlineMs) {
                 proof.result.completeExceptionally(new TarnException(
                         ErrorCode.UNAVAILABLE,
@@ -207,12 +226,48 @@ public final class ControlView {
                                         : "")));
             } else if (!proof.result.isDone()) {
                 proofs.add(proof);
+                if (needsWitness) {
+                    askWitnesses();
+                }
             }
         }
         proving = !proofs.isEmpty();
         if (proving) {
             follower.refresh();
             loop.schedule(PROOF_POLL_MS, this::prove);
+        }
+    }
+
+    /** A log that was founded anew while the servers were away knows none of the datasets that they hold. */
+    private boolean needsWitness(Predicate<ClusterState> denies) {
+        ClusterState state = state();
+        return denies.test(state)
+                && !Objects.equals(witnessedLog, state.getLogId())
+                && !(Servers.of(state).isEmpty() && cluster.nodes(Role.SERVER).isEmpty());
+    }
+
+    /** One server of each region, in turn. */
+    private void askWitnesses() {
+        if (loop.nowMs() < nextWitnessMs) {
+            return;
+        }
+        nextWitnessMs = loop.nowMs() + PROOF_POLL_MS;
+        for (String name : cluster.regions()) {
+            List<String> servers = servers(name);
+            if (!servers.isEmpty()) {
+                var unused =
+                        notableOffset(servers.get(Math.floorMod(witnessesAsked, servers.size())), CATCH_UP_TIMEOUT_MS);
+            }
+        }
+        witnessesAsked++;
+    }
+
+    private void noteWitness(String address, LogPosition theirs) {
+        if (theirs.getNextOffset() > 0
+                && theirs.getLogId() == state().getLogId()
+                && !Objects.equals(witnessedLog, theirs.getLogId())
+                && cluster.regions().stream().anyMatch(name -> servers(name).contains(address))) {
+            witnessedLog = theirs.getLogId();
         }
     }
 
@@ -259,9 +314,10 @@ public final class ControlView {
                         .setNextOffset(state().getNextOffset())
                         .setPosition(Lineage.position(state())))
                 .build();
-        return transport
-                .call(address, call, timeoutMs)
-                .thenApply(reply -> reply.getStateUpdate().getNotableOffset());
+        return transport.call(address, call, timeoutMs).thenApply(reply -> {
+            noteWitness(address, reply.getStateUpdate().getPosition());
+            return reply.getStateUpdate().getNotableOffset();
+        });
     }
 
     /**

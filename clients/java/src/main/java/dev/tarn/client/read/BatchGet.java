@@ -142,7 +142,7 @@ final class BatchGet {
         replicas.at(route, recovery.priority(nowMs), nowMs);
         boolean troubled = route.load().common.anyKnown(nowMs);
         if (troubled && read.dependsOn(route, replicas, replica -> replica.isStalled(nowMs))) {
-            recovery.pauseWhole(nowMs);
+            recovery.pauseWhole(nowMs + replicas.longestSilenceMs / 3, nowMs);
             return List.of();
         }
         // One refused part would waste the work on all the others.

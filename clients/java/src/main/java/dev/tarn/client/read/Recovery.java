@@ -177,14 +177,14 @@ final class Recovery {
             TarnException refusal = tenant.patience.giveUp(request.dataset(), request.patienceMs(), nowMs);
             throw lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED ? lastFailure : refusal;
         }
-        pauseWhole(nowMs);
-        resumeAtMs = Math.min(resumeAtMs, giveUpAtMs);
+        pauseWhole(giveUpAtMs, nowMs);
     }
 
     /** Sends none of its parts until the pause is over. */
-    void pauseWhole(long nowMs) {
+    void pauseWhole(long latestEndMs, long nowMs) {
         keptBack = true;
         pause(nowMs);
+        resumeAtMs = Math.min(resumeAtMs, latestEndMs);
     }
 
     void pause(long nowMs) {

@@ -17,10 +17,13 @@ final class ReplicaSelector {
     private static final Part[] NO_PARTS = new Part[1];
 
     private static final long SHORTEST_SILENCE_MS = 30;
+    private static final long SHORTEST_REGION_SILENCE_MS = 100;
 
     private final long prefix;
     private final long deadlineMs;
     private final long bearableSilenceMs;
+    /** The same for the silence of our whole region. The rest of the time is for the way abroad. */
+    final long longestSilenceMs;
     /** Regions abroad that have been silent to this read. */
     private List<Latency> unreached = List.of();
 
@@ -41,6 +44,7 @@ final class ReplicaSelector {
 
     ReplicaSelector(long prefix, long startMs, long deadlineMs, int salt) {
         bearableSilenceMs = Math.max(SHORTEST_SILENCE_MS, (deadlineMs - startMs) / 5);
+        longestSilenceMs = Math.max(SHORTEST_REGION_SILENCE_MS, (deadlineMs - startMs) / 3);
         this.prefix = prefix;
         this.deadlineMs = deadlineMs;
         this.salt = salt;
@@ -118,7 +122,10 @@ final class ReplicaSelector {
 
     /** A read with a short timeout can't wait until a silent server counts as down. */
     boolean hasGivenUpOn(Peer peer) {
-        return anyCutoff && !peer.remote && peer.isSilentAlone(bearableSilenceMs, nowMs);
+        return anyCutoff
+                && !peer.remote
+                && (peer.isSilentAlone(bearableSilenceMs, nowMs)
+                        || peer.isSilentWithItsRegion(longestSilenceMs, nowMs));
     }
 
     boolean wouldRefuse(KnownReplica replica) {

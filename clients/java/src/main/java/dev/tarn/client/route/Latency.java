@@ -34,6 +34,8 @@ public final class Latency {
 
     volatile boolean reached;
 
+    final RegionSilence silence = new RegionSilence();
+
     Latency(boolean local) {
         unqueuedMs = local ? 2 : 80;
         usualMs = (double) unqueuedMs;
@@ -117,6 +119,7 @@ public final class Latency {
     void heard(long nowMs) {
         if (heardMs != nowMs) {
             heardMs = nowMs;
+            silence.end();
         }
     }
 

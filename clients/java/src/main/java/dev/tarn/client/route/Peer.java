@@ -140,6 +140,11 @@ public final class Peer {
         return silentMs > forMs && latency.isCalmSince(nowMs - silentMs / 2, nowMs);
     }
 
+    /** Whether it is silent, and its whole region has been for so long. */
+    public boolean isSilentWithItsRegion(long forMs, long nowMs) {
+        return health == Health.SILENT && latency.silence.exceeds(forMs, nowMs);
+    }
+
     private long silentForMs(long nowMs) {
         return health == Health.SILENT ? nowMs - Math.max(heardMs, silentSinceMs) : 0;
     }
@@ -179,6 +184,9 @@ public final class Peer {
 
     /** Only ever makes it worse. A server that relapses soon after it was cleared waits longer each time. */
     public void suspect(Health observed, long nowMs) {
+        if (observed == Health.SILENT) {
+            latency.silence.begin(nowMs);
+        }
         synchronized (this) {
             if (health == Health.WELL) {
                 probeGapMs = nowMs < relapseBeforeMs ? probeGapMs : MIN_PROBE_GAP_MS;
@@ -241,6 +249,7 @@ public final class Peer {
             health = Health.SLOW;
             putOffProbe(nowMs);
         } else {
+            latency.silence.end();
             health = Health.WELL;
             relapseBeforeMs = nowMs + MAX_PROBE_GAP_MS;
         }

@@ -2,6 +2,7 @@ package dev.tarn.client.route;
 
 import com.google.common.collect.Maps;
 import dev.tarn.client.Lifetime;
+import dev.tarn.client.control.ControlView;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.control.Servers;
@@ -51,14 +52,20 @@ public final class Peers {
     private int surveyFailures;
 
     /** The salt spreads clients over the servers. */
-    public Peers(
-            String region, Loop loop, List<Lane> lanes, Supplier<ClusterState> state, Lifetime lifetime, int salt) {
+    public Peers(String region, Loop loop, List<Lane> lanes, ControlView control, Lifetime lifetime, int salt) {
         this.region = region;
         this.loop = loop;
-        this.state = state;
+        state = control::state;
         this.lifetime = lifetime;
         this.salt = salt;
-        prober = new Prober(loop, lanes, peer -> !lifetime.closed() && peer.equals(byName.get(peer.name)));
+        Latency home = new Latency(true);
+        latencies.put(region, home);
+        prober = new Prober(
+                loop,
+                lanes,
+                peer -> !lifetime.closed() && peer.equals(byName.get(peer.name)),
+                home.silence,
+                control::callNearestServer);
     }
 
     /** Null if the cluster has no such server. */
@@ -73,7 +80,7 @@ public final class Peers {
             return null;
         }
         boolean remote = !server.getRegion().equals(region);
-        Latency latency = latencies.computeIfAbsent(server.getRegion(), unused -> new Latency(!remote));
+        Latency latency = latencies.computeIfAbsent(server.getRegion(), unused -> new Latency(false));
         Peer made = new Peer(
                 ids.getAndIncrement(), server, remote, latency, suspect -> loop.execute(() -> prober.watch(suspect)));
         made.update(this::newest, loop.nowMs());

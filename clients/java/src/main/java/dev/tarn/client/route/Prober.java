@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Sends the gets that no read should have to: those that open connections, at a set pace, and those that find a suspect well
@@ -39,14 +40,28 @@ final class Prober {
     private final Loop loop;
     private final List<Lane> lanes;
     private final Predicate<Peer> wanted;
+    private final RegionSilence silence;
+    private final Supplier<CompletableFuture<?>> callHome;
     private final Set<Peer> suspects = new LinkedHashSet<>();
     private final Deque<Peer> unconnected = new ArrayDeque<>();
     private final Map<Peer, CompletableFuture<Void>> connections = new HashMap<>();
     private final AtomicInteger reconnected = new AtomicInteger();
     private boolean ticking;
 
-    /** @param wanted false once the server has left, or the client is closed */
-    Prober(Loop loop, List<Lane> lanes, Predicate<Peer> wanted) {
+    /**
+     * Starts with nothing to do.
+     *
+     * @param wanted false once the server has left, or the client is closed
+     * @param silence of our region
+     */
+    Prober(
+            Loop loop,
+            List<Lane> lanes,
+            Predicate<Peer> wanted,
+            RegionSilence silence,
+            Supplier<CompletableFuture<?>> callHome) {
+        this.silence = silence;
+        this.callHome = callHome;
         this.loop = loop;
         this.lanes = lanes;
         this.wanted = wanted;
@@ -89,6 +104,9 @@ final class Prober {
         ticking = false;
         suspects.removeIf(peer -> peer.health() == Health.WELL || !wanted.test(peer));
         probeSuspects();
+        if (!suspects.isEmpty() && silence.startCall(loop.nowMs())) {
+            var unused = isAnswered(callHome.get()).thenAccept(answered -> silence.onCallEnded(answered, loop.nowMs()));
+        }
         int room = Math.min(CONNECTS_PER_PERIOD, MOST_CONNECTING - (connections.size() - unconnected.size()));
         for (; room > 0 && !unconnected.isEmpty(); room--) {
             Peer peer = unconnected.remove();
@@ -139,11 +157,14 @@ final class Prober {
     }
 
     private CompletableFuture<Boolean> ask(Lane lane, Peer peer) {
-        return lane.get(
-                        peer.address(),
-                        GetRequest.PROBE,
-                        Math.max(TIMEOUT_MS, peer.latency.deadAfterMs(loop.nowMs(), loop.nowMs())))
-                .handle((reply, failure) ->
-                        failure == null || TarnException.from(failure).code() != ErrorCode.UNAVAILABLE);
+        return isAnswered(lane.get(
+                peer.address(),
+                GetRequest.PROBE,
+                Math.max(TIMEOUT_MS, peer.latency.deadAfterMs(loop.nowMs(), loop.nowMs()))));
+    }
+
+    private static CompletableFuture<Boolean> isAnswered(CompletableFuture<?> request) {
+        return request.handle((reply, failure) ->
+                failure == null || TarnException.from(failure).code() != ErrorCode.UNAVAILABLE);
     }
 }
