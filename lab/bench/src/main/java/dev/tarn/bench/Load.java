@@ -28,11 +28,6 @@ import java.util.stream.Stream;
 public final class Load {
     public static final int WINDOW_SECONDS = 10;
 
-    /** A step that divides the rate by more than this ends an overload. */
-    private static final int RELIEF = 5;
-
-    private static final long RELIEF_GRACE_NANOS = 200_000_000;
-
     /** A little over 1%, since the number of reads in a window is random. */
     private static final double HOPELESS_SHARE = 0.011;
 
@@ -205,23 +200,13 @@ public final class Load {
     private void inSteps(double firstRate, SplittableRandom random, LongConsumer action) {
         Step current = new Step(-workload.warmupSeconds(), 1);
         for (Step next : Iterables.concat(workload.readSteps(), List.of(new Step(workload.seconds(), 0)))) {
-            // A generator that has fallen behind would otherwise carry an overload on for seconds past its end.
-            boolean relief = next.times() > 0 && RELIEF * next.times() < current.times();
-            long lastNanos = nanosAt(next.atSecond()) + RELIEF_GRACE_NANOS;
             atRate(
                     firstRate * current.times(),
                     current.atSecond(),
                     next.atSecond(),
                     random,
                     target.readsInCallersThread(),
-                    dueNanos -> {
-                        if (relief && System.nanoTime() - lastNanos > 0) {
-                            Window window = windowAt(dueNanos);
-                            window.countUnanswered(window.failedReads);
-                        } else {
-                            action.accept(dueNanos);
-                        }
-                    });
+                    action);
             current = next;
         }
     }
