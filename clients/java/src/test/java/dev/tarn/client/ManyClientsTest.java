@@ -129,6 +129,22 @@ class ManyClientsTest {
                 .isGreaterThan(0.6 * peak);
     }
 
+    @ParameterizedTest(name = "{0} clients, {1} times the peak, a timeout of {2} ms, and then {3} of the peak")
+    @CsvSource({"1000,10,100,0.8", "8,3,10000,0.1"})
+    void noReadFailsFromTwoSecondsAfterAnOverload(int clientCount, int times, int timeoutMs, double share) {
+        start(6, clientCount, 8);
+        options = options.withTimeout(Duration.ofMillis(timeoutMs));
+        limitServersTo(4000, 6);
+        cluster.nodes("").forEach(node -> node.queuesProbes = true);
+
+        offer(times * 4000, 4);
+        offer(share * 4000, 2);
+        Period after = offer(share * 4000, 4);
+        cluster.loop.runFor(timeoutMs);
+
+        assertThat(after.failed()).hasValue(0);
+    }
+
     @Test
     @KnownBug(value = "H461", failsWith = "reads answered a second")
     void halfOfThePeakIsAnsweredEvenAsATenfoldOverloadBegins() {

@@ -137,8 +137,8 @@ public final class ClientsBench {
                     calls.abroad(),
                     describe(windows.subList(1, 2)));
             print(
-                    "  The last read that failed was sent %.1f s after the overload was to end",
-                    moments.lastFailure() - 11);
+                    "  The last read that failed was sent %.1f s after the overload was to end. The generator ended it %.1f s late",
+                    moments.lastFailure() - 11, moments.lastAbove(peak) - 11);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.tarn.protocol.TarnException;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +64,16 @@ final class Moments {
 
     /** In seconds since the first read. */
     double lastFailure() {
-        int last =
-                IntStream.range(0, MOST).filter(at -> failed.get(at) > 0).max().orElse(0);
+        return last(at -> failed.get(at) > 0);
+    }
+
+    /** The same for the last moment in which reads were sent faster than that. */
+    double lastAbove(double perSecond) {
+        return last(at -> PER_SECOND * (quick.get(at) + slow.get(at) + failed.get(at)) > perSecond);
+    }
+
+    private double last(IntPredicate condition) {
+        int last = IntStream.range(0, MOST).filter(condition).max().orElse(0);
         return (double) (last - first()) / PER_SECOND;
     }
 
