@@ -24,7 +24,7 @@ the gateway's catalog, which all go through `ControlView`.
 
 **Cost.** A new cluster's controllers aren't ready before its servers run. If their cluster file lists no servers, there is
 nobody to ask. That file must list every node, and once the log and the controllers' disks are gone, no other list is at hand.
-A client that has never reached a server takes up to 5 s to say `UNAVAILABLE` for a misspelt name. Reads of a dataset that exists cost the same.
+A client that has never reached a server takes up to 10 s to say `UNAVAILABLE` for a misspelt name. Reads of a dataset that exists cost the same.
 
 **Test.** `AnotherLogTest`, `WitnessesTest`, `IdentityTest.aNewLogsEmptyStateWinsNoRaceAgainstASlowServer`, and `LostLogIT.serversThatMeetANewLogKeepTheirReplicasAndServeThem`. That one had a new log founded
 while the servers were down. It now sees that refused, and founds it beside servers whose disks are set aside.

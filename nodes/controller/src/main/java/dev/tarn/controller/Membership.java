@@ -236,6 +236,13 @@ final class Membership {
         return count(PlannedServer.Status.UP) == members.size();
     }
 
+    boolean warming(String server) {
+        Member member = members.get(server);
+        return member != null
+                && member.report != null
+                && member.report.getServer().getWarming();
+    }
+
     boolean strained(String server) {
         Member member = members.get(server);
         return member != null && member.strainedMs != Freshness.NEVER;

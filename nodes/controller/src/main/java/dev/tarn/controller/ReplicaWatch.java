@@ -130,6 +130,11 @@ final class ReplicaWatch implements Readiness {
     }
 
     @Override
+    public boolean warming(String server) {
+        return membership.warming(server);
+    }
+
+    @Override
     public boolean strained(String server) {
         return membership.strained(server);
     }

@@ -262,6 +262,20 @@ class ControllerTest {
     }
 
     @Test
+    void aServerLeadsNothingWhileItWarmsUpOrIsAboutToStop() {
+        cluster.servers.get("east-s0").warming = true;
+        loop.runFor(1500);
+        assertThat(cluster.lines("east")).noneMatch(line -> line.getReplicas(0).equals("east-s0"));
+        assertThat(replicasOn("east-s0")).isEqualTo(9);
+
+        cluster.servers.get("east-s0").warming = false;
+        loop.runFor(1500);
+        assertThat(cluster.lines("east"))
+                .filteredOn(line -> line.getReplicas(0).equals("east-s0"))
+                .hasSize(PARTITIONS / 4);
+    }
+
+    @Test
     void aDrainedServerIsEmptiedUnlessItIsSoonBack() {
         cluster.run(command()
                 .setDrainServer(SetDrained.newBuilder().setName("west-s2").setDrained(true)));

@@ -92,6 +92,7 @@ final class FakeCluster implements Transport {
         final NodeConfig node;
         final StateFollower follower;
         boolean buildsBases = true;
+        boolean warming;
         AbortCause failure;
         UnaryOperator<ReplicaReport.Builder> standing = UnaryOperator.identity();
 
@@ -116,6 +117,7 @@ final class FakeCluster implements Transport {
                             .setName(node.name())
                             .setRegion(node.region())
                             .setZone(node.zone())
+                            .setWarming(warming)
                             .setAddress(node.address()))
                     .setControlOffset(state.getNextOffset())
                     .setFreeDiskBytes(1 << 30);

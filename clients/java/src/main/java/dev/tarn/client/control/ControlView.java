@@ -156,7 +156,8 @@ public final class ControlView {
             long hopelessMs =
                     Math.max(loop.nowMs(), follower.freshness().asOfMs() + PROOF_PATIENCE_MS) + PROOF_PATIENCE_MS;
             return awaitProof(
-                    hasIt, later -> !later.containsDatasets(dataset),
+                    hasIt,
+                    later -> !later.containsDatasets(dataset),
                     Math.min(deadlineMs, hopelessMs) - loop.nowMs(),
                     "No such dataset is known here, but it may be new. ");
         });
@@ -193,9 +194,11 @@ public final class ControlView {
     }
 
     /** @param denies whether the caller would take a state to mean that a dataset doesn't exist */
-    private CompletableFuture<ClusterState> awaitProof(Predicate<ClusterState> needless, Predicate<ClusterState> denies, long timeoutMs, String doubt) {
+    private CompletableFuture<ClusterState> awaitProof(
+            Predicate<ClusterState> needless, Predicate<ClusterState> denies, long timeoutMs, String doubt) {
         long nowMs = loop.nowMs();
-        Proof proof = new Proof(nowMs, nowMs + timeoutMs, needless, denies, doubt, lifetime.bound(new CompletableFuture<>()));
+        Proof proof =
+                new Proof(nowMs, nowMs + timeoutMs, needless, denies, doubt, lifetime.bound(new CompletableFuture<>()));
         loop.execute(() -> {
             proofs.add(proof);
             if (!proving) {
@@ -214,7 +217,8 @@ public final class ControlView {
                 proof.result.complete(state());
             } else if (fresh && loop.nowMs() >= proof.deadlineMs) {
                 proof.result.completeExceptionally(new TarnException(
-                        ErrorCode.UNAVAILABLE, "No server is in reach, and only servers can confirm which datasets don't exist"));
+                        ErrorCode.UNAVAILABLE,
+                        "No server is in reach, and only servers can confirm which datasets don't exist"));
             } else if (loop.nowMs() >= proof.deadlineMs) {
                 proof.result.completeExceptionally(new TarnException(
                         ErrorCode.UNAVAILABLE,

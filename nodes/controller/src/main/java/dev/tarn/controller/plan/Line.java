@@ -58,6 +58,10 @@ final class Line {
         return is(node, Standing.SERVING);
     }
 
+    boolean warming(Node node) {
+        return readiness.warming(node.name());
+    }
+
     boolean is(Node node, Standing standing) {
         return node.up() && readiness.standing(node.name(), layout.dataset.getId(), partition) == standing;
     }

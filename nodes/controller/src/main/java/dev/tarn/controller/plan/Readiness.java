@@ -20,6 +20,9 @@ public interface Readiness {
     /** Whether the replica has lately had all that the log has saved. */
     boolean fresh(String server, long datasetId, int partition);
 
+    /** Whether it has just started and is still slow, or is about to stop. */
+    boolean warming(String server);
+
     /** Whether its reads have lately been slow, or its live stream behind. */
     boolean strained(String server);
 

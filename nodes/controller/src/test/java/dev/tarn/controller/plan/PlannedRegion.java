@@ -160,6 +160,11 @@ final class PlannedRegion implements Readiness {
     }
 
     @Override
+    public boolean warming(String server) {
+        return false;
+    }
+
+    @Override
     public boolean strained(String server) {
         return strained.contains(server);
     }
