@@ -5,7 +5,6 @@ import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.tarn.client.Cut;
 import dev.tarn.client.Internal;
@@ -13,7 +12,6 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.log.ClockReading;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
-import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
@@ -32,6 +30,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The saved writes that a push hides: those between the served push's cut and its own. A patch hides only those
@@ -41,6 +41,9 @@ import java.util.concurrent.atomic.LongAdder;
 public final class HiddenWrites {
     /** A day's stream can be far larger than the push, so only its end is read. */
     private static final long MOST_RECORDS = 500_000;
+
+    /** So that the hashes of other patches' keys take about a quarter of the heap at most. */
+    private static final long HEAP_BYTES_PER_KEY = 400;
 
     /** Files' times are coarse, and the log's nodes differ a little. */
     private static final long SLACK_MS = 50;
@@ -54,6 +57,9 @@ public final class HiddenWrites {
 
     private final Tally hidden = new Tally();
     private final Tally afterInput = new Tally();
+    /** The rows and deletes of served patches that are newer than a patch's input. */
+    private final Tally newerRows = new Tally();
+
     /** Records up to this time were left unread. */
     private final AtomicLong unreadUntilMs = new AtomicLong(Long.MIN_VALUE);
 
@@ -63,9 +69,9 @@ public final class HiddenWrites {
         final LongAdder writes = new LongAdder();
         final Multiset<Long> byKeyHash = ConcurrentHashMultiset.create();
 
-        void add(StreamRecord write) {
+        void add(byte[] key) {
             if (push.getPatch()) {
-                byKeyHash.add(KeyHash.of(write.getKey().toByteArray()));
+                byKeyHash.add(KeyHash.of(key));
             } else {
                 writes.increment();
             }
@@ -107,6 +113,9 @@ public final class HiddenWrites {
                 .filter(Restores::holdsStreamedWrites)
                 .ifPresent(
                         restored -> leaveUnread(exportedMs(restored), "those in a restored export can't be searched"));
+        if (push.getPatch()) {
+            readNewerPatches();
+        }
         if (!dataset.getStreamed()) {
             return;
         }
@@ -114,6 +123,25 @@ public final class HiddenWrites {
             StreamScan.forEachPartition(dataset, this::read);
         } catch (TarnException e) {
             leaveUnread(push.getAsOfMs(), "the stream can't be read: " + e.getMessage());
+        }
+    }
+
+    private void readNewerPatches() {
+        long keys = 0;
+        for (Push patch : Patches.of(dataset, States.currentVersion(dataset))) {
+            if (!isNewerThanInput(patch)) {
+                continue;
+            }
+            keys += States.keys(patch.getManifest());
+            if (keys > Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_KEY) {
+                leaveUnread(patch.getAsOfMs(), "the newer patches are too large to search");
+            } else {
+                try {
+                    PushedRows.read(client, dataset, patch, (key, value) -> newerRows.add(key));
+                } catch (TarnException e) {
+                    leaveUnread(patch.getAsOfMs(), "a newer patch can't be read: " + e.getMessage());
+                }
+            }
         }
     }
 
@@ -169,10 +197,10 @@ public final class HiddenWrites {
                     && !write.hasRestored()
                     && AppendWindows.admit(write, logged.appendTimeMs())) {
                 if (logged.offset() >= servedCut) {
-                    hidden.add(write);
+                    hidden.add(write.getKey().toByteArray());
                 }
                 if (logged.appendTimeMs() > inputMs) {
-                    afterInput.add(write);
+                    afterInput.add(write.getKey().toByteArray());
                 }
             }
             return true;
@@ -186,7 +214,9 @@ public final class HiddenWrites {
 
     /** The hashes of the keys that a patch need name. */
     public Set<Long> keysInQuestion() {
-        return Set.copyOf(Sets.union(hidden.byKeyHash.elementSet(), afterInput.byKeyHash.elementSet()));
+        return Stream.of(hidden, afterInput, newerRows)
+                .flatMap(tally -> tally.byKeyHash.elementSet().stream())
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Returns the key. */
@@ -195,40 +225,68 @@ public final class HiddenWrites {
             long hash = KeyHash.of(key);
             hidden.takePatched(hash);
             afterInput.takePatched(hash);
+            newerRows.takePatched(hash);
         }
         return key;
     }
 
-    /** The input can't have a write that was saved after it was written, or what a newer patch has. */
+    /** For an input of unknown age, which may lack any of them. */
+    public void requireNone() {
+        if (hidden.writes.sum() > 0 || !whyUnread.isEmpty()) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Nothing shows how old the input is, and as of now the push "
+                            + (hidden.writes.sum() > 0
+                                    ? "would hide " + count(hidden.writes.sum())
+                                    : "may hide saved writes")
+                            + ". Give it the time up to which the input is complete, or a `tarn cut` from before that was read. To discard any writes that it lacks, add "
+                            + Check.HIDDEN_WRITES.flagOrSparkOption());
+        }
+    }
+
+    /** The input can't have a write that was saved after it was written, or what a newer push has. */
     public void requireNoneAfterInput() {
-        long late = afterInput.writes.sum();
+        harm().ifPresent(harm -> {
+            boolean isPassed = Patches.floor(dataset, States.currentVersion(dataset), push.getPatch())
+                            .getAsOfMs()
+                    > inputMs;
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The input dates from " + Instant.ofEpochMilli(inputMs - SLACK_MS)
+                            + ", so it lacks later writes. As of " + Instant.ofEpochMilli(push.getAsOfMs())
+                            + ", the push " + harm + ". To keep them, "
+                            + (isPassed
+                                    ? "run the job again, since a newer push or checkpoint has passed this input"
+                                    : "give --as-of the time up to which the job's input is complete")
+                            + ". To discard them, add " + Check.HIDDEN_WRITES.flag());
+        });
+    }
+
+    private Optional<String> harm() {
+        if (afterInput.writes.sum() > 0) {
+            return Optional.of("would hide " + count(afterInput.writes.sum()) + " from after that");
+        }
         List<Long> staying = Patches.prospect(dataset, push).getPatchesList();
         long patches = Patches.of(dataset, States.currentVersion(dataset)).stream()
                 .filter(patch ->
                         !staying.contains(patch.getId()) && patch.getLabel().equals(push.getLabel()))
                 .filter(this::isNewerThanInput)
                 .count();
-        if (late > 0 || patches > 0 || unreadUntilMs.get() > inputMs) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "The input dates from " + Instant.ofEpochMilli(inputMs - SLACK_MS)
-                            + ", so it lacks later writes. As of " + Instant.ofEpochMilli(push.getAsOfMs())
-                            + ", the push "
-                            + (late > 0
-                                    ? "would hide " + count(late) + " from after that"
-                                    : patches > 0
-                                            ? "would drop " + patches + (patches == 1 ? " patch" : " patches")
-                                                    + " from after that"
-                                            : "may hide some, but " + whyUnread)
-                            + ". To keep them, "
-                            + (Patches.floor(dataset, States.currentVersion(dataset), push.getPatch())
-                                                    .getAsOfMs()
-                                            > inputMs
-                                    ? "run the job again, since a newer push or checkpoint has passed this input"
-                                    : "give --as-of the time up to which the job's input is complete")
-                            + ". To discard them, add "
-                            + Check.HIDDEN_WRITES.flag());
+        if (patches > 0) {
+            return Optional.of("would drop " + patches + (patches == 1 ? " patch" : " patches") + " from after that");
         }
+        if (newerRows.writes.sum() > 0) {
+            return Optional.of("would replace rows of a patch from after that");
+        }
+        // A full push speaks of every key, also by lacking it. One that gave no time may have data of any age.
+        if (push.getPatch()
+                && servedPush()
+                        .filter(full -> full.getManifest().hasInputMs() || full.hasEventsFromMs())
+                        .filter(this::isNewerThanInput)
+                        .isPresent()) {
+            return Optional.of("would replace rows of a full push from after that");
+        }
+        return unreadUntilMs.get() > inputMs ? Optional.of("may hide some, but " + whyUnread) : Optional.empty();
     }
 
     /** Empty if it hides none. */

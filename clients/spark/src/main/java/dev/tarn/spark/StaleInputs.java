@@ -1,5 +1,7 @@
 package dev.tarn.spark;
 
+import dev.tarn.protocol.Check;
+import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.HiddenWrites;
@@ -30,14 +32,19 @@ final class StaleInputs {
         if (!push.asOf.movesWithThePush(push.job.dataset())) {
             return;
         }
-        HiddenWrites hidden = new HiddenWrites(
-                push.client, push.job, written(rows), options.toSeal().confirmed(), push.asOf.equals(AsOf.NOW));
+        Optional<Instant> written = written(rows);
+        Confirmed confirmed = options.toSeal().confirmed();
+        boolean isNow = push.asOf.equals(AsOf.NOW);
+        HiddenWrites hidden = new HiddenWrites(push.client, push.job, written, confirmed, isNow);
         Set<Long> hashes = hidden.keysInQuestion();
         if (!hashes.isEmpty()) {
             entries.map(RowEncoder::key)
                     .filter(key -> hashes.contains(KeyHash.of(key)))
                     .collect()
                     .forEach(hidden::notePatched);
+        }
+        if (isNow && written.isEmpty() && !push.precedesInput && !confirmed.has(Check.HIDDEN_WRITES)) {
+            hidden.requireNone();
         }
         hidden.requireNoneAfterInput();
         hidden.report().ifPresent(LoggerFactory.getLogger(StaleInputs.class)::warn);

@@ -30,6 +30,9 @@ public final class TarnPush implements AutoCloseable {
     final String region;
     final TarnClient client;
     final AsOf asOf;
+    /** Whether the job has begun it by itself, as it does before it reads anything. */
+    boolean precedesInput;
+
     final PushJob job;
     private @Nullable PushResult result;
     private boolean ended;
@@ -61,6 +64,7 @@ public final class TarnPush implements AutoCloseable {
     public static TarnPush begin(
             String clusterFile, @Nullable String user, String region, String dataset, PushOptions options) {
         TarnPush push = new TarnPush(Target.of(clusterFile, user, region, dataset), AsOf.NOW, options);
+        push.precedesInput = true;
         UNCLAIMED.put(push.id(), push);
         return push;
     }

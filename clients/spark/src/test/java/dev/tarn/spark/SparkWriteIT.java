@@ -460,8 +460,14 @@ class SparkWriteIT {
                 .save();
         assertThat(export("stale")).contains("{\"id\":1,\"n\":5}");
 
-        // Any other source may be live.
-        writer(old.join(spark.range(3), "id"), "stale").option("asOf", "now").save();
+        // Any other source may be of any age.
+        Dataset<Row> undated = old.join(spark.range(3), "id");
+        assertThatThrownBy(writer(undated, "stale").option("asOf", "now")::save)
+                .hasMessageContainingAll("hide 1 saved write", "confirm=hidden-writes");
+        writer(undated, "stale")
+                .option("asOf", "now")
+                .option("confirm", "hidden-writes")
+                .save();
         assertThat(export("stale")).contains("{\"id\":1,\"n\":1}");
     }
 

@@ -45,6 +45,36 @@ class OvertakenInputIT {
     }
 
     @Test
+    void itsPatchReplacesNoRowOfANewerPatch() throws IOException {
+        String stale = begin("patched-twice");
+        Path other = Files.writeString(dir.resolve("other.jsonl"), "{\"id\": 2, \"n\": 5}");
+        cluster.tarn("push", "patched-twice", other.toString(), "--patch", "--as-of=now");
+        cluster.tarn("push", "patched-twice", stale, "--patch", "--as-of=now");
+        cluster.tarn("push", "patched-twice", stale, "--patch", "--as-of=now");
+        cluster.tarn("push", "patched-twice", row(2).toString(), "--patch", "--as-of=now");
+
+        assertThat(cluster.run("push", "patched-twice", stale, "--patch", "--as-of=now")
+                        .stderr())
+                .contains("rows of a patch", "--confirm=hidden-writes");
+        assertThat(Exports.rows(cluster, "patched-twice"))
+                .containsExactlyInAnyOrder("{'id':1,'n':2}", "{'id':2,'n':5}");
+        cluster.tarn("push", "patched-twice", stale, "--patch", "--as-of=now", "--confirm=hidden-writes");
+        assertThat(Exports.rows(cluster, "patched-twice")).contains("{'id':1,'n':1}");
+    }
+
+    @Test
+    void itsPatchReplacesNoRowOfANewerFullPush() throws IOException {
+        String stale = begin("pushed-since");
+        cluster.tarn("push", "pushed-since", row(2).toString(), "--as-of=now");
+
+        assertThat(cluster.run("push", "pushed-since", stale, "--patch", "--as-of=now")
+                        .stderr())
+                .contains("rows of a full push", "run the job again");
+        cluster.tarn("push", "pushed-since", row(3).toString(), "--patch", "--as-of=now");
+        assertThat(Exports.rows(cluster, "pushed-since")).containsExactly("{'id':1,'n':3}");
+    }
+
+    @Test
     void itDropsAPatchOfAnOlderFileThatWasPushedLater() throws IOException {
         String oldPatch = begin("patched-late");
         Path night =

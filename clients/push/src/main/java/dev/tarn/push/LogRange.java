@@ -1,8 +1,9 @@
-package dev.tarn.cli.export;
+package dev.tarn.push;
 
 import static dev.tarn.client.TarnClient.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tarn.client.Internal;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
@@ -13,10 +14,11 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Reads saved records of one partition. It blocks. */
-record LogRange(Log log, Topic topic, int partition) {
+@Internal
+public record LogRange(Log log, Topic topic, int partition) {
     private static final long TIMEOUT_S = 60;
 
-    void read(long from, long to, Consumer<LogRecord> action) {
+    public void read(long from, long to, Consumer<LogRecord> action) {
         if (from >= to) {
             return;
         }
@@ -24,19 +26,19 @@ record LogRange(Log log, Topic topic, int partition) {
             for (long next = from; next < to; ) {
                 List<LogRecord> records = next(cursor);
                 records.stream().filter(record -> record.offset() < to).forEach(action);
-                next = records.getLast().offset() + 1;
+                next = records.get(records.size() - 1).offset() + 1;
             }
         }
     }
 
     /** The first offset in [from, to) whose record passes a test that all later ones pass too, or {@code to}. */
-    long first(Predicate<LogRecord> test, long from, long to) {
+    public long first(Predicate<LogRecord> test, long from, long to) {
         long low = from;
         long high = to;
         while (low < high) {
             long middle = (low + high) >>> 1;
             try (Log.Cursor cursor = open(middle)) {
-                if (test.test(next(cursor).getFirst())) {
+                if (test.test(next(cursor).get(0))) {
                     high = middle;
                 } else {
                     low = middle + 1;
