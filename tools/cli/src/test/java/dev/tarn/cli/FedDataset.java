@@ -62,6 +62,10 @@ abstract class FedDataset {
                 topic, partition, String.valueOf(key), value == null ? null : value.replace('\'', '"')));
     }
 
+    void sendWithoutKey(int partition, String value) {
+        producer.send(new ProducerRecord<>(topic, partition, null, value.replace('\'', '"')));
+    }
+
     /** The command that reads what has been sent. */
     String ingest(String options) {
         producer.flush();

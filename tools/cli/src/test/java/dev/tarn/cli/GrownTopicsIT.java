@@ -27,6 +27,22 @@ class GrownTopicsIT extends FedDataset {
     }
 
     @Test
+    void aMovedRowIsFoundInMessagesWithoutKeys() throws Exception {
+        create("grown-keyless", "");
+        createTopic(2);
+        sendWithoutKey(0, "{'id':1,'n':1}");
+        sendWithoutKey(1, "{'id':1,'n':2}");
+
+        assertThat(refusal(ingest("--replace"))).contains("--grown-at");
+        tarn(ingest("--replace --grown-at 1,0"));
+        assertThat(rows()).containsExactly("1=2");
+
+        create("added-keyless", "");
+        tarn(ingest("--add n"));
+        assertThat(rows()).containsExactly("1=3");
+    }
+
+    @Test
     void keysThatAreEachWrittenOnceNeedNoOption() throws Exception {
         create("grown-once", "");
         createTopic(2);

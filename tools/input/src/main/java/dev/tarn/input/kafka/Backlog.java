@@ -25,7 +25,7 @@ final class Backlog {
     /** Producers learn of new partitions within five minutes by default. */
     private static final long SWITCH_MS = Duration.ofMinutes(10).toMillis();
 
-    /** A message that has a key, and what it writes. */
+    /** A message, and the key of the row that it writes. */
     record Keyed(ConsumerRecord<byte[], byte[]> message, byte[] rowKey, boolean needsOrder) {}
 
     /** Apart from the group. Lists have an offset for each partition. */
@@ -87,7 +87,8 @@ final class Backlog {
     /** Before a message is written. Gives any message whose key is in another partition too, if their order matters. */
     Optional<Keyed> findMoved(ConsumerRecord<byte[], byte[]> next) {
         if (moved == null && next.partition() < partitions() && next.offset() < stretches.get(next.partition()).end) {
-            explaining.removeIf(rule -> rule.place(next.key(), partitions()) != next.partition());
+            explaining.removeIf(rule ->
+                    next.key() == null ? partitions() > 1 : rule.place(next.key(), partitions()) != next.partition());
             if (explaining.isEmpty() && readTo.isEmpty()) {
                 readAhead(next.timestamp());
             } else if (isStale && keys != null) {

@@ -188,8 +188,8 @@ final class Growth {
         if (seen.hash == hash && seen.needsOrder && seen.first != seen.other) {
             throw moved("its key is also in partition " + (seen.first == partition ? seen.other : seen.first));
         }
-        // A growth that is known has its own checks.
-        if (Math.max(settled, told) >= partitions) {
+        // A growth that is known has its own checks. Additions without a Kafka key ordinarily lie anywhere.
+        if (Math.max(settled, told) >= partitions && (keyed.message().key() != null || keyed.needsOrder())) {
             if (backlog == null) {
                 backlog = new Backlog(
                         IntStream.range(0, partitions).mapToObj(this::stretch).toList(),
@@ -221,7 +221,7 @@ final class Growth {
 
     private MovedKey moved(String sign) {
         return new MovedKey(sign
-                + ", as after a topic has gained partitions, so older messages can overwrite"
+                + ", as after a topic has gained partitions or if messages have no Kafka key, so older messages can overwrite"
                 + " newer ones. With Kafka's tools, move the group back to before that growth, and add " + OFFSETS
                 + ". If rows that add or append were saved from after the growth, push a new batch instead, and move the group on to where that ends. If the order doesn't matter, add "
                 + Check.MOVED_KEYS.flag() + " --grown-at "

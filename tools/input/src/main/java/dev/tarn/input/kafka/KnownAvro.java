@@ -1,7 +1,10 @@
 package dev.tarn.input.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.records.AvroTypes;
 import dev.tarn.records.MapEntries;
+import dev.tarn.records.Names;
 import dev.tarn.records.Types;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
@@ -56,7 +60,7 @@ final class KnownAvro {
         List<String> names = new ArrayList<>();
         List<Schema> types = new ArrayList<>();
         for (Schema.Field field : type.getFields()) {
-            String name = field.name();
+            String name = steers.test(field.name()) ? field.name() : knownName(type, field, records);
             List<Schema> places = KnownFields.fields(records, name).toList();
             if (places.isEmpty() && !steers.test(name)) {
                 unknown.add(path + name);
@@ -69,9 +73,21 @@ final class KnownAvro {
         return AvroTypes.record(type.getFullName(), names, types);
     }
 
+    /** A producer that renames a field keeps the dataset's name for it as an alias. */
+    private static String knownName(Schema type, Schema.Field field, List<Schema> records) {
+        return Stream.concat(Stream.of(field.name()), field.aliases().stream())
+                .filter(name -> field.equals(Names.find(type, name)))
+                .filter(name -> KnownFields.fields(records, name).findAny().isPresent())
+                .findFirst()
+                .orElse(field.name());
+    }
+
     private static GenericRecord copyRecord(GenericRecord record, Schema narrowed) {
         GenericRecord copy = new GenericData.Record(narrowed);
-        narrowed.getFields().forEach(field -> copy.put(field.pos(), copy(record.get(field.name()), field.schema())));
+        for (Schema.Field field : narrowed.getFields()) {
+            Schema.Field source = requireNonNull(Names.find(record.getSchema(), field.name()));
+            copy.put(field.pos(), copy(record.get(source.pos()), field.schema()));
+        }
         return copy;
     }
 

@@ -201,6 +201,16 @@ final class Screen {
         }
     }
 
+    /** Debezium's ExtractNewRecordState can send a delete as its last row with this field. */
+    private void refuseUnreadDeletes(ConsumerRecord<byte[], byte[]> message, KnownFields known) {
+        if (known.unknown().contains("__deleted") && options.rules().mode() != WriteRules.Mode.DELETE) {
+            stopUnless(
+                    Check.DELETE_FLAG,
+                    message,
+                    "the field __deleted marks Debezium's deletes, which would be saved as rows without it. Add --delete-if __deleted. To keep deleted rows, add --ignore-unknown ");
+        }
+    }
+
     /** The topic orders a tombstone among its own rows, but not among another writer's. */
     private void requireTombstonesOrder(ConsumerRecord<byte[], byte[]> message) {
         stopUnless(
@@ -236,6 +246,7 @@ final class Screen {
             return skip(message, failure);
         }
         refuseEnvelope(message, known);
+        refuseUnreadDeletes(message, known);
         List<Change> changes;
         try {
             changes = decoder.decode(message, known);

@@ -287,7 +287,7 @@ final class TopicFeed {
         List<Change> changes = new ArrayList<>(sink.decode(message));
         Screen.locating(message, () -> {
             changes.replaceAll(ids::scoped);
-            if (!changes.isEmpty() && message.key() != null) {
+            if (!changes.isEmpty()) {
                 growth.requireOnePartition(keyed(message, changes), ahead);
             }
         });
@@ -489,11 +489,7 @@ final class TopicFeed {
 
         @Override
         public List<Long> read(List<Long> from, List<Long> to, Predicate<Backlog.Keyed> reader) {
-            return sink.peek(
-                    from,
-                    to,
-                    (message, changes) ->
-                            changes.isEmpty() || message.key() == null || reader.test(keyed(message, changes)));
+            return sink.peek(from, to, (message, changes) -> changes.isEmpty() || reader.test(keyed(message, changes)));
         }
 
         @Override

@@ -12,11 +12,14 @@ import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.WriteRules;
 import dev.tarn.push.write.WriteRules.Mode;
+import dev.tarn.records.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +60,29 @@ class MisreadMessagesTest implements Screen.Schemas {
         assertThat(feed("unreadable-avro")).isEmpty();
         avro = List.of(record(ID + N), record(ID + "{'name':'age','type':'int'}," + N));
         assertThat(feed()).containsExactly("a");
+    }
+
+    @Test
+    void debeziumsMarkOfADeleteIsNotLeftOutUnasked() {
+        send("a", "{'n':1,'__deleted':'true'}");
+
+        assertThatThrownBy(this::feed).hasMessageContainingAll("--delete-if __deleted", "--confirm=delete-flag");
+        assertThat(feed("delete-flag")).containsExactly("a");
+    }
+
+    @Test
+    void aFieldThatItsProducerHasRenamedIsNotUnknown() {
+        GenericRecord renamed = new GenericRecordBuilder(
+                        record(ID + "{'name':'count','aliases':['n'],'type':'long'},{'name':'extra','type':'long'}"))
+                .set("id", "a")
+                .set("count", 7L)
+                .set("extra", 1L)
+                .build();
+
+        KnownFields known = KnownFields.of(new Row.Avro(renamed), record(ID + N), _ -> false);
+
+        assertThat(known.unknown()).containsExactly("extra");
+        assertThat(((Row.Avro) known.row()).fields().get("n")).isEqualTo(7L);
     }
 
     @Test
