@@ -125,6 +125,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     ADVANCE_GROWTH,
                     RESEAL_PUSH,
                     LOSS_MARKED -> caller.requireNode();
+            case HOLD_VERSION -> caller.require(Right.READ, command.getDataset());
             case CREATE_DATASET -> {
                 caller.require(Right.ADMIN, command.getDataset());
                 caller.require(Right.ADMIN, command.getCreateDataset().getSpec().getName());

@@ -16,6 +16,7 @@ import dev.tarn.protocol.control.GrowthRules;
 import dev.tarn.protocol.control.KeptVersions;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.VersionHolds;
 import dev.tarn.protocol.control.VersionRules;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.SchemaJoin;
@@ -54,6 +55,7 @@ final class Pushes {
         ClusterState state = log.state();
         Map<Long, Touch> writing = new HashMap<>();
         for (Dataset dataset : state.getDatasetsMap().values()) {
+            endLapsedHolds(state, dataset);
             retireOld(state, dataset);
             retireRepeated(state, dataset);
             if (GrowthRules.mayAdvance(state, dataset)) {
@@ -137,6 +139,15 @@ final class Pushes {
                 .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure));
     }
 
+    private void endLapsedHolds(ClusterState state, Dataset dataset) {
+        dataset.getVersionHoldsList().stream()
+                .filter(hold -> ageMs(state, hold.getRenewedHeartbeats()) >= VersionHolds.LAPSE_MS)
+                .forEach(hold -> term.once(
+                        new Job("end hold", hold.getId()),
+                        () -> term.command(
+                                about(dataset).setHoldVersion(hold.toBuilder().clearVersion()))));
+    }
+
     private void retireOld(ClusterState state, Dataset dataset) {
         DatasetSpec spec = dataset.getSpec();
         long afterMs = spec.getRetireMs() == 0 && spec.getKeep() == 1 ? SWAP_MS : spec.getRetireMs();
@@ -145,6 +156,7 @@ final class Pushes {
         }
         if (afterMs == 0
                 || dataset.getVersionsCount() == 1
+                || VersionHolds.isHeld(dataset, dataset.getVersions(0).getNumber())
                 || (spec.getRetireMs() == 0 && KeptVersions.haveOnePush(dataset))) {
             return;
         }

@@ -15,7 +15,6 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
-import dev.tarn.known.KnownBug;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Definition;
@@ -669,7 +668,6 @@ class BackupIT {
 
     /** Naming the version makes the first try the last. */
     @Test
-    @KnownBug(value = "H42", failsWith = "the last try's exit status", racy = true)
     void itsLastTryOutlastsTwoPushes() throws Exception {
         cluster.tarn("dataset", "create", "outlasted", "--key", "id", "--partitions", "24", "--schema", schema(ID, A));
         cluster.tarn("push", "outlasted", file("1.jsonl", "{'id':'k','a':1}"));
@@ -680,6 +678,11 @@ class BackupIT {
             cluster.tarn("push", "outlasted", file("3.jsonl", "{'id':'k','a':3}"));
             Signals.send("CONT", export);
             assertThat(export.waitFor()).as("the last try's exit status").isZero();
+            assertThat(out.resolve("rows.jsonl")).content().contains("\"a\":1");
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> TarnClient.await(client.admin().describe("outlasted"))
+                                    .getVersionsCount()
+                            == 2);
         } finally {
             export.destroyForcibly().waitFor();
         }

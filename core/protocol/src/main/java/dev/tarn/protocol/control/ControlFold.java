@@ -264,6 +264,7 @@ public final class ControlFold {
             case SETTLE_LEDGER -> Takeovers.settle(state, dataset, command.getSettleLedger());
             case BEGIN_REWRITE -> Rewrites.begin(state, dataset, offset, command);
             case PIN_CUT -> Pins.add(state, dataset, command.getPinCut());
+            case HOLD_VERSION -> VersionHolds.put(state, dataset, command.getHoldVersion());
             case GROW_TO -> GrowthRules.begin(state, dataset, command.getGrowTo());
             case ADVANCE_GROWTH -> GrowthRules.advance(state, dataset, command.getAdvanceGrowth());
             case RETIRE_FORMER -> Checkpoints.retireFormer(dataset, command.getRetireFormer());

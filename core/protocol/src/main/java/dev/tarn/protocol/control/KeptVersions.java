@@ -67,7 +67,8 @@ public final class KeptVersions {
     public static Optional<Version> surplusTwin(DatasetOrBuilder dataset) {
         Version current = States.currentVersion(dataset);
         return predecessorAlike(dataset)
-                .filter(unused -> dataset.getVersionsCount() > most(dataset))
+                .filter(twin ->
+                        dataset.getVersionsCount() > most(dataset) && !VersionHolds.isHeld(dataset, twin.getNumber()))
                 .filter(twin -> !States.pushBeneath(dataset, twin.getPushId())
                         .equals(States.pushBeneath(dataset, current.getPushId())));
     }
@@ -125,13 +126,21 @@ public final class KeptVersions {
                 .filter(unused -> !States.currentVersion(dataset).hasFormer())
                 .map(Version::getNumber)
                 .orElse(-1L);
+        Set<Long> heldTwins = new HashSet<>();
         for (Version version : List.copyOf(dataset.getVersionsList())) {
             if (version.getNumber() != swappedOut
                     && newestAlike(dataset, version).getNumber() > version.getNumber()) {
-                dropForNewer(dataset, version.getNumber());
+                if (VersionHolds.isHeld(dataset, version.getNumber())) {
+                    heldTwins.add(version.getNumber());
+                    redirect(dataset, identity(version), identity(newestAlike(dataset, version)));
+                } else {
+                    dropForNewer(dataset, version.getNumber());
+                }
             }
         }
-        if (addsNoRows(dataset, States.currentVersion(dataset)) && startIsNoWayBack(dataset)) {
+        if (addsNoRows(dataset, States.currentVersion(dataset))
+                && startIsNoWayBack(dataset)
+                && !VersionHolds.isHeld(dataset, 0)) {
             dataset.removeVersions(0);
         }
         long served = States.currentVersion(dataset).getPushId();
@@ -145,6 +154,7 @@ public final class KeptVersions {
         // After a rollback, the patches of the rejected push are newer than those that can still be undone.
         long servedPlace = place(dataset, States.currentVersion(dataset));
         List<Version> byWorth = Lists.reverse(dataset.getVersionsList()).stream()
+                .filter(version -> !heldTwins.contains(version.getNumber()))
                 .sorted(Comparator.comparing(version -> place(dataset, version) != servedPlace))
                 .toList();
         for (Version version : byWorth) {
@@ -157,7 +167,7 @@ public final class KeptVersions {
                     || (places.contains(place)
                             ? ++patchVersions <= PATCH_VERSIONS_KEPT
                             : places.size() < room && places.add(place));
-            if (!kept) {
+            if (!kept && !VersionHolds.isHeld(dataset, version.getNumber())) {
                 remove(dataset, indexOf(dataset, version.getNumber()));
             }
         }

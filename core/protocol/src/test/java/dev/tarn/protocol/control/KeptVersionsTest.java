@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.VersionHold;
 import dev.tarn.protocol.batch.KeySketch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -267,6 +268,54 @@ class KeptVersionsTest {
 
         pushTheSameKeys("tonight");
         assertThat(keptRows()).containsExactly("bad, but wide", "tonight");
+    }
+
+    @Test
+    void aHeldVersionOutlastsPushesAndPatchesUntilItsLastHoldEnds() {
+        pushGoodAndBad();
+        hold(VersionHold.newBuilder().setId(7).setVersion(1));
+        hold(VersionHold.newBuilder().setId(8).setVersion(1));
+        patch(4);
+        tarn.push("a", "later", 300);
+
+        hold(VersionHold.newBuilder().setId(7));
+        assertThat(keptRows()).contains("good");
+        hold(VersionHold.newBuilder().setId(8));
+        assertThat(keptRows()).doesNotContain("good");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "2"})
+    void aHeldTwinChangesNoRollback(int patches) {
+        pushGoodAndBad();
+        patch(patches);
+        hold(VersionHold.newBuilder().setId(7).setVersion(2L + patches));
+        for (int run = 0; run < 3; run++) {
+            tarn.push("a", "bad", 200);
+        }
+        long repeat = States.currentVersion(tarn.dataset("a")).getPushId();
+        assertThat(keptRows()).contains("good");
+        tarn.push("a", "worse", 300);
+
+        tarn.rollBack("a");
+
+        assertThat(States.currentVersion(tarn.dataset("a")).getPushId()).isEqualTo(repeat);
+        assertThat(tarn.dataset("a").getVersionsList()).anyMatch(version -> version.getNumber() == 2L + patches);
+    }
+
+    @Test
+    void readersHoldTwoVersionsAtMost() {
+        pushGoodAndBad();
+        patch(1);
+        hold(VersionHold.newBuilder().setId(7).setVersion(1));
+        hold(VersionHold.newBuilder().setId(8).setVersion(2));
+
+        assertThatThrownBy(() -> hold(VersionHold.newBuilder().setId(9).setVersion(3)))
+                .hasMessageContaining("Too many");
+    }
+
+    private void hold(VersionHold.Builder hold) {
+        tarn.run("a", Command.newBuilder().setHoldVersion(hold));
     }
 
     private void pushTheSameKeys(String rows) {

@@ -101,7 +101,7 @@ public final class ExportCommand extends Subcommand {
                 exportBatch(client, batch);
                 return;
             }
-            for (int round = 1; !exportCurrent(client, round == ROUNDS || ofVersion != null); round++) {
+            for (int round = 1; !exportCurrent(client, round); round++) {
                 note("The version was retired during the export, or the dataset has grown. Starting over.");
             }
         }
@@ -153,7 +153,8 @@ public final class ExportCommand extends Subcommand {
     }
 
     /** False if it must start over. */
-    private boolean exportCurrent(TarnClient client, boolean lastTry) throws IOException {
+    private boolean exportCurrent(TarnClient client, int round) throws IOException {
+        boolean lastTry = round == ROUNDS || ofVersion != null;
         StateAge state = StateAge.ask(client.admin(), cluster());
         long stateNanos = ElapsedClock.nowNanos()
                 - TimeUnit.MILLISECONDS.toNanos(client.admin().stateLagMs());
@@ -168,7 +169,8 @@ public final class ExportCommand extends Subcommand {
                 .addAllDiscards(Discards.of(dataset, version))
                 .setTakesEventTimes(States.mayTakeEventTimes(client.admin().state(), dataset));
         wantedPart().ifPresent(wanted -> age.setPart(fitting(wanted, dataset)));
-        try (ExportFile out = new ExportFile(file, dataset, age.build())) {
+        try (var _ = new VersionKeeper(client.admin(), dataset, lastTry || round > 1);
+                ExportFile out = new ExportFile(file, dataset, age.build())) {
             ServerScan scan = new ServerScan(client, dataset, streamEnds(client, dataset), out);
             try {
                 scan.run();
