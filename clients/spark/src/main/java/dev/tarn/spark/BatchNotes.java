@@ -250,7 +250,7 @@ final class BatchNotes {
             doubts.add("It stopped within batch " + batch + ". This one may have any part of that, whose additions and"
                     + " appends would count twice.");
         }
-        if (!doubts.isEmpty() && !confirmed) {
+        if (!doubts.isEmpty() && !lifts(Check.EARLIER_DATASET, confirmed, datasetId)) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The query of " + checkpoint + " has fed another dataset, as before a restore. "
@@ -270,7 +270,7 @@ final class BatchNotes {
     }
 
     /** Throws if a restore has taken the dataset back to a backup that may lack the batches before this one. */
-    void requireInBackup(FeedEpoch epoch) throws IOException {
+    void requireInBackup(long datasetId, FeedEpoch epoch, boolean confirmed) throws IOException {
         Feed feed = epoch.feed();
         var entry = feed.getRestored() ? list().lowerEntry(batch) : null;
         if (entry == null || !entry.getValue().datasets.equals(own.datasets)) {
@@ -280,7 +280,7 @@ final class BatchNotes {
         boolean hasGoneOn =
                 Stream.concat(previous.rounds.stream(), own.rounds.stream()).anyMatch(round -> round.isOf(epoch));
         boolean isInBackup = FeedRewind.backupsOf(feed).stream().anyMatch(previous::isIn);
-        if (!hasGoneOn && !isInBackup) {
+        if (!hasGoneOn && !isInBackup && !lifts(Check.EARLIER_DATASET, confirmed, datasetId + epoch.epoch())) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The dataset was restored from a backup that may lack batches before " + batch + " of " + checkpoint
@@ -301,10 +301,10 @@ final class BatchNotes {
             return;
         }
         var previous = list().lowerEntry(batch);
-        if (!confirmed
-                && previous != null
+        if (previous != null
                 && previous.getValue().datasets.contains(datasetId)
-                && previous.getValue().rounds.stream().anyMatch(round -> round.isOf(epoch))) {
+                && previous.getValue().rounds.stream().anyMatch(round -> round.isOf(epoch))
+                && !lifts(Check.LOST_BATCHES, confirmed, datasetId + epoch.generation())) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The dataset has lost writes, perhaps of the batches before " + batch + " of " + checkpoint
@@ -385,6 +385,26 @@ final class BatchNotes {
         }
         own.rounds.add(round);
         return round;
+    }
+
+    /** An option that stays in a job covers only the first incident that it meets. The refusal of a run without it frees it again. */
+    private boolean lifts(Check check, boolean confirmed, long incident) throws IOException {
+        String prefix = "confirmed-" + check.label() + "-";
+        String note = prefix + HexFormat.of().toHexDigits(incident);
+        for (FileStatus used : files.listStatus(folder, path -> path.getName().startsWith(prefix))) {
+            if (!confirmed) {
+                files.delete(used.getPath(), false);
+            } else if (!used.getPath().getName().equals(note)) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "The query of " + checkpoint + " has used " + check.sparkOption()
+                                + " for an earlier restore or loss, and there has been another. Run it without that to learn what is in doubt");
+            }
+        }
+        if (confirmed) {
+            files.create(new Path(folder, note)).close();
+        }
+        return confirmed;
     }
 
     private static Optional<Round> highest(Stream<Round> rounds, FeedEpoch feed) {

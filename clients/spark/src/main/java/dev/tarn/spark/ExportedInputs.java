@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.avro.file.DataFileStream;
@@ -22,13 +24,25 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.compress.CompressionCodec;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
+import org.apache.hadoop.mapred.FileSplit;
+import org.apache.spark.Partition;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.Function;
+import org.apache.spark.rdd.HadoopPartition;
+import org.apache.spark.rdd.HadoopRDD;
+import org.apache.spark.rdd.NewHadoopPartition;
+import org.apache.spark.rdd.NewHadoopRDD;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.ExternalRDD;
 import org.apache.spark.sql.execution.FileRelation;
+import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.execution.datasources.FilePartition;
+import org.apache.spark.sql.execution.datasources.FileScanRDD;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.PartitionedFile;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.FileTable;
 import org.slf4j.LoggerFactory;
@@ -89,10 +103,42 @@ final class ExportedInputs {
             if (leaf instanceof LogicalRelation table && table.relation() instanceof FileRelation read) {
                 return Arrays.stream(read.inputFiles());
             }
+            if (leaf instanceof LogicalRDD converted) {
+                return files(converted.rdd(), new HashSet<>());
+            }
+            if (leaf instanceof ExternalRDD<?> converted) {
+                return files(converted.rdd(), new HashSet<>());
+            }
             return leaf instanceof DataSourceV2Relation source && source.table() instanceof FileTable read
                     ? Arrays.stream(read.fileIndex().inputFiles())
                     : Stream.empty();
         });
+    }
+
+    /** A checkpoint has given up its lineage, and so has no files. */
+    private static Stream<String> files(RDD<?> rdd, Set<Integer> seen) {
+        if (!seen.add(rdd.id())) {
+            return Stream.empty();
+        }
+        if (rdd instanceof FileScanRDD || rdd instanceof HadoopRDD || rdd instanceof NewHadoopRDD) {
+            return Arrays.stream(rdd.partitions()).flatMap(ExportedInputs::files);
+        }
+        return CollectionConverters.asJava(rdd.dependencies()).stream().flatMap(parent -> files(parent.rdd(), seen));
+    }
+
+    private static Stream<String> files(Partition partition) {
+        if (partition instanceof FilePartition read) {
+            return Arrays.stream(read.files()).map(PartitionedFile::urlEncodedPath);
+        }
+        Object split = partition instanceof HadoopPartition old
+                ? old.inputSplit().value()
+                : partition instanceof NewHadoopPartition recent
+                        ? recent.serializableHadoopSplit().value()
+                        : partition;
+        Object file = split instanceof FileSplit old
+                ? old.getPath()
+                : split instanceof org.apache.hadoop.mapreduce.lib.input.FileSplit recent ? recent.getPath() : split;
+        return file instanceof Path path ? Stream.of(path.toUri().toString()) : Stream.empty();
     }
 
     private static Optional<Exported> mark(Path path, Configuration hadoop, CompressionCodecFactory codecs) {

@@ -193,9 +193,7 @@ final class StreamSink implements Sink {
         if (checked != null && checked.epoch() == feed.epoch() && checked.generation() == feed.generation()) {
             return feed;
         }
-        if (!confirmed.has(Check.EARLIER_DATASET)) {
-            notes.requireInBackup(feed);
-        }
+        notes.requireInBackup(rows.dataset().getId(), feed, confirmed.has(Check.EARLIER_DATASET));
         notes.requirePastPush(feed.feed().getPushedMarkList());
         notes.requireNoLoss(rows.dataset().getId(), feed, confirmed.has(Check.LOST_BATCHES));
         boolean isLost = feed.feed().getTrust() == Feed.Trust.LOST;

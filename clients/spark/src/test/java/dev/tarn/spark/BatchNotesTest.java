@@ -157,6 +157,33 @@ class BatchNotesTest {
         next.requireNoLoss(NEW, afterLoss, false);
     }
 
+    @Test
+    void aConfirmationThatStaysInTheJobCoversOneLoss() throws IOException {
+        plan(0, "monday");
+        attempt(0, NEW);
+        open("query", 0, false).markSaved();
+        plan(1, "tuesday");
+        open("query", 1, false).requireNoLoss(NEW, new FeedEpoch(0, FEED.feed(), 1), true);
+
+        BatchNotes later = open("query", 1, false);
+        FeedEpoch second = new FeedEpoch(0, FEED.feed(), 2);
+        assertThatThrownBy(() -> later.requireNoLoss(NEW, second, true)).hasMessageContaining("Run it without");
+        assertThatThrownBy(() -> later.requireNoLoss(NEW, second, false)).hasMessageContaining("has lost writes");
+        later.requireNoLoss(NEW, second, true);
+    }
+
+    @Test
+    void aConfirmationThatStaysInTheJobCoversOneNewDataset() throws IOException {
+        plan(0, "monday");
+        attempt(0, OLD);
+        open("query", 0, false).markSaved();
+        plan(1, "tuesday");
+        open("query", 1, false).feed(NEW, NOT_RESTORED, true);
+
+        assertThatThrownBy(() -> open("query", 1, false).feed(3, NOT_RESTORED, true))
+                .hasMessageContaining("Run it without");
+    }
+
     private void assertMayLackBatches(Restore restored) {
         assertThatThrownBy(() -> open("query", 1, true).feed(NEW, restored, false))
                 .hasMessageContaining("the batches before 1");

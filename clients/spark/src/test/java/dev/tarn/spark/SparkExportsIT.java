@@ -8,6 +8,8 @@ import dev.tarn.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.streaming.DataStreamWriter;
@@ -42,11 +44,15 @@ class SparkExportsIT {
             spark.sparkContext().setLogLevel("OFF");
             Path packed = Files.write(
                     dir.resolve("rows.jsonl.zst"), Zstd.compress(Files.readAllBytes(input.resolve("rows.jsonl"))));
-            for (Path export : List.of(input, packed)) {
-                assertThatThrownBy(() -> spark.read()
-                                .json(export.toString())
-                                .cache()
-                                .write()
+            Dataset<Row> read = spark.read().json(input.toString());
+            Dataset<String> lines =
+                    spark.createDataset(spark.sparkContext().textFile(input.toString(), 1), Encoders.STRING());
+            for (Dataset<Row> export : List.of(
+                    spark.createDataFrame(read.javaRDD(), read.schema()),
+                    spark.read().json(lines),
+                    read.cache(),
+                    spark.read().json(packed.toString()).cache())) {
+                assertThatThrownBy(() -> export.write()
                                 .format("tarn")
                                 .mode("overwrite")
                                 .option("cluster", cluster.file().toString())
