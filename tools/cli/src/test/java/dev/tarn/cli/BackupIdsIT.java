@@ -39,6 +39,23 @@ class BackupIdsIT {
     }
 
     @Test
+    void aPushedBackupBringsItsIdsIntoADatasetWithoutWrites(@TempDir Path dir) throws Exception {
+        String backup = dir.resolve("ids.backup").toString();
+        for (String name : List.of("ids-saved", "ids-pushed")) {
+            cluster.tarn("dataset", "create", name, "--key=id", "--partitions=1", "--schema", SCHEMA);
+        }
+        add("ids-saved", 1);
+        cluster.tarn("export", "ids-saved", backup);
+
+        cluster.tarn("push", "ids-pushed", backup);
+        cluster.tarn("push", "ids-pushed", backup);
+        add("ids-pushed", 1);
+        add("ids-pushed", 10);
+
+        assertThat(Exports.rows(cluster, "ids-pushed")).containsExactly("{'id':'k','n':11}");
+    }
+
+    @Test
     void aSecondPushedBackupBringsItsInputsToo(@TempDir Path dir) throws Exception {
         String input = Files.writeString(dir.resolve("hour.csv"), "id,n\nk,1\n").toString();
         for (String name : List.of("inputs", "inputs-copy")) {

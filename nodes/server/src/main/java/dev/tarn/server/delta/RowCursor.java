@@ -53,6 +53,7 @@ public final class RowCursor implements AutoCloseable {
 
     private long unfinished;
     private long orderedDeletes;
+    private long hiddenTies;
 
     /** A key and its value. If {@code coded}, that is as a base stores it, perhaps compressed. */
     public record Row(byte[] key, byte[] stored, boolean coded) {}
@@ -176,6 +177,11 @@ public final class RowCursor implements AutoCloseable {
         return orderedDeletes;
     }
 
+    /** The number of rows that it has passed whose updates may hide the put by which a tie of orders goes. */
+    public long hiddenTies() {
+        return hiddenTies;
+    }
+
     /** A row's whole value. */
     public byte[] value(Row row) {
         return row.coded() ? snapshot.beneath().decode(row.stored()) : row.stored();
@@ -252,6 +258,10 @@ public final class RowCursor implements AutoCloseable {
                 unfinished++;
             } else if (!Deltas.showsOrder(left, value, codec)) {
                 orderedDeletes++;
+            } else if (left.hasOrder()
+                    && left.getChangesCount() > 0
+                    && codec.orderColumn().breaksTies(codec.schemas().currentId())) {
+                hiddenTies++;
             }
             return value == null ? null : new Row(entry.key(), value, false);
         } catch (TarnException e) {

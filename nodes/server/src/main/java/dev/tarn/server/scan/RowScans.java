@@ -268,6 +268,7 @@ public final class RowScans {
         private static RowPage fill(RowPage.Builder page, RowCursor cursor) {
             long unfinished = cursor.unfinished();
             long orderedDeletes = cursor.orderedDeletes();
+            long hiddenTies = cursor.hiddenTies();
             for (long bytes = 0; bytes < PAGE_BYTES; bytes += ROW_OVERHEAD_BYTES) {
                 try {
                     RowCursor.Row row = cursor.next();
@@ -287,6 +288,7 @@ public final class RowScans {
             }
             return page.setUnfinishedKeys(cursor.unfinished() - unfinished)
                     .setOrderedDeletes(cursor.orderedDeletes() - orderedDeletes)
+                    .setHiddenTies(cursor.hiddenTies() - hiddenTies)
                     .build();
         }
 

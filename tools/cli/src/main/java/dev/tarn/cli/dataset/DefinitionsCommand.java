@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -123,7 +124,7 @@ abstract class DefinitionsCommand extends AdminCommand {
                 String name = definition.getSpec().getName();
                 note("Restoring " + name);
                 try {
-                    restore(admin, definition);
+                    restore(admin, withKnownHome(admin, definition));
                     restored.add(definition);
                 } catch (TarnException e) {
                     if (e.code() != ErrorCode.CONFLICT && e.code() != ErrorCode.INVALID) {
@@ -135,6 +136,24 @@ abstract class DefinitionsCommand extends AdminCommand {
             }
             saved.getGroupsList().forEach(group -> restoreGroup(admin, group, namesOf(restored)));
             report(restored, "Restored %s from %s.");
+        }
+
+        /** A home only speeds up writes, so a cluster with other regions does without it. */
+        private Definition withKnownHome(Admin admin, Definition saved) {
+            String home = saved.getSpec().getHomeRegion();
+            if (home.isEmpty()
+                    || await(admin.currentState(Duration.ofMinutes(1)))
+                            .getMembers()
+                            .getLogRegionsList()
+                            .contains(home)) {
+                return saved;
+            }
+            note("Its home region " + home
+                    + " holds no copy of this cluster's log, so it gets none. Choose one with `tarn dataset set "
+                    + saved.getSpec().getName() + " --home REGION`.");
+            return saved.toBuilder()
+                    .setSpec(saved.getSpec().toBuilder().clearHomeRegion())
+                    .build();
         }
 
         private void restoreGroup(Admin admin, GroupDefinition group, List<String> restored) {

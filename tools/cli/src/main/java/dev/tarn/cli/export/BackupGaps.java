@@ -19,6 +19,7 @@ final class BackupGaps {
     private final Set<String> removedFields = new ConcurrentSkipListSet<>();
     private final LongAdder unfinished = new LongAdder();
     private final LongAdder orderedDeletes = new LongAdder();
+    private final LongAdder hiddenTies = new LongAdder();
     private final LongAdder unordered = new LongAdder();
 
     BackupGaps(Dataset dataset) {
@@ -45,6 +46,7 @@ final class BackupGaps {
     void addAbsent(RowPage page) {
         unfinished.add(page.getUnfinishedKeys());
         orderedDeletes.add(page.getOrderedDeletes());
+        hiddenTies.add(page.getHiddenTies());
     }
 
     List<String> list() {
@@ -54,6 +56,10 @@ final class BackupGaps {
         }
         if (orderedDeletes.sum() > 0) {
             gaps.add("the order of " + Output.count(orderedDeletes.sum(), "delete") + ", which keeps late writes out");
+        }
+        if (hiddenTies.sum() > 0) {
+            gaps.add("the last puts of " + Output.count(hiddenTies.sum(), "updated row")
+                    + ", by which ties of their order go");
         }
         if (!removedFields.isEmpty()) {
             gaps.add("the values of the removed fields " + removedFields);

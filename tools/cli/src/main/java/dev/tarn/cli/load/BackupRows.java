@@ -120,11 +120,10 @@ final class BackupRows {
         }
     }
 
-    /** For a push, which must not open a dataset's stream. */
-    static Exported carryIdsIfStreamed(TarnClient client, String name, InputFiles files, Exported export) {
-        Dataset dataset = await(client.admin().describe(name));
+    /** For a push of any export. */
+    static Exported carryIds(TarnClient client, Dataset dataset, InputFiles files, Exported export) {
         return files.backup()
-                .filter(_ -> dataset.getStreamed())
+                .filter(_ -> dataset.getStreamed() || export.getKeepsIds())
                 .map(file -> {
                     requireFit(file, dataset);
                     return carryIds(client, dataset, file, export);

@@ -13,6 +13,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.AbortReasons;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.ExpectedRows;
@@ -35,6 +36,7 @@ final class DatasetRestore {
     private final BackupFile backup;
     private final Exported export;
     private final Optional<FeedRewind> feeds;
+    private Exported withIds;
     private PausedFeeds paused = PausedFeeds.NONE;
 
     /** Changes nothing, and throws if the restore is to be refused. */
@@ -45,6 +47,7 @@ final class DatasetRestore {
         name = dataset.getSpec().getName();
         backup = backupIn(files);
         export = files.exported().orElse(Exported.getDefaultInstance());
+        withIds = export;
         BackupRows.requireFit(backup, dataset);
         if (!confirmed && !States.neverLoaded(dataset)) {
             throw new TarnException(
@@ -88,12 +91,23 @@ final class DatasetRestore {
         return !paused.epochs().isEmpty();
     }
 
+    /** Does what may fail and needs no cut, while the feeds still run. It reads the whole backup, and so finds any damage. */
+    void rehearse() {
+        withIds = BackupRows.carryIds(client, dataset, backup, export);
+        if (feeds.isPresent() && dataset.getFeedsCount() > 0) {
+            // Only the controllers know all that a push needs, such as room in the log.
+            await(beginPush().abort(AbortReasons.BEGUN_AGAIN));
+        }
+    }
+
+    private PushJob beginPush() {
+        return await(PushJob.begin(client, name, AsOf.restoring(withIds), files.listedBytes()));
+    }
+
     /** Stops the feeds, and takes the cut. */
     PushJob begin() {
-
         paused = feeds.map(rewind -> rewind.pause(client, dataset)).orElse(PausedFeeds.NONE);
-        Exported withIds = BackupRows.carryIds(client, dataset, backup, export);
-        PushJob job = await(PushJob.begin(client, name, AsOf.restoring(withIds), files.listedBytes()));
+        PushJob job = beginPush();
         try {
             if (feeds.isPresent()) {
                 paused.requireAllOf(job.dataset());

@@ -12,14 +12,18 @@ import dev.tarn.input.InputEnds;
 import dev.tarn.input.InputFiles;
 import dev.tarn.input.Place;
 import dev.tarn.input.Receiver;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Push;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbortReasons;
+import dev.tarn.protocol.control.Patches;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.DeleteFlag;
 import dev.tarn.push.DuplicateKeyException;
@@ -112,6 +116,28 @@ public final class FilePush {
     void checkAdditions(TarnClient client, InputFiles files) throws IOException {
         abortingOnFailure(() -> {
             files.open(false).exported().ifPresent(export -> ExportedAdditions.refuse(client, job, export));
+            return files;
+        });
+    }
+
+    /** An export's cut is raised to its end, which can pass a patch that is newer than its as-of time, and that it lacks. */
+    void checkLaterPatches(InputFiles files) throws IOException {
+        abortingOnFailure(() -> {
+            Dataset dataset = job.dataset();
+            Exported export = files.open(false).exported().orElse(Exported.getDefaultInstance());
+            Push push = States.push(dataset, job.target().pushId()).orElseThrow();
+            List<Long> staying = Patches.prospect(dataset, push).getPatchesList();
+            if (AsOf.namesWrites(export, dataset)
+                    && Patches.of(dataset, States.currentVersion(dataset)).stream()
+                            .anyMatch(patch -> !staying.contains(patch.getId())
+                                    && patch.getLabel().equals(push.getLabel())
+                                    && patch.getVersion() > export.getVersion()
+                                    && patch.getAsOfMs() > push.getAsOfMs())) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "The push would drop a patch from after its as-of time, which the export lacks. Add "
+                                + Check.HIDDEN_WRITES.flag() + ", and run that patch's job again afterwards");
+            }
             return files;
         });
     }

@@ -201,6 +201,9 @@ public final class PushCommand extends Subcommand {
         if (!hides && !confirm.checks().has(Check.EXPORTED_ADDITIONS)) {
             push.checkAdditions(client, files);
         }
+        if (!hides && !confirm.checks().has(Check.HIDDEN_WRITES)) {
+            push.checkLaterPatches(files);
+        }
         return push.run(files, new PushJob.Option(hold || canary != null, confirm.checks()));
     }
 
@@ -236,12 +239,16 @@ public final class PushCommand extends Subcommand {
 
     /** Empty if the export adds nothing to what was given, as a batch in JSON Lines doesn't. */
     private Optional<AsOf> ageOf(TarnClient client, InputFiles files, Exported export, AsOf given) {
-        return asOf == null
-                ? Optional.of(AsOf.exported(export))
-                : Optional.of(export)
-                        .filter(kind -> kind.hasAsOfMs() || kind.hasWrites())
-                        .map(kind -> BackupRows.carryIdsIfStreamed(client, name, files, kind))
-                        .map(given::withEventsOf);
+        Dataset dataset = await(client.admin().describe(name));
+        if (asOf == null) {
+            // That is refused over a stream.
+            return Optional.of(AsOf.exported(
+                    dataset.getStreamed() ? export : BackupRows.carryIds(client, dataset, files, export)));
+        }
+        return Optional.of(export)
+                .filter(kind -> kind.hasAsOfMs() || kind.hasWrites())
+                .map(kind -> BackupRows.carryIds(client, dataset, files, kind))
+                .map(given::withEventsOf);
     }
 
     private PushJob beginAt(TarnClient client, InputFiles files, AsOf time) {

@@ -63,6 +63,7 @@ public final class RestoreCommand extends Subcommand {
             List<Dataset> members = Groups.members(await(client.admin().currentState(Duration.ofMinutes(1))), name);
             List<DatasetRestore> restores =
                     members.isEmpty() ? List.of(prepareAlone(client, opened)) : prepareGroup(client, members, opened);
+            restores.forEach(DatasetRestore::rehearse);
             // All cuts come first, so that writes during the loads count on top in every member.
             List<PushJob> jobs = restores.stream().map(DatasetRestore::begin).toList();
             List<PushResult> pushes = new ArrayList<>();
