@@ -34,5 +34,7 @@ Two later builds were each run three times in turn with 0.4.0, on the whole mach
 | The same, p99 | 209 (200-233) | 250 (235-337) |
 | Saves beside the push, p99 in ms | 389 (354-397) | 375 (313-473) |
 | A log node's MB/s in the push | 87 (73-89) | 72 (69-83) |
+| `bench gateway --seconds 1`: a lone Java `set`, p50 in ms | 8.0 (7.4-9.1) | 8.5 (8.0-8.8) |
+| A get of 100 records over HTTP, p50 in microseconds | 715 (706-717) | 765 (742-809) |
 
 In the runs at 74c919aa the host withheld more CPU time from 0.4.0 (78 to 186 s a run, against 15 to 50), so they flatter the fixes. The check of checkpoints, `ingest` and Spark were not timed.
