@@ -1,6 +1,8 @@
 package dev.tarn.controller;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
@@ -28,6 +30,7 @@ import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.OrderColumn;
 import dev.tarn.records.Schemas;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +56,10 @@ final class Commands {
     private final Executor schemaChecks;
     private final Set<Long> opened = new HashSet<>();
     private int running;
-    private int checking;
+    /** By dataset. */
+    private final Multiset<Long> checking = HashMultiset.create();
+
+    private final Map<Long, CompletableFuture<?>> lastChecks = new HashMap<>();
 
     Commands(
             Loop loop,
@@ -308,12 +314,22 @@ final class Commands {
 
     /** Against a long history it takes seconds, in which the loop would send no heartbeat. */
     private CompletableFuture<List<Integer>> checkNext(Dataset dataset, String schema) {
-        if (checking >= CHECKS_AT_ONCE) {
+        long id = dataset.getId();
+        // A dataset gets at most half of the places that the others leave, and one check at a time.
+        if (checking.size() + checking.count(id) >= CHECKS_AT_ONCE) {
             throw new TarnException(ErrorCode.OVERLOADED, "This controller is busy with other schemas");
         }
-        checking++;
-        return CompletableFuture.supplyAsync(() -> schemasInTheWay(dataset, schema), schemaChecks)
-                .whenCompleteAsync((_, _) -> checking--, loop);
+        checking.add(id);
+        CompletableFuture<List<Integer>> check = lastChecks
+                .getOrDefault(id, CompletableFuture.completedFuture(null))
+                .handleAsync((_, _) -> schemasInTheWay(dataset, schema), schemaChecks);
+        lastChecks.put(id, check);
+        return check.whenCompleteAsync(
+                (_, _) -> {
+                    checking.remove(id);
+                    lastChecks.remove(id, check);
+                },
+                loop);
     }
 
     /** Those of failed pushes, if the new one fits only without them. Throws if it doesn't fit even so. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Reply;
@@ -75,5 +76,26 @@ class SchemaChecksTest {
         cluster.join(first);
         assertThatThrownBy(() -> cluster.join(second)).hasMessageContaining("'s'");
         assertThat(cluster.dataset().getSchemasCount()).isEqualTo(2);
+    }
+
+    @Test
+    void oneDatasetsSchemasNeitherShutOutNorQueueUpBeforeAnothers() {
+        Command.Builder other = command().setDataset("other").setDatasetId(FakeCluster.DATASET_ID + 1);
+        cluster.run(other.clone()
+                .setCreateDataset(CreateDataset.newBuilder()
+                        .setSchema(with("n", Schema.Type.LONG))
+                        .setSpec(DatasetSpec.newBuilder().setPartitions(1).addKeyColumns("id"))));
+        for (int i = 0; i < 200; i++) {
+            var _ = cluster.send("east-c0", command().setAddSchema(with("s" + i, Schema.Type.STRING)));
+        }
+        cluster.loop.runFor(500);
+
+        var added = cluster.send("east-c0", other.setAddSchema(with("s", Schema.Type.STRING)));
+        cluster.loop.runFor(500);
+        checks.remove().run();
+        checks.remove().run();
+        cluster.loop.runFor(2_000);
+
+        assertThat(added).isCompleted();
     }
 }
