@@ -40,6 +40,8 @@ abstract class CallerConnection<R> {
     private static final long LINGER_MS = 1000;
 
     private static final long BACKLOG_CHECK_MS = 5;
+    /** As much as one burst from a socket, since all that is decoded together shares a turn. */
+    private static final long REPLAY_BYTES = 1 << 20;
 
     /** What the listeners tell each connection as the gateway stops. */
     enum Stopping {
@@ -494,10 +496,13 @@ abstract class CallerConnection<R> {
                 return;
             }
             try {
-                ByteBuf bytes = spill.take(channel.alloc());
-                peer.hiddenClose.replayed(bytes.readableBytes());
                 ChannelHandlerContext context = channel.pipeline().context(this);
-                decode(context, bytes);
+                for (long taken = 0; taken < REPLAY_BYTES && wantsInput && !ending && !spill.isEmpty(); ) {
+                    ByteBuf bytes = spill.take(channel.alloc());
+                    taken += bytes.readableBytes();
+                    peer.hiddenClose.replayed(bytes.readableBytes());
+                    decode(context, bytes);
+                }
                 ending |= inputEnded && spill.isEmpty();
                 setReading(wantsInput);
                 channelReadComplete(context);

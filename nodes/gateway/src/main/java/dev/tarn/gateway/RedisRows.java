@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import dev.tarn.client.ReadOptions;
@@ -176,10 +175,10 @@ final class RedisRows {
     }
 
     /** Returns how many fields are new. */
-    long set(RedisKey key, Collection<String> names) {
-        long before = count(key, names);
-        update(id(key), Maps.toMap(fields(names), _ -> true));
-        return names.size() - before;
+    long set(RedisKey key, Map<String, Object> values) {
+        long before = count(key, values.keySet());
+        update(id(key), RivalWrite.fields(codec.updates().fromJava(values), true, codec));
+        return values.size() - before;
     }
 
     private void update(ByteBuffer id, Map<String, Boolean> fields) {

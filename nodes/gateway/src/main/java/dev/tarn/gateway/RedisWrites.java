@@ -221,7 +221,7 @@ record RedisWrites(
                 List.of(key),
                 command.name().equals("HSET"),
                 fields.keySet(),
-                (known, _) -> known.set(key, fields.keySet()));
+                (known, _) -> known.set(key, fields));
     }
 
     private static Change delete(RedisCommand command) {

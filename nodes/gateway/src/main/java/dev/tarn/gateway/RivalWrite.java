@@ -8,6 +8,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Names;
 import dev.tarn.records.StreamRecords;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -49,13 +50,12 @@ record RivalWrite(long position, Kind kind, Map<String, Boolean> fields, boolean
         try {
             return Optional.of(
                     new RivalWrite(position, kind, fields(write, DatasetCodec.of(dataset), counted), certain));
-        } catch (IOException | RuntimeException malformedOrOfANewerSchema) {
+        } catch (RuntimeException malformedOrOfANewerSchema) {
             return Optional.of(new RivalWrite(position, Kind.UNREADABLE, Map.of(), false));
         }
     }
 
-    private static Map<String, Boolean> fields(StreamRecord write, DatasetCodec codec, Predicate<String> counted)
-            throws IOException {
+    private static Map<String, Boolean> fields(StreamRecord write, DatasetCodec codec, Predicate<String> counted) {
         Map<String, Boolean> fields = new HashMap<>();
         if (codec.isBytes() || write.hasDelete()) {
             return fields;
@@ -68,25 +68,34 @@ record RivalWrite(long position, Kind kind, Map<String, Boolean> fields, boolean
                     .forEach(name -> fields.put(name, true));
             return fields;
         }
-        FieldUpdates updates = StreamRecords.fields(write);
+        return fields(StreamRecords.fields(write), write.hasSet(), codec);
+    }
+
+    /** Whether each field has a value after this set, or after this addition or append. */
+    static Map<String, Boolean> fields(FieldUpdates updates, boolean sets, DatasetCodec codec) {
+        Map<String, Boolean> fields = new HashMap<>();
         Schema written = codec.schemas().value(updates.getSchemaId());
         for (Map.Entry<String, ByteString> update : updates.getFieldsMap().entrySet()) {
             Schema.Field shown = Names.find(codec.schemas().newestValue(), update.getKey());
             if (shown != null) {
                 Schema type = written.getField(update.getKey()).schema();
-                fields.put(shown.name(), !write.hasSet() || !isNull(type, update.getValue()));
+                fields.put(shown.name(), !sets || !isNull(type, update.getValue()));
             }
         }
         return fields;
     }
 
-    private static boolean isNull(Schema type, ByteString value) throws IOException {
-        Schema branch = type.isUnion()
-                ? type.getTypes()
-                        .get(DecoderFactory.get()
-                                .directBinaryDecoder(value.newInput(), null)
-                                .readIndex())
-                : type;
-        return branch.getType() == Schema.Type.NULL;
+    private static boolean isNull(Schema type, ByteString value) {
+        try {
+            Schema branch = type.isUnion()
+                    ? type.getTypes()
+                            .get(DecoderFactory.get()
+                                    .directBinaryDecoder(value.newInput(), null)
+                                    .readIndex())
+                    : type;
+            return branch.getType() == Schema.Type.NULL;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

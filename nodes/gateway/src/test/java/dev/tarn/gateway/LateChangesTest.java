@@ -259,6 +259,31 @@ class LateChangesTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void aPipelineThatHasSpilledIsStillSavedInLargeRuns() throws Exception {
+        byte[] pipeline =
+                command("SET", "blobs:k", "o".repeat(10_000)).repeat(1000).getBytes(ISO_8859_1);
+        try (ExecutorService sender = Executors.newSingleThreadExecutor();
+                TestGateway small = new TestGateway(100, Duration.ofMinutes(1), 2 << 20);
+                Socket caller = TestGateway.send(small.redisPort, "")) {
+            small.datasets.saving = new CompletableFuture<>();
+            var _ = sender.submit(() -> new ByteArrayInputStream(pipeline).transferTo(caller.getOutputStream()));
+            await().atMost(Duration.ofSeconds(30))
+                    .until(() -> small.listeners.resources.spilledBytes.get() > 6_000_000);
+
+            int runs = 0;
+            for (; small.datasets.writeSessions.size() < 1000; runs++) {
+                int before = Math.min(999, small.datasets.writeSessions.size());
+                CompletableFuture<Void> run = small.datasets.saving;
+                small.datasets.saving = new CompletableFuture<>();
+                run.complete(null);
+                await().pollInterval(Duration.ofMillis(20)).until(() -> small.datasets.writeSessions.size() > before);
+            }
+            assertThat(runs).isLessThan(60);
+        }
+    }
+
+    @Test
     void withNoRoomOnDiskEitherAGatewayRefusesWritesUntilAReplyHasDrawnNoReset() throws Exception {
         gateway.listeners.resources.spilledBytes.set(Spill.GATEWAY_BYTES);
         byte[] pipeline = (command("SET", "blobs:k", "o".repeat(200)).repeat(8000) + "QUIT\n").getBytes(ISO_8859_1);

@@ -38,6 +38,12 @@ class RedisCountsTest {
         assertThat(gateway.redis("HSET d:1 a 5\nHSET d:1 b 5\n")).isEqualTo(":1 :0");
     }
 
+    @Test
+    void aFieldThatAPipelineSetsToNullIsNewAgain() throws IOException {
+        gateway.datasets.putDataset("d", "{'name':'a','type':['null','long'],'default':null}");
+        assertThat(gateway.redis("HSET d:1 a null\nHSET d:1 a 1\n")).isEqualTo(":1 :1");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"DEL members:1", "HDEL members:1 name", "HSET members:1 embedding [1]"})
     void ofTwoConnectionsThatMakeOneChangeOnlyOneCountsIt(String command) throws IOException {
@@ -144,7 +150,7 @@ class RedisCountsTest {
                 .read("d", Map.of(one, List.of("a"), other, List.of("b")))
                 .join();
 
-        assertThat(rows.set(one, List.of("a"))).isOne();
+        assertThat(rows.set(one, Map.of("a", 1L))).isOne();
 
         assertThat(rows.count(one, List.of("a", "b")))
                 .as("the fields that are kept")
