@@ -6,6 +6,10 @@
 
 **Cause.** Each sequence has a producer of its own, which asks for a grace only after it was put off twice. By then it has earned a turn.
 
-**Open.** That fix is kept, since the lost writes were worse. A client's sequences could share what it knows of clocks and shared keys. That has not been tried.
+**Fix.** A client's producers now share whether it has met other writers at its keys (`KeySharing`). So its later sequences ask for a grace at their second attempt.
 
-**Test.** `AttemptsTest.aNewFarWriterNeedsNoTurn`, which is expected to fail.
+**Cost.** Those sequences are open to what remains of S930 from their start, as the client's plain writes are.
+
+**What remains.** A client that hasn't met shared keys for 10 minutes, such as each new `tarn write`, still takes one turn. A grace for every new client would widen S930 to all clients.
+
+**Tests.** `AttemptsTest.aNewSequenceOfAClientThatSharesKeysNeedsNoTurn`. `aNewFarWriterNeedsNoTurn` is the expected failure for what remains. The tester's case was not rerun.

@@ -10,10 +10,9 @@ command times out.
 **Fix.** A batch that still needs a controller after the queue's 10 s is refused, if batches that need only the log wait
 behind it. Alone it waits its 30 s as before.
 
-**Options.** Letting later batches pass would end the wait altogether, but would have to compare their keys with those of
-every batch that they pass, or a key's writes would change their order.
+Batches of other keys now pass it ([H692](H692-first-id-holds-up-plain-writes.md)).
 
-**Cost.** Plain writes still wait behind such a batch in the first 10 s of the controllers' outage, which outlasts a failover.
+**Cost.** Plain writes of the same keys still wait behind such a batch in the first 10 s of the controllers' outage, which outlasts a failover.
 At first each such batch had its own 10 s, so a steady writer of ids delayed all others for the whole outage.
 
 **Test.** `WriteStallTest.aFirstIdThatNoControllerTakesHoldsUpNoOtherWriteForLong`, and `onceTheControllersHaveBeenAwayForThatLongItHoldsUpNoneAtAll`.

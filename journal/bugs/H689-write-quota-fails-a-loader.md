@@ -2,8 +2,10 @@
 
 **Found by** a tester, a model, in release 0.4.0.
 
-**Cause,** by reading. `Writer.room` waits only for earlier debt, and the loader then sends a megabyte whatever the quota is.
+**Cause.** `Writer.room` waited only for earlier debt, and the loader then sent a megabyte whatever the quota was. Batches that waited for a controller or a new leader also reached the log all at once.
 
-**Open.** No fix has been tried.
+**Fix.** `tarn write`, `tarn ingest` and Spark end a batch at one second of the quota. Under a quota, `room` also waits while more than that is unsaved.
 
-**Test.** `OutagesIT.aWriteQuotaSlowsALoneLoader`, which is expected to fail.
+**Cost.** Under a quota, a loader is slower than the quota if a save takes over a second or two.
+
+**Test.** `OutagesIT.aWriteQuotaSlowsALoneLoader`, which was an expected failure.

@@ -35,3 +35,9 @@ order and holes under random failures, windows and closes.
 **Rerun.** The tester's script is lost. In a new one on a local cluster, two sequences and plain writes share a key for 18,000 batches.
 15,907 failed before and none after, in one run each, and every key ended with its last value.
 With the log frozen for 22 s under such writes, all of 9,000 ended, no key was out of order, and no sequence left a hole.
+
+**What remains.** That cost is open. Sending a failed guest again on the plain connection is safe only if it is known to be unsaved, and if nothing of its key has gone since. That was not built.
+`SharedConnectionTest.aSequencesFailureFailsNoOthersWrite` is expected to fail.
+
+**Convoys (H550).** A tester suspected that turns pile up after a stall. `SharedConnectionTest.stallsLeaveNoConvoy` has up to eight sequences come and go beside plain writes, with the link stalled for 3 s in every 8.
+No write was refused, or waited 8 s. Its log is a model, in which no leader puts an attempt off, so it clears only `KeyTurns`. The recorded run was not repeated.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `OutagesIT.anOrderedDatasetsFirstPlainPutNeedsNoController`, which was an expected failure.
+
+`WriteStallTest.aPutBesideATopicThatWasTheOnlyWriterNeedsNoController` is the expected failure for that one case.

@@ -12,9 +12,11 @@
 **Fix.** It has a thread of its own. The fold already refuses a schema that was checked against an older history, and it is then
 checked again. Checks take at most half of the places for commands.
 
-**Cost.** None. Other datasets' new schemas still wait behind a long check.
+A dataset gets one check at a time, and at most half of the places that the others leave. So one writer's many schemas can't shut out another dataset's.
 
-**Test.** `SchemaChecksTest.theControllerWorksOnDuringACheck`, which failed before.
+**Cost.** None. A new schema waits for at most one check of each other dataset.
+
+**Test.** `SchemaChecksTest.theControllerWorksOnDuringACheck` and `oneDatasetsSchemasNeitherShutOutNorQueueUpBeforeAnothers`, which both failed before.
 
 ## A record that makes a replica throw
 

@@ -25,7 +25,10 @@ datasets: its users show passwords, which no other node sees.
 The rate holds for each log node, as the reads' quota does for each server. A total that is divided by the partitions would refuse a hot partition of a dataset that is
 far within its quota. Kafka's own quotas are by user and not by topic, and delay a whole connection, with the other datasets on it.
 
-**Left.** Pushes have no rate. A plain cluster has no users, so there a program that appends past the client is held to the rate, but not to the share.
+**A push that fills the log** had every running push of all datasets aborted with it. Now the pushes that together take under an eighth of the largest go on, unless the disk is still full 5 s later.
+`BoundsTest.aPushThatFillsTheLogTakesNoSmallOneWithIt` shows it. It was not run on a real disk.
+
+**Left.** Pushes have no rate that the log enforces, which would be a new quota. A plain cluster has no users, so there a program that appends past the client is held to the rate, but not to the share.
 
 **Cost.** On a secure cluster the leader parses each user's record of a dataset with a time to live. That was not timed.
 
@@ -35,4 +38,4 @@ far within its quota. Kafka's own quotas are by user and not by topic, and delay
 the two rules together miss only an old gateway that the file leaves out. Refusing to start with such a certificate would not have taken the rights from its key. `OldGatewayTest` shows it.
 
 **What is left of that.** A certificate from before release 0.3.0, of a gateway that a node's cluster file leaves out, has the same form as that of a server which has yet to join, and which no file need list either. Refusing
-such names would refuse new servers, and letting them only check in would let the gateway's key enrol as one. So no node can tell them apart. A rotation of the authority withdraws the old certificate.
+such names would refuse new servers, and letting them only check in would let the gateway's key enrol as one. So no node can tell those that exist apart. A reviewer rightly noted that new servers' certificates could carry a mark, and nodes could then refuse unmarked strangers. That was not built. A rotation of the authority withdraws the old certificate.

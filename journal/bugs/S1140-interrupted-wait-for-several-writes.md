@@ -6,10 +6,8 @@
 
 **Cause.** `await` knew only the futures of plain writes.
 
-**Fix.** A sequence's futures are now known too.
+**Fix.** A sequence's futures are now known too. `await` can't see what a future that the caller has made depends on, so an interrupt there gives the new code `INTERRUPTED`, which is no outcome.
 
-**Cost.** None beyond that of S953.
+**Cost.** A program that took `OUTCOME_UNKNOWN` for an interrupt must know the new code.
 
-**What remains.** `await` can't see what a future that the caller has made depends on. Its message now says that the call goes on, but the code is still `OUTCOME_UNKNOWN`. A code of its own for an interrupted wait would cure that. It was not tried, since every caller that handles that code would have to be checked.
-
-**Tests.** `WriteSequenceTest.anInterruptedCallerStillGetsTheOutcome`. `WriteStallTest.noUnknownOutcomeIsReportedWhileAWriteGoesOn` is the expected failure for what remains.
+**Tests.** `WriteSequenceTest.anInterruptedCallerStillGetsTheOutcome`, and `WriteStallTest.noUnknownOutcomeIsReportedWhileAWriteGoesOn`, which was an expected failure.

@@ -32,3 +32,5 @@ then failed `link-cut`, with a save p99 of 1,179 ms against a usual 453. They no
 Writers of 0.4.0 send no stamp. An existing Kafka has only the writer's half. A close that never reaches the gateway is S617.
 
 **Tests.** `AbandonedWritesIT` and `WriteOrderTest`.
+
+`WriteOrderTest.soIsOneWithoutAStamp` is the expected failure for writers of 0.4.0. An existing Kafka treats every attempt in that way, and has no test of its own.

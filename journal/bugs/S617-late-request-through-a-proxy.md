@@ -14,4 +14,9 @@ For 10 minutes after a deletion, a `PUT` of that name needs a revision or a dead
 
 **What remains.** A late write without a deadline, which includes every Redis write, is byte for byte a new request on an open connection. No gateway can refuse the one and take the other. HTTP could demand a deadline for every change, which would break every plain caller of 0.4.0. Tarn's own callers all send one: both of Python's transports, and the shell example. The status page changes nothing. Python's first change at a gateway goes by its own clock.
 
+**The attempt.** `trials/S617-writes-need-a-deadline.patch` refuses an HTTP write without a deadline. 25 cases of `HttpTest` then failed, as would every program of 0.4.0 that writes over HTTP, including its Python client during a rolling upgrade. So it was undone.
+A redirect to an address with a deadline would prove that the caller still waits. It was not tried, since `curl` follows none by default and still exits with 0, which would lose writes silently.
+
+After a cancelled Python call, a write that a proxy holds can land until its deadline. Only a cancellation that waited for that could prevent it. `test_a_cancelled_write_that_a_proxy_holds_can_no_longer_land` is expected to fail.
+
 **Test.** `LateChangesTest`, and `test_a_write_has_a_deadline_by_the_gateways_clock`.

@@ -24,6 +24,8 @@ is killed just after sending, and B is begun after that. The leader has received
 | Confirms the put but drops it, as if it had come just before B | That is right only if B replaces the whole row and counts. After a `set`, an addition or an append, a saved put is lost |
 | Drops what comes from a closed connection | The close travels behind the attempt, and never comes if the machine has died |
 
+A reviewer noted that this holds only if no near writer may wait. That is so: the third choice is exact, and was built, but it failed two fault tests of promises that Tarn also makes. As a setting it would leave the default as it is.
+
 A fold that put the older write in before B would take back a prefix of the log that readers have seen, which breaks promises 2 and 19.
 
 **Cost.** `close` takes up to 15 s if the log doesn't answer, and the writes are tried for that long. A Java client that is new or was idle can be put off once by a log node to learn its time, and twice in 10 minutes on shared keys. Each costs a round trip, and Kafka's producer logs a warning for it.

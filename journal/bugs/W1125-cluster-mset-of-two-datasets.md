@@ -6,6 +6,9 @@
 
 **Cause.** The two names have two slots, so Lettuce sends two commands.
 
-**Open, and no gateway can fix it.** The two commands are byte for byte what two threads send that share the connection and each call `mset` rightly, and the first may be answered before the second arrives. Refusing them would refuse every `mset` in cluster mode. One tag for all datasets would keep the call whole, but only for callers who use it.
+**Open, and no gateway can fix it.** The two commands are byte for byte what two threads send that share the connection and each call `mset` rightly, and the first may be answered before the second arrives. Refusing them would refuse every `mset` in cluster mode.
 
-**Test.** `RedisClientsIT.andOneOfTwoDatasets`, which is expected to fail.
+**The safe way.** Keys may now be written `{TAG}DATASET:KEY`. One tag keeps a call of several datasets whole, so such an `mset` is refused whole, and an `mget` of a group's members reads one version.
+Demanding one tag of every call would refuse `{DATASET}:KEY`, which is right for calls of one dataset.
+
+**Tests.** `RedisClientsIT.andOneOfTwoDatasetsUnderOneTag`, and `andOneOfTwoDatasets`, which is expected to fail.

@@ -6,14 +6,10 @@
 
 **Cause.** `ControlView.sync` settles for any state, and refusals believed it.
 
-**Fix.** A dataset or a session is denied only by a state of at most 5 s; otherwise the answer is `UNAVAILABLE`, on which clients
-go elsewhere. A define starts from a state that is proven current.
+**Fix.** A dataset or a session is denied only by a state that is proven to have every change from before the request. Otherwise the answer is `UNAVAILABLE`, on which clients
+go elsewhere. A define starts from such a state too. The first fix believed a state of up to 5 s, so it could be wrong for the first 5 s of a cut.
 
-**Options.** Proof for each denial would make every 404 take a second, longer than many reads' timeouts. So a denial may be as old
-as an answer is in steady state, and for the first 5 s of a cut it can be wrong.
+**Cost.** A denial waits for the control log's next heartbeat, which takes up to about a second. A read with a shorter timeout gets `UNAVAILABLE`, and so does any while the controllers are down.
+A Redis connection's later commands wait behind a denial, but one proof serves all that it had received (`DeniedDatasets`). Requests for datasets that exist wait for nothing.
 
-**Cost.** With the controllers down, a missing dataset and a define give `UNAVAILABLE`. A define takes about a second more.
-
-**Test.** `AdminAnswersTest`.
-
-**Rerun.** Its script no longer shows it, in one run without its variants.
+**Tests.** `AdminAnswersTest`, whose `norDoesOneThatHasJustBeenCutOff` failed before, and `RedisTest.oneDenialServesAPipelineButNoLaterCommand`.

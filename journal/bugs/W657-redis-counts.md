@@ -6,16 +6,19 @@
 
 **Cause.** A count comes from a read before the write. A row that a pipeline had started was taken to lack its defaults.
 
-**Fix.** Such a row has its defaults. A command whose count isn't zero claims its keys in `CountClaims`, and reads again if another connection has claimed one meanwhile. Taking turns at each key would have let a busy key take only a few writes a second.
+**Fix.** Such a row has its defaults. A command knows the log positions of the heartbeat before its read, and of its own writes. If other records lie in between, the gateway reads them from the log, and applies
+those of the command's keys before it counts. So counts follow the log's order across gateways and protocols. This replaced claims on keys, which covered only the counting commands of one gateway.
 
-**Cost.** More reads, and only where two commands would count the same key.
+Only a replica knows whether a write with an id, a feed's mark, a label, an event time or an order counts. If such a write would change the count, the reply is `OUTCOME_UNKNOWN`, and says that the command's own write is saved.
 
-**What remains.** Commands at two gateways can still both count one change, and a count can miss a `SET` or an HTTP write that comes in between. A fix is possible, but none has been built:
+A tester later noticed that a pipeline took a field that `HSET` had set to null for one with a value. Own and rival sets now go through the same code.
 
-| Option | What it needs |
+| Option | Why not |
 |---|---|
-| The replica that applies the write reports what the key had before | A new call, and replicas that keep that answer for each recent write |
-| The gateway reads the log between its heartbeat and its write | Each gateway follows the partitions that it counts in, and repeats the servers' rules on ids, labels and order |
-| The leader refuses the write if the key has changed since the read | A verdict for each record in place of each batch, and a way to keep a pipeline's order when one write goes again |
+| The replica reports what the key had before | Every replica would keep that answer for each recent write, on the path of all writes |
+| The leader refuses the write if the key has changed | It needs a verdict for each record, and a far gateway would starve on a busy key |
 
-**Test.** `RedisCountsTest`, whose `soItIsAtTwoGateways` is an expected failure.
+**Cost.** While a gateway counts in a busy partition, it reads nearly all of that partition's stream. In one run of three regions on three busy cores, a lone command's median was 211 ms. With three gateways at one key it was 406 ms, and the longest took 6.7 s.
+
+**Tests.** `RedisCountsTest`, whose `soItIsAtTwoGateways` was an expected failure, and `RedisClientsIT.connectionsThatRaceCountEachChangeOnce`.
+On real processes, `trials/W657-counts-at-two-gateways.py` counted each of 60 changes once.

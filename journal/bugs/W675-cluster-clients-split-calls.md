@@ -14,6 +14,10 @@ A port of its own for cluster clients would have been exact. But it would have c
 
 **Cost.** A Lettuce cluster client must change its keys before it can call `mget` or `mset`. A plain Lettuce client at the same address gets that refusal for a call whose keys share a slot, such as one of a single key.
 
-**What remains.** A gateway that has restarted doesn't know a running client until that asks for the layout again, though a new program fails at its first call. The parts of a `del` or `exists` can't be told from ordinary commands of one key. Other libraries that split silently aren't recognized.
+A restarted gateway used to forget a running client. Lettuce's cluster client sends `CLUSTER MYID` as its main connection comes back, so that now counts as asking for the layout.
 
-**Tests.** `RedisTest.aDatasetsNameMayBeAHashTag`, `RedisTest.onlyWhatAClusterClientMayHaveSplitIsRefused` and `RedisClientsIT.andOneOfPlainKeys`.
+**What remains.** A part that arrives before that `MYID` passes. The parts of a `del` or `exists` can't be told from ordinary commands of one key, and other libraries that split silently aren't recognized.
+A port or a setting for cluster mode would be exact only by refusing every plain key there, including the sound commands of one key that cluster clients send today. That was not built.
+
+**Tests.** `RedisTest.aDatasetsNameMayBeAHashTag`, `onlyWhatAClusterClientMayHaveSplitIsRefused` and `aRestartedGatewayKnowsAClusterClientAsItReconnects`, and `RedisClientsIT.andOneOfPlainKeys`.
+`RedisClientsIT.andADelOfPlainKeys` is the expected failure for what remains.

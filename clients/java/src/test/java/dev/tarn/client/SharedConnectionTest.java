@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.client.WriteResult.Outcome;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.StreamRecord;
@@ -142,6 +143,18 @@ class SharedConnectionTest {
         assertThat(outcomes.stream().map(cluster::await))
                 .containsExactly(
                         Outcome.SAVED, Outcome.REFUSED, Outcome.SAVED, Outcome.REFUSED, Outcome.SAVED, Outcome.REFUSED);
+    }
+
+    @Test
+    @KnownBug(value = "H71", failsWith = "a plain write behind a sequence's failed one")
+    void aSequencesFailureFailsNoOthersWrite() {
+        WriteSequence sequence = data.sequence();
+        cluster.await(write(null, 1));
+        connections.get(1).losesNext = true;
+        var unused = write(sequence, 1);
+        assertThat(cluster.await(write(null, 1)))
+                .as("a plain write behind a sequence's failed one")
+                .isEqualTo(Outcome.SAVED);
     }
 
     @Test

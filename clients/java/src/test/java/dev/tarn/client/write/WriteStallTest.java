@@ -5,16 +5,22 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tarn.client.FakeCluster;
 import dev.tarn.client.RawDataset;
+import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Feed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import org.apache.avro.SchemaBuilder;
 import org.junit.jupiter.api.Test;
 
 class WriteStallTest {
@@ -114,6 +120,29 @@ class WriteStallTest {
         cluster.loop.runFor(8_000);
         assertThat(List.of(withId, sameKey, behindThat))
                 .allMatch(write -> write.isDone() && write.join().saved());
+    }
+
+    @Test
+    @KnownBug(value = "H889", failsWith = "the first plain put beside a topic")
+    void aPutBesideATopicThatWasTheOnlyWriterNeedsNoController() {
+        cluster.change(state -> state.setRaisedFormat(5));
+        cluster.putDataset(
+                2,
+                DatasetSpec.newBuilder().setName("r").addKeyColumns("id").setOrderBy("at"),
+                SchemaBuilder.record("Row")
+                        .fields()
+                        .requiredLong("id")
+                        .requiredLong("at")
+                        .endRecord()
+                        .toString());
+        cluster.changeDataset(
+                "r", fed -> fed.setStreamed(true).addFeeds(Feed.newBuilder().setOnlyWriter(true)));
+
+        var put = cluster.connect().records("r").writeAsync(List.of(RecordWrite.put(1L, Map.of("at", 1L))));
+        cluster.loop.runFor(5_000);
+
+        assertThat(put).as("the first plain put beside a topic").isDone();
+        put.join().requireSaved();
     }
 
     private static Write put(int key) {
