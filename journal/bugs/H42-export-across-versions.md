@@ -2,18 +2,13 @@
 
 **Found by** a tester, a model.
 
-**How it showed.** After two pushes it ended with "doesn't hold version 1 whole".
+**How it showed.** After two pushes it ended with "doesn't hold version 1 whole". A first fix started over twice, so an export that took longer than a version is kept still failed.
 
-**Cause.** Nothing keeps a version for an export.
+**Cause.** Nothing kept a version for an export.
 
-**Fix.** It starts over with the current version, twice at most.
+**Fix.** The export holds its version in the control state (`VersionHolds`), and renews that every 10 s. Neither newer versions nor age retire a held version. The controllers end a hold after two silent minutes.
+A first try asks only after 10 s, so a short export writes nothing. Without controllers the export goes on, and nothing retires a version then either.
 
-**Options.** Keeping the version needs a record in the control log, and an export must work without that.
+**Cost.** Servers and the log keep up to two more versions, which any reader can ask for. Format 5 has a new command. A restore, a rollback to that version or a growth still makes the export start over.
 
-**Cost.** An export that takes longer than a version is kept still fails, after three tries.
-
-**Test.** `BackupIT.anExportStartsOverWhenItsVersionIsRetired`.
-
-**Rerun.** A copy of its script, in which the export may start over and must then be whole, passes.
-
-**Open.** `BackupIT.itsLastTryOutlastsTwoPushes` shows that cost, and is expected to fail.
+**Test.** `BackupIT.itsLastTryOutlastsTwoPushes`, which was an expected failure, and three cases of `KeptVersionsTest`.

@@ -16,3 +16,5 @@ deleting the dataset is the way on from there.
 **Test.** `BackupIT.aBackupThatIsCutShortLeavesNothingBehindAndOneThatIsPipedIsRestored`, whose last push fails with the fix undone.
 
 **Rerun.** Its script no longer shows it, in one run without its variants.
+
+**After an aborted canary.** The dataset need not be deleted any more, since `tarn restore` loads a backup over a stream. `AwkwardRestoresIT.aBackupIsRestoredAfterAnAbortedCanaryOfIt` passes with no change to the product.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `UnnamedInputsIT.inputsThatCameAndWentWhileABackupWasMadeAreCompletedAfterItsRestore`, which failed before the fix.
+
+**Open.** `FeedRewindTest.anyNumberOfInputsMayPassDuringABackup` shows the limit, and is expected to fail.

@@ -36,3 +36,10 @@ the log was lost. A feed that only idled after the backup now passes. The export
 **Test.** `GroupTest` and `IngestPositionIT.aRestoredDatasetIsNotFedAgainUnasked`. The former had asserted that a file of unknown age passes, and the latter restored from one.
 
 **Later.** Notes of release 0.2.0 are refused if the dataset comes from an export, or has never been written to. Refusing them always would have stopped every upgrade. `GroupTest.aNoteThatNamesNoDatasetIsRefusedAfterARestore` tests it.
+
+## A confirmation that stays in a job
+
+Spark's `lost-batches` and `earlier-dataset` now note in the checkpoint which loss or restore they have covered. At another, the query stops until it has run once without the name, and has so shown the new doubt.
+The two cases of `BatchNotesTest` whose names begin with `aConfirmationThatStays` test that.
+
+**Open.** Other names, and all of `ingest`, still lift their check each time. `MisreadMessagesTest.aConfirmationCoversOneRunOfBadMessages` is expected to fail.

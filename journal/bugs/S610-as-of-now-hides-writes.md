@@ -20,3 +20,10 @@ The same bytes, at the same times, are a correct push if the job did read late. 
 **Cost.** Such a push of a streamed dataset needs the read right or the confirmation, and takes two heartbeats and that read longer. No path of reads or writes changed.
 
 **Test.** `ChecksIT.aPushAsOfNowStopsAtWritesThatItsInputCantHave` and `aPatchAsOfNowStopsOnlyAtWritesOfItsOwnKeys`. The cases of ages and of standard input there, and that of Spark in `SparkWriteIT`, failed before their fix.
+
+## A Spark job of unknown age
+
+A reviewer, a model, noted that such a job could stop. As of `now` it now does at any hidden write, and advises a time or a cut. `SparkWriteIT.aPushAsOfNowStopsAtWritesFromAfterTheOnlyFilesThatItRead` had asserted the loss, and now expects the refusal.
+A job that reads a live source pays for that with `TarnPush.begin`, a cut or the confirmation. `PushJob.begin` and `TarnPush.begin` are cuts that the job takes before it reads, and are believed as any cut is.
+
+**Open.** A fresh copy of old files passes. Stopping there would stop every correct push of files as of now. `OpenLoadsIT.aFreshCopyOfOldFilesHidesNoWrite` is expected to fail.

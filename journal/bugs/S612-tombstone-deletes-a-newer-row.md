@@ -22,3 +22,5 @@
 **Cost.** Every ordered dataset with tombstones needs the confirmation if it has pushes, or was fed before the upgrade. While a topic is the only writer, its first tombstone and any other writer's first put or set need the controllers. Feeds have two new fields in format 5.
 
 **Test.** `LateTombstonesIT`, whose four cases of the bug failed before the fix, `OnlyWritersTest` and `MergingFeedsIT.aLateTombstoneDeletesNoRowOfAnotherWriterUnasked`.
+
+**Open.** `SilentWritersTest.suchAWriterIsKnownOnceItsPutIsSaved` shows the limit, and is expected to fail.

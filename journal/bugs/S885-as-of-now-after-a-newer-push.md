@@ -10,8 +10,9 @@ That left writes which are trimmed below the served cut, and patches from after 
 So such a push records its input's time in its manifest, erring early. A full push stops if it would drop a patch whose input is newer than its own, or if the served push's input is newer and the stream is trimmed.
 A push without that record is as new as its as-of time.
 
-**Not checked.** A patch of old files over a newer patch or push. Separate jobs ordinarily patch different keys, and the command doesn't read other layers' keys.
+A patch reads the keys of the served patches that are newer than its input, and stops if it has one of them. Separate jobs that patch different keys still pass.
+It also stops over a full push of newer data, which speaks of every key. A full push that gave no as-of time has data of unknown age, and stops no patch.
 
-**Cost.** The command may read more, up to the same limit. The manifest has a new field, which older programs ignore.
+**Cost.** The command may read more, up to the same limit. A patch also reads newer patches from the log, and stops if their keys' hashes don't fit its heap. The manifest has a new field, which older programs ignore.
 
 **Test.** `OvertakenInputIT`. Its cases of a patch and of a trim failed before.

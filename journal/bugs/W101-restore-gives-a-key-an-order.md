@@ -17,3 +17,5 @@
 The report also has a `float` that took 2^24 and 1, was restored, took -2^24, and read 0 where the original read 1. The backup keeps the float as it
 reads, and later additions are exact over that pushed row. That is also what adding one by one gives, so it was left, and the manual says so. Keeping the totals
 would take one more condition in `KeptKeys`, but no backup with a float's sum could then be pushed into a dataset that streams.
+
+It is open, and `RestoredRowsTest.aSumKeepsWhatItsRoundingHides` is expected to fail. Kept totals would today make every backup with a float's sum need the admin right, and mark its new dataset as streamed.

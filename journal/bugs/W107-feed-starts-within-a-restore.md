@@ -28,3 +28,5 @@ Offsets that are set by hand after a restore could also lie before additions tha
 way, so `--confirm` goes on. Only positions in the backup can settle it.
 
 **Test.** `IngestPositionIT.aPushBetweenAFeedsStartAndItsFirstWriteIsSeen` and `aRestoredDatasetIsNotFedAgainUnasked`.
+
+**Open.** A producer whose clock is ahead gets such offsets past that check. An Avro export has no marks to go by. `OpenLoadsIT.offsetsThatAreSetByHandCountNoRestoredMessageAgain` is expected to fail.

@@ -14,3 +14,5 @@ merged row.
 **Cost.** Such keys go through the stream in a restore.
 
 **Test.** `RestoredRowsTest.aTieStillGoesByTheLastPut`.
+
+**Avro.** Its rows can't hold the put, so the export now names such rows in `not_kept` and exits with 1, as for its other gaps. Servers of 0.4.0 count none. `AwkwardRestoresIT.anAvroExportNamesTheTiesThatItWouldBreakOtherwise` tests it.

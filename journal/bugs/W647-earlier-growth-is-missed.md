@@ -8,7 +8,9 @@
 
 **Fix.** While Kafka's Java client or librdkafka would put each waiting message where it is, no key has moved. Otherwise `Backlog` reads ahead in all partitions, keeps every key's hash and partition, and stops only at a key that really is in two. Keys that don't fit in memory get further passes.
 
-**Limits.** Messages without a Kafka key are not watched. Of the messages that the group had read before the process began, only those with later timestamps are compared.
+Messages without a Kafka key are watched by their rows' keys, which `GrownTopicsIT.aMovedRowIsFoundInMessagesWithoutKeys` tests. Such a feed reads ahead only if the topic has several partitions and its writes need order.
+
+**Limits.** Of the messages that the group had read before the process began, only those with later timestamps are compared.
 
 **Cost.** Under another partitioner, or after a growth, each process reads the whole backlog once more before it writes, with up to a quarter of its heap.
 

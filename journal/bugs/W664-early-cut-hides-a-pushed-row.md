@@ -12,3 +12,6 @@ The record is kept in `clock.gz`. Taking the answering nodes' own errors alone, 
 **Cost.** In a healthy cluster a cut lies up to 25 ms earlier than before. With more than three log nodes in a region, up to nine nodes ask all others for their clocks four times a second. For times during the upgrade from 0.4.0, and before it, the cut is a second early.
 
 **Test.** `OutagesIT.aCutByTimeIsNoEarlierForAFrozenLogNode` was an expected failure, and now also forbids a refusal. `ClockErrorsTest`.
+
+**Open.** A reviewer, a model, proposed to stop at a put within that error, as at an addition. That was not built. A stream of a hundred puts a second has one there for nearly any time, so every nightly push over it would be refused,
+and event times, which spare additions that refusal, don't apply to puts. The put that stays is a saved write, whose effect the batch should have anyway. `OpenLoadsIT.aPutFromJustBeforeTheAsOfTimeHidesNoPushedRow` is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** Such a write reads its files once more, and needs the controllers at its end too. Equal files need `--run` or a confirmation. The dataset then has feeds, so a restore takes them back and ends rollbacks. Its control state grows by up to 16 KB.
 
 **Test.** `UnnamedInputsIT`, which failed before the fix, `UnnamedInputTest` and `RerunTest.eachRowCountsOnceThoughTheRerunIsLate`.
+
+**Open.** `UnnamedInputTest.anInputIsRememberedHoweverManyFollow` shows the bound, and is expected to fail. A pipe without ids and a file with other bytes have no fix, for the reasons under Limits.

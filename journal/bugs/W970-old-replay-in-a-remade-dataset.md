@@ -13,3 +13,5 @@
 **Cost.** A new replay in a restored dataset lists the topic's groups.
 
 **Test.** `RemadeDatasetsIT.anOldReplayDoesNotBeginAnew`, which failed before the fix.
+
+**Open.** `OpenLoadsIT.aReplayFromAfterTheBackupSkipsNoMessageOnceItsGroupIsGone` shows the limit, and is expected to fail.

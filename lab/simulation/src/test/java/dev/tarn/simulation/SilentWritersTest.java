@@ -3,6 +3,7 @@ package dev.tarn.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.Write;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Feed;
@@ -16,9 +17,19 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SilentWritersTest {
-    /** A client of release 0.4.0 just appends its put. */
     @Test
     void theServersReportAWriterThatDidNotMakeItselfKnown() {
+        assertKnownAfter(3_000);
+    }
+
+    @Test
+    @KnownBug(value = "S612", failsWith = "whether the topic counts as the only writer")
+    void suchAWriterIsKnownOnceItsPutIsSaved() {
+        assertKnownAfter(0);
+    }
+
+    /** A client of release 0.4.0 just appends its put. */
+    private static void assertKnownAfter(long waitMs) {
         Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
             Command.Builder command = Command.newBuilder().setDataset(Rows.DATASET);
             Feed.Builder topic =
@@ -41,8 +52,10 @@ class SilentWritersTest {
                     .build()
                     .toByteArray();
             quiet.await(quiet.client.tarn().log().append(quiet.stream(), 0, plain));
-            quiet.runFor(3_000);
-            assertThat(OnlyWriters.exist(quiet.dataset())).isFalse();
+            quiet.runFor(waitMs);
+            assertThat(OnlyWriters.exist(quiet.dataset()))
+                    .as("whether the topic counts as the only writer")
+                    .isFalse();
         });
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
+import dev.tarn.known.KnownBug;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import java.nio.file.Files;
@@ -101,6 +103,29 @@ class AwkwardRestoresIT extends FedDataset {
         tarn("write NAME --merge " + file("set.csv", "id,n,t\n1,0,5\n"));
 
         assertThat(refusal("export NAME " + dir.resolve("set.avro"))).contains("ties", "--confirm=partial-export");
+    }
+
+    @Test
+    @KnownBug(value = "H1275", failsWith = "--leave-feeds")
+    void aGrownDatasetsBackupTakesRunningFeedsBack() throws Exception {
+        create("grown-fed", "--retire-after 2s");
+        tarn(add("first"));
+        tarn("dataset grow NAME --partitions 4");
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            TarnClient.await(client.admin()
+                    .awaitState(state -> Partitions.count(state.getDatasetsOrThrow(name)) == 4, Duration.ofMinutes(2)));
+        }
+        long version =
+                tarn("export NAME " + dir.resolve("all.jsonl")).get("version").asLong();
+        StringBuilder parts = new StringBuilder();
+        for (int part = 1; part <= 4; part++) {
+            Path file = dir.resolve("rows-" + part + "-of-4.backup");
+            tarn("export NAME " + file + " --part " + part + "/4 --of-version " + version);
+            tarn(add("after-" + part));
+            parts.append(' ').append(file);
+        }
+
+        tarn("restore NAME --confirm" + parts);
     }
 
     private String backUp(String dataset) throws Exception {

@@ -30,7 +30,7 @@ abstract class FedDataset {
     private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
     private final Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
     final Admin kafka = Admin.create(settings);
-    private final Producer<String, String> producer =
+    final Producer<String, String> producer =
             new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
 
     String name;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.ComposedValue;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -227,6 +228,21 @@ class RestoredRowsTest {
         List.of(original, copy).forEach(replica -> replica.write(writes.set("k", Map.of("t", -5, "n", 2))));
 
         assertThat(copy.read(restored, "k")).isEqualTo(original.read(version, "k"));
+    }
+
+    @Test
+    @KnownBug(value = "W101", failsWith = "the restored sum")
+    void aSumKeepsWhatItsRoundingHides() {
+        BareReplica original = replica();
+        Layers version = original.serve(Beneath.of(null, 0));
+        BareReplica.Writes writes = original.under(1);
+        original.write(writes.add("k", Map.of("needed", 1, "d", 0x1p53)), writes.add("k", Map.of("d", 1.0)));
+        BareReplica copy = replica();
+        Layers restored = copy.serve(restore(backUp(original, version), copy));
+
+        List.of(original, copy).forEach(replica -> replica.write(writes.add("k", Map.of("d", -0x1p53))));
+
+        assertThat(copy.read(restored, "k")).as("the restored sum").isEqualTo(original.read(version, "k"));
     }
 
     @Test

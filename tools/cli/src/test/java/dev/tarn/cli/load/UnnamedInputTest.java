@@ -2,6 +2,7 @@ package dev.tarn.cli.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tarn.cli.load.UnnamedInput.Kind;
 import dev.tarn.known.KnownBug;
@@ -49,6 +50,16 @@ class UnnamedInputTest {
     void aPromptRerunWithIdsSucceedsHoweverManyInputsCameInBetween() {
         LongStream.range(0, 100).forEach(input -> isRerun(Kind.FILES_WITH_IDS, input, true));
         assertThat(isRerun(Kind.FILES_WITH_IDS, 0, true)).isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "W665", failsWith = "the refusal of the rerun")
+    void anInputIsRememberedHoweverManyFollow() {
+        LongStream.range(0, 2_500).forEach(input -> isRerun(Kind.FILES, input, true));
+
+        assertThat(catchThrowable(() -> isRerun(Kind.FILES, 0, true)))
+                .as("the refusal of the rerun")
+                .isNotNull();
     }
 
     @Test

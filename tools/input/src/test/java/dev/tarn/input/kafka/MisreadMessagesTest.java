@@ -3,8 +3,10 @@ package dev.tarn.input.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tarn.input.kafka.Ingest.KeyFormat;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.Confirmed;
@@ -83,6 +85,18 @@ class MisreadMessagesTest implements Screen.Schemas {
 
         assertThat(known.unknown()).containsExactly("extra");
         assertThat(((Row.Avro) known.row()).fields().get("n")).isEqualTo(7L);
+    }
+
+    @Test
+    @KnownBug(value = "S55", failsWith = "the stop at the second run")
+    void aConfirmationCoversOneRunOfBadMessages() {
+        for (int i = 0; i < 100; i++) {
+            send("a", i / 25 % 2 == 0 ? "junk" : "{'n':1}");
+        }
+
+        assertThat(catchThrowable(() -> feed("bad-run")))
+                .as("the stop at the second run")
+                .isNotNull();
     }
 
     @Test

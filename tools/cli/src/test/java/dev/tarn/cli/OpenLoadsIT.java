@@ -1,0 +1,132 @@
+package dev.tarn.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.client.Cut;
+import dev.tarn.client.RecordWrite;
+import dev.tarn.client.TarnClient;
+import dev.tarn.known.KnownBug;
+import dev.tarn.proto.Dataset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs of pushes, restores and feeds. Where the last command's status is not checked, a refusal would do. */
+@Tag("long")
+class OpenLoadsIT extends FedDataset {
+    @Test
+    @KnownBug(value = "S610", failsWith = "the saved write")
+    void aFreshCopyOfOldFilesHidesNoWrite() throws Exception {
+        create("copied", "");
+        Path dump = Path.of(row(1));
+        tarn("write NAME " + row(2));
+
+        cluster.run(words("push NAME --as-of now " + Files.copy(dump, dir.resolve("copy.csv"))));
+
+        assertThat(rows()).as("the saved write").containsExactly("1=2");
+    }
+
+    @Test
+    @KnownBug(value = "W664", failsWith = "the pushed row", racy = true)
+    void aPutFromJustBeforeTheAsOfTimeHidesNoPushedRow() throws Exception {
+        create("close-put", "");
+        Instant after = Instant.EPOCH;
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            Dataset dataset = TarnClient.await(client.admin().describe(name));
+            for (int warm = 0; warm < 50; warm++) {
+                client.records(name).write(List.of(RecordWrite.put(1, Map.of("n", 1, "at", Instant.EPOCH))));
+                after = TarnClient.await(Cut.logTime(client, dataset)).plusMillis(1);
+            }
+        }
+
+        if (cluster.run(words("push NAME " + row(2) + " --as-of " + after)).exitCode() == 0) {
+            assertThat(rows()).as("the pushed row").containsExactly("1=2");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "H426", failsWith = "waits for a restore", racy = true)
+    void feedsGoOnAfterAKilledRestore() throws Exception {
+        create("killed-restore", "");
+        Path backup = dir.resolve("all.backup");
+        tarn("write NAME --feed hourly " + row(1));
+        tarn("export NAME " + backup);
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            Process restore =
+                    cluster.command(words("restore NAME --confirm " + backup)).start();
+            try {
+                TarnClient.await(client.admin()
+                        .awaitState(
+                                state -> state.getDatasetsOrThrow(name)
+                                        .getFeeds(0)
+                                        .getRestored(),
+                                Duration.ofMinutes(2)));
+            } finally {
+                restore.destroyForcibly().waitFor();
+            }
+        }
+
+        tarn("write NAME --feed hourly " + row(2));
+    }
+
+    @Test
+    @KnownBug(value = "W107", failsWith = "the sum")
+    void offsetsThatAreSetByHandCountNoRestoredMessageAgain() throws Exception {
+        create("fast-producer", "");
+        createTopic(1);
+        Path export = dir.resolve("all.avro");
+        producer.send(
+                new ProducerRecord<>(topic, 0, Instant.now().plusSeconds(1_800).toEpochMilli(), "1", "{\"n\":1}"));
+        tarn(ingest("--add n"));
+        tarn("export NAME " + export);
+        create("fast-producer-anew", "");
+        tarn("push NAME " + export);
+        kafka.alterConsumerGroupOffsets(name, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)))
+                .all()
+                .get();
+
+        cluster.run(words(ingest("--add n " + ownGroup())));
+
+        assertThat(rows()).as("the sum").containsExactly("1=1");
+    }
+
+    @Test
+    @KnownBug(value = "W970", failsWith = "the sum")
+    void aReplayFromAfterTheBackupSkipsNoMessageOnceItsGroupIsGone() throws Exception {
+        create("forgotten-replay", "");
+        createTopic(1);
+        Path backup = dir.resolve("all.backup");
+        send(0, 1, "{'n':1}");
+        tarn(ingest("--add n " + ownGroup()));
+        tarn("export NAME " + backup);
+        send(0, 1, "{'n':10}");
+        tarn("push NAME --as-of now " + row(11));
+        send(0, 1, "{'n':100}");
+        String service = ingest("--add n --replay-from 2 " + ownGroup());
+        tarn(service);
+        kafka.deleteConsumerGroups(List.of(name)).all().get();
+        tarn("dataset delete NAME --confirm");
+        tarn("dataset restore " + backup);
+        tarn("restore NAME " + backup);
+
+        cluster.run(words(service));
+
+        assertThat(rows()).as("the sum").containsAnyOf("1=1", "1=111");
+    }
+
+    private String ownGroup() throws Exception {
+        return "--consumer-config " + file("consumer.properties", "group.id=" + name);
+    }
+
+    private String row(int n) throws Exception {
+        return file(n + ".csv", "id,n,at\n1," + n + ",\n");
+    }
+}
