@@ -52,6 +52,23 @@ These are reads over 5 ms, of 100,000.
 | After (e2cf5c13) | 0, 9 and 159 | 8.6, 23 and 45 |
 
 The ranges overlap, so **no gain is shown there, and both targets are still missed**. The host withheld little CPU, and neither version had a burst of thousands. Of the 159, 101 ended with a server's refusal, and all came in
-one second, about 8 s after a stop. What slows the remaining servers then was not traced. The new code has not run alone on the machine.
+one second, about 8 s after a stop.
 
 **Left.** A client's own compiled code is thrown away when its process first meets a closed connection or a refusal. A generator with one busy core then stood for 200 ms, and 76 reads timed out.
+
+## A cold server got the lead
+
+A build that counted each server's answers by the quarter second explained the bad second. The controller gave a restarted server its partitions' leads as soon as it served, about 7 s after the stop,
+though it was still cold and rehearsing. For a second it and one other server then answered `BEHIND`, and sessions' reads all went to the third, which shed some.
+
+A server now leads nothing while it reports that it is warming, if another replica can. A server that is about to stop reports that too, so it hands over its leads first.
+`ControllerTest.aServerLeadsNothingWhileItWarmsUpOrIsAboutToStop` shows it. The cost is that the other servers read the log for those partitions for 10 to 20 s longer.
+
+`tarn bench clients restarts --regions 1` at 3,300 reads a second, on seven cores of a busy machine, failed 55 reads before and none after. That is one run each, and earlier runs without the fix have also had none.
+With three regions it failed 861 before, and was not run again.
+
+## Still open
+
+`ManyClientsTest.aQueueThatDrainsByItselfFailsNoRead` is expected to fail. Two servers at 72% of their capacity are ten times as slow for 50 ms, and 148 reads with a timeout of 100 ms fail.
+Those servers set no cutoff, and a rule against cutoffs for a shrinking queue changed nothing. Clients hold reads back from a late server, in case an overload is beginning, or send them to the cold one.
+The reads then arrive with too little time left. Sending them sooner would undo part of the cure for [H461](H461-first-half-second-of-an-overload.md), and was not tried.

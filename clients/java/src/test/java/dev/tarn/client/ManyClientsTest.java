@@ -185,6 +185,18 @@ class ManyClientsTest {
     }
 
     @Test
+    @KnownBug(value = "H460", failsWith = "the reads that a hiccup failed")
+    void aQueueThatDrainsByItselfFailsNoRead() {
+        startThreeWithOneCold();
+
+        cluster.nodes("").forEach(node -> node.slowDown(10, 50, cluster.loop.nowMs()));
+
+        assertThat(offer(12_600, 1.5).failed())
+                .as("the reads that a hiccup failed")
+                .hasValue(0);
+    }
+
+    @Test
     void afterAHiccupClientsDontAllCrowdOnTheOneOtherServer() {
         startThreeWithOneCold();
         cluster.loop.repeat(1000, () -> cluster.node("east-0").stall(8, cluster.loop.nowMs()));

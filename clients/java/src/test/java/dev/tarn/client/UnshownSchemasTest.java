@@ -3,6 +3,7 @@ package dev.tarn.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.control.StateFeed;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.avro.Schema;
@@ -73,6 +74,27 @@ class UnshownSchemasTest {
         WriteResult result = cluster.await(withoutSchema().writeAsync(List.of(RecordWrite.delete(TIME)), null));
         assertThat(result.outcome()).isEqualTo(WriteResult.Outcome.REFUSED);
         assertThat(result.toString()).contains("no schema yet");
+    }
+
+    @Test
+    void aSchemaThatOurRegionLacksIsFetchedOverASlowLink() {
+        StateFeed behind = new StateFeed(cluster.loop, cluster.connect().admin().state());
+        cluster.nodes("").forEach(node -> {
+            node.delayMs = node.region.equals("east") ? 0 : 1800;
+            node.ownState = node.region.equals("east") ? behind : null;
+            node.serving = !node.region.equals("east");
+            node.values = (key, version) -> new byte[] {3, 2, 0};
+        });
+        cluster.loop.runFor(5_000);
+        cluster.changeDataset(
+                "d",
+                dataset ->
+                        dataset.addSchemas(first().optionalLong("c").endRecord().toString()));
+
+        assertThat(cluster.await(rows.getAllAsync(List.of("k"), ReadOptions.DEFAULT))
+                        .values()
+                        .get(0))
+                .hasToString("{\"a\": 1, \"c\": null}");
     }
 
     @Test

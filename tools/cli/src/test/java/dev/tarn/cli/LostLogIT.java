@@ -19,6 +19,8 @@ import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.CommandResult;
 import java.io.IOException;
@@ -231,6 +233,11 @@ class LostLogIT {
         cluster.launch(cluster.nodes(Role.SERVER));
         soon().until(() -> cluster.nodes(Role.CONTROLLER).stream().allMatch(LocalNode::isReady));
         cluster.tarn.local().kill(cluster.nodes(Role.SERVER));
+        try (TarnClient early = cluster.connect("east")) {
+            assertThatThrownBy(() -> early.raw("kept").getAll(KEYS))
+                    .isInstanceOfSatisfying(
+                            TarnException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+        }
         for (LocalNode server : cluster.nodes(Role.SERVER)) {
             empty(server);
             Files.move(

@@ -10,7 +10,6 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.embedded.EmbeddedOptions;
 import dev.tarn.embedded.EmbeddedReader;
-import dev.tarn.known.KnownBug;
 import dev.tarn.local.LocalNode;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.LogAdmin;
@@ -73,7 +72,6 @@ class OutagesIT {
     }
 
     @Test
-    @KnownBug(value = "H690", failsWith = "a short read as its region falls silent", racy = true)
     void aShortReadGoesToAnotherRegion() {
         RecordDataset rows = create("hasty", 1);
         rows.write(List.of(RecordWrite.put(1, ROW)));

@@ -51,6 +51,7 @@ public final class ControlView {
     private final Transport transport;
     private final Lifetime lifetime;
     private final int salt;
+    private final OtherRegions otherRegions;
 
     private CompletableFuture<?> runningSync = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<ClusterState> nextSync;
@@ -86,6 +87,8 @@ public final class ControlView {
         this.lifetime = lifetime;
         this.salt = salt;
         follower = new StateFollower(loop, transport, this::sources, ControlFold.EMPTY).preferringDatasets();
+        otherRegions = new OtherRegions(
+                loop, follower, regionsFromOurs().stream().skip(1).toList(), this::servers);
     }
 
     public ClusterState state() {
@@ -104,6 +107,13 @@ public final class ControlView {
 
     public CompletableFuture<ClusterState> await(Predicate<ClusterState> condition, long timeoutMs) {
         return lifetime.bound(follower.await(condition, timeoutMs));
+    }
+
+    /** As {@link #await}, for a change that a server's answer has shown. Our region may not get it for long, so others are asked too. */
+    public CompletableFuture<ClusterState> fetch(Predicate<ClusterState> condition, long timeoutMs) {
+        CompletableFuture<ClusterState> reached = await(condition, timeoutMs);
+        otherRegions.askUntil(reached);
+        return reached;
     }
 
     /** Completes once there is any state. */

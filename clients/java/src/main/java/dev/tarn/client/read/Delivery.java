@@ -153,7 +153,7 @@ public final class Delivery {
                 States.requireDataset(state, request.dataset(), dataset.getId()),
                 request.options().heldPush());
         request.after(
-                control.await(
+                control.fetch(
                         state -> canRead(ours.apply(state), schemas, answers.version),
                         request.deadlineMs() - loop.nowMs()),
                 () -> complete(request, showing(ours.apply(control.state()), named), batch, answers, base.coding()));

@@ -164,6 +164,11 @@ public final class StateFollower implements AutoCloseable {
         }
     }
 
+    /** Takes what that node has beside the running poll, with time enough for a slow link, and tells whether it is fresh. Call it on the loop. */
+    public CompletableFuture<Boolean> catchUpFrom(String address) {
+        return sync(address, 0, LONGEST_TIMEOUT_MS, update -> true);
+    }
+
     /** See {@link StateFeed#logLost}. Writes must be refused meanwhile. */
     public Optional<String> logLost() {
         return feed.logLost();
@@ -213,7 +218,7 @@ public final class StateFollower implements AutoCloseable {
         }
         int number = polls;
         // A state without datasets may be that of a log which was founded anew, so it must not overtake a server's.
-        sync(all.get(rank), 0, update -> Snapshots.stateAfter(update).getDatasetsCount() > 0)
+        sync(all.get(rank), 0, timeoutMs, update -> Snapshots.stateAfter(update).getDatasetsCount() > 0)
                 .thenAccept(fresh -> {
                     if (fresh && number == polls) {
                         source = all.get(rank);
@@ -296,10 +301,10 @@ public final class StateFollower implements AutoCloseable {
 
     /** Applies a source's answer, and completes on the loop with whether the source is fresh. */
     private CompletableFuture<Boolean> sync(String address, int waitMs) {
-        return sync(address, waitMs, update -> true);
+        return sync(address, waitMs, timeoutMs, update -> true);
     }
 
-    private CompletableFuture<Boolean> sync(String address, int waitMs, Predicate<StateUpdate> wanted) {
+    private CompletableFuture<Boolean> sync(String address, int waitMs, long withinMs, Predicate<StateUpdate> wanted) {
         long sentMs = loop.nowMs();
         Call call = Call.newBuilder()
                 .setSyncState(SyncState.newBuilder()
@@ -308,7 +313,7 @@ public final class StateFollower implements AutoCloseable {
                         .setWaitMs(waitMs))
                 .build();
         return transport
-                .call(address, call, timeoutMs)
+                .call(address, call, withinMs)
                 .handleAsync(
                         (reply, failure) -> {
                             if (failure != null) {

@@ -138,7 +138,7 @@ public final class ClientsBench {
                     describe(windows.subList(1, 2)));
             print(
                     "  The last read that failed was sent %.1f s after the overload was to end. The generator ended it %.1f s late",
-                    moments.lastFailure() - 11, moments.lastAbove(peak) - 11);
+                    moments.lastFailure() - 11, moments.lastAbove(peak / 2) - 11);
         }
     }
 

@@ -1,0 +1,24 @@
+# H1150: reads beside an overload miss 5 ms, and CI had stopped asking
+
+**Found by** a reviewer, a model. CI ran only the short forms of `overload` and `hot-prefix`, which demand 40% goodput in place of 85%, and no p99. After a failure, the generator had also stopped sending late reads.
+And no test had Fresh under an overload on servers that rank their threads.
+
+**Restored.** The generator is as before `9ad2801a`. `FullOverloadIT` runs both full forms, whose servers rank their threads. It enforces every promise, and every demand but those on p99 and goodput.
+Those two are its expected failure. Goodput has passed 85% in both recorded runs, but one had only 91%, and the measured peak varies by more than that margin. `OverloadIT` is unchanged.
+
+One run of each, on seven cores of a busy machine:
+
+| | Promises; failed bystanders' reads | Goodput | p99, ms |
+|---|---|--:|---|
+| `overload` | Kept; 0 | 117% | 11 from 5 s after the end, and 33 for another dataset |
+| `hot-prefix` | Kept; 0 | | 1,663 for other prefixes through the same clients, and 37 for another dataset |
+
+**Open,** as work on speed. Four servers share one core there.
+
+## Reads that fail 2 to 5 s after an overload
+
+This did not recur. In the simulation, where the generator is never late, seven cases of 8 to 1,000 clients with timeouts of 0.1 to 10 s failed no read that was sent over 2 s after the end.
+`ManyClientsTest.noReadFailsFromTwoSecondsAfterAnOverload` keeps two of them. The full `overload` with the old generator failed none from 5 s after.
+
+`tarn bench clients overload --clients 300` failed its last reads 1.4 and 1.8 s after the end. But its generator was starved and never reached the peak, so that run proves little.
+A late generator remains the likely cause of the earlier failures, and is unproven. The benchmark now prints how late it was.
