@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Cut;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Exported;
@@ -73,12 +74,7 @@ class PurgesTest {
     @Test
     void theIdsThatAFailedRestoreLeftInTheStreamCountUntilTheyAreTrimmed() {
         Quiet.play(DatasetSpec.newBuilder().setRetireMs(1_000), quiet -> {
-            BackupIds ids = new BackupIds(quiet.client.tarn(), quiet.dataset(), ErasedKeys.NONE);
-            quiet.await(ids.add(KeptKey.newBuilder()
-                    .setKey(ByteString.copyFrom(Keys.bytes(1)))
-                    .setWriteId(ByteString.copyFromUtf8("e"))
-                    .build()));
-            quiet.await(ids.finish(Exported.getDefaultInstance()));
+            stopARestoreAfterItsIds(quiet);
             long number = erase(quiet, 1);
             quiet.runFor(Limits.ID_WINDOW_MS + Limits.ID_MARGIN_MS + 30_000);
             assertThat(waitingFor(quiet, number)).contains("a trim");
@@ -86,6 +82,28 @@ class PurgesTest {
             quiet.runFor(WITHIN_MS);
             assertThat(waitingFor(quiet, number)).isEmpty();
         });
+    }
+
+    @Test
+    @KnownBug(value = "H1300", failsWith = "what an overdue purge waits for")
+    void theIdsThatAFailedRestoreLeftArePurgedInTimeWithoutAPush() {
+        Quiet.play(quick(), quiet -> {
+            stopARestoreAfterItsIds(quiet);
+            long number = erase(quiet, 1);
+            quiet.runFor(Limits.ID_WINDOW_MS + Limits.ID_MARGIN_MS + 3 * WITHIN_MS);
+            assertThat(waitingFor(quiet, number))
+                    .as("what an overdue purge waits for")
+                    .isEmpty();
+        });
+    }
+
+    private static void stopARestoreAfterItsIds(Quiet quiet) {
+        BackupIds ids = new BackupIds(quiet.client.tarn(), quiet.dataset(), ErasedKeys.NONE);
+        quiet.await(ids.add(KeptKey.newBuilder()
+                .setKey(ByteString.copyFrom(Keys.bytes(1)))
+                .setWriteId(ByteString.copyFromUtf8("e"))
+                .build()));
+        quiet.await(ids.finish(Exported.getDefaultInstance()));
     }
 
     @Test
