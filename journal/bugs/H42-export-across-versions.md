@@ -11,4 +11,4 @@ A first try asks only after 10 s, so a short export writes nothing. Without cont
 
 **Cost.** Servers and the log keep up to two more versions, which any reader can ask for. Format 5 has a new command. A restore, a rollback to that version or a growth still makes the export start over.
 
-**Test.** `BackupIT.itsLastTryOutlastsTwoPushes`, which was an expected failure, and three cases of `KeptVersionsTest`.
+**Test.** `BackupIT.itsLastTryOutlastsTwoPushes`, which was an expected failure, three cases of `KeptVersionsTest`, and `VersionHoldsTest`.

@@ -11,3 +11,5 @@
 **Cost.** A restore over feeds leaves one aborted push in the dataset's list.
 
 **Test.** `AwkwardRestoresIT.aBackupThatIsCutShortOrHasNoRoomLeavesTheFeedsRunning`, in which the room is that for running pushes. `OpenLoadsIT.feedsGoOnAfterAKilledRestore` is expected to fail.
+
+The first test fails at `890358b6` for the room. A backup that was cut short was refused in time there too.

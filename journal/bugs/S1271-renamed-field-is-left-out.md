@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `MisreadMessagesTest.aFieldThatItsProducerHasRenamedIsNotUnknown`.
+
+The tests of the latest fix fail at `890358b6`, which lacks it.

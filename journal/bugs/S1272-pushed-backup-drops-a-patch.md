@@ -9,3 +9,5 @@
 **Cost.** Such a push needs `--confirm=hidden-writes`, and the patch's job must run again.
 
 **Test.** `AwkwardRestoresIT.aPushedBackupDropsNoLaterPatchUnasked`.
+
+The tests of the latest fix fail at `890358b6`, which lacks it.

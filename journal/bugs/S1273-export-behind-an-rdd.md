@@ -9,3 +9,5 @@
 **Cost.** The driver opens the start of those files too.
 
 **Test.** `SparkExportsIT.aQueryAndACachedJobStopAtAKeyThatWasErasedSinceTheExport`.
+
+The tests of the latest fix fail at `890358b6`, which lacks it.

@@ -43,3 +43,5 @@ Spark's `lost-batches` and `earlier-dataset` now note in the checkpoint which lo
 The two cases of `BatchNotesTest` whose names begin with `aConfirmationThatStays` test that.
 
 **Open.** Other names, and all of `ingest`, still lift their check each time. `MisreadMessagesTest.aConfirmationCoversOneRunOfBadMessages` is expected to fail.
+
+The tests of the latest fix fail at `890358b6`, which lacks it.

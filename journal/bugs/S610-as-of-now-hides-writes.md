@@ -27,3 +27,5 @@ A reviewer, a model, noted that such a job could stop. As of `now` it now does a
 A job that reads a live source pays for that with `TarnPush.begin`, a cut or the confirmation. `PushJob.begin` and `TarnPush.begin` are cuts that the job takes before it reads, and are believed as any cut is.
 
 **Open.** A fresh copy of old files passes. Stopping there would stop every correct push of files as of now. `OpenLoadsIT.aFreshCopyOfOldFilesHidesNoWrite` is expected to fail.
+
+The tests of the latest fix fail at `890358b6`, which lacks it.

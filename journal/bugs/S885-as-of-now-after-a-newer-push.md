@@ -16,3 +16,5 @@ It also stops over a full push of newer data, which speaks of every key. A full 
 **Cost.** The command may read more, up to the same limit. A patch also reads newer patches from the log, and stops if their keys' hashes don't fit its heap. The manifest has a new field, which older programs ignore.
 
 **Test.** `OvertakenInputIT`. Its cases of a patch and of a trim failed before.
+
+The tests of the latest fix fail at `890358b6`, which lacks it.

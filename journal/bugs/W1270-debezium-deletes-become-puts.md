@@ -9,3 +9,5 @@
 **Cost.** A feed that means to keep deleted rows needs `--confirm=delete-flag`.
 
 **Test.** `MisreadMessagesTest.debeziumsMarkOfADeleteIsNotLeftOutUnasked`, and `ProducersIT.debeziumsDeletesDeleteOnceTheAdviceIsFollowed`.
+
+The first of these fails at `890358b6`, which lacks the fix.

@@ -12,3 +12,5 @@ The inference stays for backups of earlier releases, which have nothing better.
 **Cost.** See [origins](../origins.md#cost). An id in a backup is remembered for ten minutes after each restore, however old the backup is.
 
 **A pushed backup.** `tarn push` brought the ids only into a dataset with writes, as a reviewer, a model, noted. It now always does, without marking the dataset as streamed. `BackupIdsIT.aPushedBackupBringsItsIdsIntoADatasetWithoutWrites` tests it.
+
+The tests of the latest fix fail at `890358b6`, which lacks it.

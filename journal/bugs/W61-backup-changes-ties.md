@@ -16,3 +16,5 @@ merged row.
 **Test.** `RestoredRowsTest.aTieStillGoesByTheLastPut`.
 
 **Avro.** Its rows can't hold the put, so the export now names such rows in `not_kept` and exits with 1, as for its other gaps. Servers of 0.4.0 count none. `AwkwardRestoresIT.anAvroExportNamesTheTiesThatItWouldBreakOtherwise` tests it.
+
+The tests of the latest fix fail at `890358b6`, which lacks it.

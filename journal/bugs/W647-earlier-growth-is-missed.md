@@ -15,3 +15,5 @@ Messages without a Kafka key are watched by their rows' keys, which `GrownTopics
 **Cost.** Under another partitioner, or after a growth, each process reads the whole backlog once more before it writes, with up to a quarter of its heap.
 
 **Test.** `GrownTopicsIT.oneMovedKeyIsFoundUnderAProducersOwnRule`, which failed before the fix, and `BacklogTest`.
+
+The tests of the latest fix fail at `890358b6`, which lacks it.

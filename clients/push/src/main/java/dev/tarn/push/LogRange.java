@@ -1,14 +1,10 @@
 package dev.tarn.push;
 
-import static dev.tarn.client.TarnClient.await;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.tarn.client.Internal;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
+import dev.tarn.push.write.StreamScan;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -16,7 +12,6 @@ import java.util.function.Predicate;
 /** Reads saved records of one partition. It blocks. */
 @Internal
 public record LogRange(Log log, Topic topic, int partition) {
-    private static final long TIMEOUT_S = 60;
 
     public void read(long from, long to, Consumer<LogRecord> action) {
         if (from >= to) {
@@ -53,10 +48,6 @@ public record LogRange(Log log, Topic topic, int partition) {
     }
 
     private static List<LogRecord> next(Log.Cursor cursor) {
-        List<LogRecord> records = await(cursor.next().completeOnTimeout(List.of(), TIMEOUT_S, SECONDS));
-        if (records.isEmpty()) {
-            throw new TarnException(ErrorCode.UNAVAILABLE, "The log doesn't answer, or the version is no longer kept");
-        }
-        return records;
+        return StreamScan.next(cursor, "The log doesn't answer, or the version is no longer kept");
     }
 }

@@ -13,13 +13,13 @@ import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Rewrites;
+import dev.tarn.push.write.StreamScan;
 import dev.tarn.records.DatasetCodec;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 
 /** Reads a sealed push's rows from the log. It blocks, and needs the read right. */
 @Internal
@@ -30,9 +30,8 @@ public final class PushedRows {
     public static void read(
             TarnClient client, Dataset dataset, Push push, BiConsumer<byte[], Optional<byte[]>> reader) {
         Push stored = Rewrites.storage(dataset, push);
-        IntStream.range(0, Partitions.of(dataset, stored))
-                .parallel()
-                .forEach(partition -> read(client, dataset, stored, partition, reader));
+        StreamScan.forEachPartition(
+                Partitions.of(dataset, stored), partition -> read(client, dataset, stored, partition, reader));
     }
 
     private static void read(

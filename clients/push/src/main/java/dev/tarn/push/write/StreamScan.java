@@ -95,10 +95,13 @@ public final class StreamScan {
 
     /** Runs several at a time, and throws what the first that fails has thrown. */
     public static void forEachPartition(Dataset dataset, IntConsumer reader) {
+        forEachPartition(dataset.getSpec().getPartitions(), reader);
+    }
+
+    public static void forEachPartition(int partitions, IntConsumer reader) {
         ExecutorService readers = Executors.newFixedThreadPool(PARTITIONS_AT_ONCE);
         try {
-            List<CompletableFuture<Void>> reads = IntStream.range(
-                            0, dataset.getSpec().getPartitions())
+            List<CompletableFuture<Void>> reads = IntStream.range(0, partitions)
                     .mapToObj(partition -> CompletableFuture.runAsync(() -> reader.accept(partition), readers))
                     .toList();
             reads.forEach(TarnClient::await);
@@ -124,11 +127,7 @@ public final class StreamScan {
             BiPredicate<StreamRecord, LogRecord> reader) {
         try (Log.Cursor cursor = client.log().open(Topic.stream(dataset), partition, from, LogRecord.NO_EPOCH)) {
             for (long next = from; next < to; ) {
-                List<LogRecord> records = await(cursor.next().completeOnTimeout(List.of(), LOG_TIMEOUT_S, SECONDS));
-                if (records.isEmpty()) {
-                    throw new TarnException(ErrorCode.UNAVAILABLE, "The log doesn't answer");
-                }
-                for (LogRecord logged : records) {
+                for (LogRecord logged : next(cursor, "The log doesn't answer")) {
                     if (logged.offset() >= to || !reader.test(parse(logged), logged)) {
                         return;
                     }
@@ -136,6 +135,15 @@ public final class StreamScan {
                 }
             }
         }
+    }
+
+    /** Never empty. Throws UNAVAILABLE with that message if the log stays silent. */
+    public static List<LogRecord> next(Log.Cursor cursor, String ifSilent) {
+        List<LogRecord> records = await(cursor.next().completeOnTimeout(List.of(), LOG_TIMEOUT_S, SECONDS));
+        if (records.isEmpty()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, ifSilent);
+        }
+        return records;
     }
 
     private static StreamRecord parse(LogRecord logged) {
