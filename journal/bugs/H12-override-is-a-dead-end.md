@@ -23,3 +23,6 @@ though that server was up. It now also asks those of its own state, and of the f
 **Cost.** About 4,100 records. A change that only an unreachable node had read is given up.
 
 **Test.** `ResumptionTest`, and `WitnessIT.theLostWritesCanBeExportedAndThenWritesGoOn`. The tester's script no longer shows it.
+
+**Naming them.** Nothing can recover a change that is on no reachable disk, and an override exists to give such changes up. But the operator wasn't told which servers might have one.
+`tarn log override` now names the servers that don't answer, from its cluster file and from the furthest state. `WitnessIT.anOperatorCanGiveTheWritesUpAndTheWitnessStillKeepsThem` checks that in the dry run.

@@ -188,6 +188,9 @@ class WitnessIT {
         awaitObjection();
         CommandResult dryRun = cluster.run("log", "override");
         assertThat(dryRun.exitCode()).isOne();
+        assertThat(dryRun.stdout())
+                .containsPattern("(?s)(unheard|servers don't answer).*"
+                        + servers("west").getFirst().name());
         awaitObjection();
         cluster.tarn("log", "override", "--confirm");
         assertThat(cluster.local().start(logs("east", "west"), PATIENCE)).isEmpty();

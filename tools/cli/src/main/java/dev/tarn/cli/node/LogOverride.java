@@ -2,6 +2,7 @@ package dev.tarn.cli.node;
 
 import static dev.tarn.client.TarnClient.await;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.Listing;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
@@ -51,6 +52,7 @@ final class LogOverride extends Subcommand {
         List<NodeConfig> holding = new ArrayList<>();
         boolean stopped = false;
         int taken = 0;
+        List<String> unheard = List.of();
         Call.Builder override = Call.newBuilder().setOverrideGuard(Nothing.getDefaultInstance());
         try (NettyTransport transport = new NettyTransport(cluster(), 1)) {
             for (NodeConfig node : nodes) {
@@ -72,6 +74,9 @@ final class LogOverride extends Subcommand {
                             .put("cause", lost));
                 }
             }
+            if (stopped || !holding.isEmpty()) {
+                unheard = UnheardServers.of(cluster(), transport);
+            }
             if (confirm) {
                 // They learn only later whether the control log is among what the log nodes give up.
                 controllers.forEach(node -> ask(transport, node, override));
@@ -88,9 +93,13 @@ final class LogOverride extends Subcommand {
                 : confirm
                         ? "None of them can be overridden."
                         : "Nothing was changed. If the disks that they need will never return, add --confirm.";
-        print(
-                held.document().put("overridden", overridden),
-                needed ? held + "\n\n" + outcome : "No log node that answers is waiting.");
+        String risk = unheard.isEmpty()
+                ? ""
+                : "These servers don't answer: " + String.join(", ", unheard)
+                        + ". An override gives up any command that only they have read.\n";
+        ObjectNode document = held.document().put("overridden", overridden);
+        unheard.forEach(document.putArray("unheard")::add);
+        print(document, needed ? held + "\n\n" + risk + outcome : "No log node that answers is waiting.");
         if (needed && !overridden) {
             markFailed();
         }
