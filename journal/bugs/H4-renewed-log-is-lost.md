@@ -14,10 +14,11 @@ process's own file names keeps the file's address, which may be a proxy's.
 
 **Options.** Reading the file again would miss applications, and a file can be wrong.
 
-**Cost.** An idle producer asks for metadata every 30 s, not every 5 minutes. A Kafka client that hears nothing while all the log
-nodes that it knows are replaced still needs a restart, as does a process that starts from a file with none of the present ones and
-follows no control state, such as a Spark task.
+**Cost.** An idle producer asks for metadata every 30 s, not every 5 minutes.
 
 **Test.** `LostDuringChangeIT`, `LogNodesTest`. The tester's script no longer shows it.
 
 **Without the fix.** With Kafka's clients kept to their file's nodes, `LostDuringChangeIT` failed at a write after the last old node had gone.
+
+**Spark tasks and exports.** A task now gets the members that its driver knows. `tarn export` had the same mistake where it asks the log for a stream's ends, and that line has no test.
+`SparkWriteIT.tasksFindTheLogThoughTheClusterFileNamesOnlyRetiredLogNodes` has the first. A client that hears nothing during the change was fixed earlier, by `Bootstraps`, and `StuckClientsTest` has it.

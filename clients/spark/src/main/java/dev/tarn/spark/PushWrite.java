@@ -134,7 +134,12 @@ record PushWrite(WriteOptions options) implements V1Write {
             }
             KeyPlacement placement = push.job.target().placement();
             PartitionShuffle shuffle = PartitionShuffle.of(placement.partitions(), entries.getNumPartitions());
-            WriteTask task = new WriteTask(push.cluster, push.region, push.job.target(), shuffle.partitionsPerTask());
+            WriteTask task = new WriteTask(
+                    push.cluster,
+                    push.client.admin().state().getMembers(),
+                    push.region,
+                    push.job.target(),
+                    shuffle.partitionsPerTask());
             return retries.collect(shuffle.apply(rows.sparkSession(), entries, placement::partition)
                     .mapPartitions(task));
         }

@@ -4,6 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.Log;
+import dev.tarn.proto.Members;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.push.PushTarget;
 import dev.tarn.push.TaskResult;
@@ -19,9 +20,10 @@ import org.apache.spark.sql.Row;
  * The executors' side of a write. A task talks to the log alone, not to controllers or servers. One that fails leaves
  * nothing to clean up, since servers skip the blocks of an attempt that the manifest doesn't name.
  *
+ * @param members as the driver knows them, since the cluster file's log nodes may be retired
  * @param partitions how many of the dataset's one task writes to
  */
-record WriteTask(ClusterConfig cluster, String region, PushTarget target, int partitions)
+record WriteTask(ClusterConfig cluster, Members members, String region, PushTarget target, int partitions)
         implements FlatMapFunction<Iterator<Row>, TaskResult> {
     private static final long MEMORY_BYTES = 64 << 20;
     private static final SecureRandom ATTEMPTS = new SecureRandom();
@@ -32,6 +34,7 @@ record WriteTask(ClusterConfig cluster, String region, PushTarget target, int pa
             return Collections.emptyIterator();
         }
         try (Log log = new KafkaLog(cluster, region)) {
+            log.useNodesOf(members);
             TaskWriter task = new TaskWriter(log, target, ATTEMPTS.nextLong(), MEMORY_BYTES, partitions);
             entries.forEachRemaining(entry -> task.put(RowEncoder.key(entry), RowEncoder.value(entry)));
             return List.of(await(task.finish())).iterator();

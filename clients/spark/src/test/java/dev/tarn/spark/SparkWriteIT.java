@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.ClusterFile;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -99,6 +103,33 @@ class SparkWriteIT {
                 .toList();
         assertThat(export("faults").stream().sorted().toList()).isEqualTo(expected);
         cluster.tarn("verify", "faults");
+    }
+
+    @Test
+    void tasksFindTheLogThoughTheClusterFileNamesOnlyRetiredLogNodes() throws Exception {
+        create("moved");
+        ClusterConfig real = ClusterFile.read(cluster.file());
+        List<NodeConfig> nodes = real.nodes().stream()
+                .map(node -> node.role() == Role.LOG
+                        ? new NodeConfig(
+                                "old-" + node.name(),
+                                Role.LOG,
+                                node.region(),
+                                node.zone(),
+                                "127.0.0.99",
+                                "127.0.0.99",
+                                node.port(),
+                                node.dir())
+                        : node)
+                .toList();
+        Path old = dir.resolve("old.toml");
+        ClusterFile.write(old, new ClusterConfig(real.id(), nodes, real.security(), null, 1));
+        DataFrameWriter<Row> write =
+                writer(spark.range(2).selectExpr("id", "'a' text"), "moved").option("cluster", old.toString());
+
+        assertThat(CompletableFuture.runAsync(write::save, task -> new Thread(task).start()))
+                .succeedsWithin(Duration.ofSeconds(90));
+        assertThat(export("moved")).hasSize(2);
     }
 
     @Test

@@ -330,6 +330,7 @@ public final class ExportCommand extends Subcommand {
     private ServerScan.@Nullable StreamEnds streamEnds(TarnClient client, Dataset dataset) {
         long askedNanos = ElapsedClock.nowNanos();
         try (LogAdmin log = new PositionedAdmin(new KafkaLogAdmin(cluster()), client.admin()::state)) {
+            log.follow(client.admin().state().getMembers());
             if (dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
                 throw new TarnException(ErrorCode.CORRUPT, dataset.getLogFault().getMessage());
             }
