@@ -270,7 +270,6 @@
                       <exclude>module-info.class</exclude>
                       <exclude>**/*.proto</exclude>
                       <exclude>common/message/**</exclude>
-                      <exclude>org/apache/kafka/clients/DefaultHostResolver.class</exclude>
                     </excludes>
                   </filter>
                 </filters>
@@ -297,11 +296,6 @@
                   <relocation>
                     <pattern>io.netty</pattern>
                     <shadedPattern>dev.tarn.shaded.io.netty</shadedPattern>
-                  </relocation>
-                  <!-- Kafka's own would find a log node's old address in the JVM's cache. -->
-                  <relocation>
-                    <pattern>org.apache.kafka.clients.DefaultHostResolver</pattern>
-                    <shadedPattern>dev.tarn.log.LogNodeNames</shadedPattern>
                   </relocation>
                   <relocation>
                     <pattern>org.apache.kafka</pattern>

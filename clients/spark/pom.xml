@@ -77,7 +77,6 @@
                     <exclude>module-info.class</exclude>
                     <exclude>**/*.proto</exclude>
                     <exclude>common/message/**</exclude>
-                    <exclude>org/apache/kafka/clients/DefaultHostResolver.class</exclude>
                   </excludes>
                 </filter>
               </filters>
@@ -86,11 +85,6 @@
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ApacheNoticeResourceTransformer"/>
               </transformers>
               <relocations>
-                <!-- Kafka's own would find a log node's old address in the JVM's cache. -->
-                <relocation>
-                  <pattern>org.apache.kafka.clients.DefaultHostResolver</pattern>
-                  <shadedPattern>dev.tarn.spark.shaded.dev.tarn.log.LogNodeNames</shadedPattern>
-                </relocation>
                 <relocation>
                   <pattern>dev.tarn</pattern>
                   <shadedPattern>dev.tarn.spark.shaded.dev.tarn</shadedPattern>

@@ -18,9 +18,9 @@ the name as given if that fails. Tarn's own processes also set the cache's lifet
 **Wrong guess.** Not every resolver ignores case. The JDK's own hosts file (`jdk.net.hosts.file`), which the bug's script uses, doesn't, and with the JVM's 30 s the gap
 was still 25.5 s there. The system's resolver does: it gave the new address under a new spelling, while the JVM still had the old one.
 
-**The log.** Kafka's clients look names up themselves, and have no setting for a resolver. The jars for applications and Spark have their own renamed Kafka, so the build
-maps its `DefaultHostResolver` to `LogNodeNames`, which spells names in the same way. Setting the field by reflection would have taken a path into each of four kinds of client.
-The `-plain` jars still follow the JVM's cache. `ReaderJarIT` checks that the mapping is there, and that writes go through it. No log node was really moved under an application.
+**The log.** Kafka's clients look names up themselves, and have no setting for a resolver. At first the build mapped Kafka's resolver to `LogNodeNames`, which spells names in the same way.
+That worked only in the jars that rename Kafka, so the `-plain` jars still followed the JVM's cache. Each of the four kinds of client now gets that resolver by reflection, and the mapping has gone.
+`LogNodeNamesTest` moves a listener under each kind, in a JVM that never forgets an address. All four failed before.
 
 **Limits.** A name with under five letters has fewer spellings. A JVM that is set to keep answers for ever keeps those of all 32. Name servers have caches of their own.
 

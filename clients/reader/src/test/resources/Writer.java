@@ -9,10 +9,8 @@ import dev.tarn.embedded.EmbeddedReader;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
-import dev.tarn.shaded.org.apache.kafka.clients.ClientUtils;
 import dev.tarn.shaded.org.apache.kafka.clients.admin.Admin;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,8 +23,6 @@ import org.apache.kafka.common.utils.AppInfoParser;
 class Writer {
     public static void main(String[] args) throws Exception {
         System.out.println("own Kafka " + AppInfoParser.getVersion());
-        byte[] connects = ClientUtils.class.getResourceAsStream("ClientUtils.class").readAllBytes();
-        System.out.println("resolver " + new String(connects, StandardCharsets.ISO_8859_1).contains("LogNodeNames"));
         try (TarnClient tarn = TarnClient.connect(Path.of(args[0]), "east")) {
             await(tarn.admin().createDataset(DatasetSpec.newBuilder().setName("blobs").setPartitions(1).build(), null));
             PushJob job = await(PushJob.begin(tarn, "blobs", AsOf.NOW, 0));

@@ -57,7 +57,7 @@ record FetchClient(NetworkClient client, Selector selector) {
                 ClientUtils.bootstrapConfiguration(
                         settings, settings.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG)),
                 settings.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG));
-        return new FetchClient(client, selector);
+        return new FetchClient(LogNodeNames.useIn(client), selector);
     }
 
     /** Once nothing refers to the responses of the last poll. */

@@ -58,7 +58,7 @@ public final class KafkaClients {
         settings.put(AdminClientConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG, ADMIN_TIMEOUT_MS / 3 + 500);
         // It is idle between pushes, and would otherwise spend its first request on a broker that has long been gone.
         settings.put(AdminClientConfig.METADATA_MAX_AGE_CONFIG, 2_000);
-        return LogThreads.withOwnClassLoader(() -> Admin.create(settings));
+        return LogThreads.withOwnClassLoader(() -> LogNodeNames.admin(new AdminClientConfig(settings)));
     }
 
     /** For one that is kept, before each use. */
@@ -145,8 +145,11 @@ public final class KafkaClients {
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 0);
         settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 64 << 10);
         settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 1 << 20);
-        return LogThreads.withOwnClassLoader(
-                () -> new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+        return LogThreads.withOwnClassLoader(() -> LogNodeNames.useIn(
+                new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer()),
+                "delegate",
+                "client",
+                "client"));
     }
 
     static long shareOfHeap(int divisor, long min, long max) {

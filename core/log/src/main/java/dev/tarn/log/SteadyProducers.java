@@ -70,7 +70,7 @@ final class SteadyProducers {
                 metadata,
                 null,
                 null);
-        AttemptHook hook = new AttemptHook(network, hooks.attempts(), stamps);
+        AttemptHook hook = new AttemptHook(LogNodeNames.useIn(network), hooks.attempts(), stamps);
         try {
             Constructor<?> withTime = KafkaProducer.class.getDeclaredConstructor(
                     ProducerConfig.class,
