@@ -24,4 +24,7 @@ damage is in the few records between the known saved end and the cut, the node e
 
 **Cost.** A truncation reads its segment up to the cut, with checksums. Kafka reads the same batches' headers just afterwards. The time was not measured.
 
-**Tests.** `DamagedTailIT` zeroes the unsaved batch of a leader that is then deposed, and failed in 4 runs of 4 before. Its second case zeroes saved batches before that too. `InspectorTest` has the wrong length. No test has the node end.
+**Tests.** `DamagedTailIT` zeroes the unsaved batch of a leader that is then deposed, and failed in 4 runs of 4 before. Its second case zeroes saved batches before that too. `InspectorTest` has the wrong length.
+
+**Still open.** The node's end loses nothing, and its next start repairs the copy. But it takes the node's other partitions away meanwhile. Replacing one open log under Kafka was not tried.
+`DamagedTailIT.damageThatNoCopyCanPatchDoesNotEndIt` is expected to fail.

@@ -25,3 +25,8 @@ that the broker hasn't seen. After any fault of that reader the node does withou
 
 A stall now needs four partitions. During one, a follower waits 2 s longer for a silent leader, so it may take 5.4 s to leave a dead one. Other copies are asked for a proof
 after twice the slowest recent answer, from 150 to 600 ms, since asking them triples the questions.
+
+## Still open
+
+While that thread creates logs, the node takes over from no failed leader. `BusyLoaderIT.soDoesATakeOverFromAFailedLeader` holds the thread, and is expected to fail.
+Making logs in steps [was tried](../log-partitions.md#making-a-topics-logs-in-steps), and made a creation up to four times as long. `trials/new-copies-in-steps.patch` has still not been run.

@@ -24,3 +24,14 @@ records needn't be on disk, since Kafka drops it at a start anyway. `FollowerThr
 The three changes were not measured apart.
 
 **Tests.** `KafkaLogIT.aNewEpochIsSyncedAsideAndBeforeItsFirstRecord` and `LeadersTest`.
+
+## A node that is short of CPU
+
+In that drill, 40 to 50% of the slow node's time was stolen too. `trials/StarvedLogNode.java` stops one of three log nodes for a share of every 100 ms, under 200 writes a second to 300 partitions.
+In one run on four cores of its own, with 40 s for each row, no write failed. So the stall didn't recur, though the drill had over twice the partitions, and far regions.
+
+| Time stolen | The slowest save |
+|---|---|
+| 50% | 0.3 s |
+| 90% | 2.1 s. The supervisor then benched the node, since its syncs looked slow, and saves took under 0.1 s |
+| 50%, with another region killed while the node was benched | 3.9 s for the failover, and then 0.5 s |

@@ -17,3 +17,5 @@ servers or for `tarn log override`.
 **Cost.** A node that starts while a voter is away needs most servers of a second region too.
 
 **Test.** `NotesTest`, which fails without the fix, and `TestimonyTest`. The tester's script no longer shows it.
+
+**Why that wait stays.** A note in one region would be lost with that region, and a rolled-back disk could then lose saved writes unseen. Only another kind of witness would end the wait, as in [H13](H13-emptied-servers.md).

@@ -22,3 +22,5 @@ At first a checkpoint too was refused past seven eighths, though only a new vers
 
 **Test.** `SavingIT.partitionsForWhichANodeHasNoDescriptorsAreRefused`, which failed before the fix. The tester's script no longer shows it.
 `neitherGrowthNorAMoveTakesANodesLastDescriptors` fails without the later part. It runs short of descriptors; mappings go into the same count, and their limit is the whole machine's.
+
+**Why what is left has no fix.** Kafka keeps a descriptor open for every segment. A node can be past its limit only if that was lowered, or an earlier release filled it, and it could then start only by leaving saved records out.

@@ -11,7 +11,7 @@
 A later epoch in the files doesn't count, since those records may be uncommitted and of another history.
 
 **Review.** The first fix covered only the stamp's epoch, so a crash just after an election still needed an override. A second model then found by reading that a disk which was condemned and rebuilt went on reporting what its old files had held.
-It now forgets that when it is condemned. `GuardTest.afterAnElectionOnlyStoredMetadataOfTheNotesOwnEpochMeetsIt` and `aRebuiltDiskDoesNotVouchWithTheMetadataThatItHadBefore` have the two.
+It now forgets that when it is condemned. `GuardTest.afterAnElectionOnlyStoredMetadataOfTheNotesOwnEpochMeetsIt` and `aRebuiltDiskDoesNotVouchWithTheMetadataThatItHadBefore` have the two, and failed before.
 The Spin model takes Kafka's metadata for one durable state, so it is unchanged.
 
 **Cost.** A voter reads its metadata log once more as it starts. Its report has a new field.

@@ -32,7 +32,19 @@ that then failed, and only the writer knows better. If those that had are down, 
 would stop all reads whenever a region is lost. Tarn's own log nodes know when a disk is in doubt ([O4](O4-answers-without-lost-records.md)), and stock brokers don't.
 
 So the mode is refused unless the cluster file's `[kafka]` table has `may_lose_saved_writes = true`, and the loss is among what is not promised. The check is in the file's parser, which
-every node and client goes through. Dropping the mode would strand the clusters that use it, and a warning in a log is read by nobody. An expected failure, in which a replica
-answered without a write that such a log had lost, was deleted with the promise. `ClusterFileTest` has the refusal.
+every node and client goes through. Dropping the mode would strand the clusters that use it, and a warning in a log is read by nobody. `ClusterFileTest` has the refusal.
 
 Release 0.3.0 refuses settings that it doesn't know, so each machine gets the new line together with the new release.
+
+## An attempt to notice every loss
+
+A reviewer held that replicas could notice the loss and halt. They do whenever a replica that has the lost records is up. What is left is the case in which all of those are down, or none had read the records.
+
+`trials/wait-for-all-peers.patch` keeps a starting replica from the log until every peer has answered. With it, the expected failure in `LostRecordsTest` passes, and so does `ScenarioTest`.
+But three other cases of `LostRecordsTest` fail, because a replica never serves. It was not kept, since it would pass the test and leave the bug:
+
+- While a region is lost, a partition whose other replicas have restarted would serve no read.
+- It doesn't help a replica that is running. That would have to stop at every change of leader until all peers answer, so a lost region would stop all streams.
+- No replica can notice the loss of a write that none had read.
+
+An exact fix must hold each acknowledgement until servers in two regions have the write on disk. That is a second log, and was not built. The bug stays open.

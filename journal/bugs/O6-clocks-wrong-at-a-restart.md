@@ -43,3 +43,16 @@ An expected failure had asked that the time stay unconfirmed after such a restar
 `ClockWitnessTest.vouchesForNoSpanThatReachesIntoAnOutageThatNothingMeasured` replace it.
 
 On real processes, with all of them killed, every log node's boot id changed and all wall clocks two hours ahead, 0.3.0 expired 30 of 30 values with an hour to live. Now none expires, in one run each.
+
+## Still open: cuts by time
+
+After such a restart the log confirms the wrong time. If its clocks are behind, a push as of a true time hides the writes that came just after it.
+`TimekeepingTest.clocksThatAreWrongAlikeAfterAllMachinesRestartAllowNoCutByTime` brings the dropped demand back, as an expected failure.
+
+No rule on the log's own readings can fix it. Two clocks that are 40 s behind and one that is right give the same readings as two right clocks, one that is 40 s ahead, and a shorter outage.
+The manual promises that a push works in the second case, and `twoRegionsThatDisagreeGoOnInDoubtUntilTheThirdReturns` demands it. A fix needs a witness from outside. Neither of these was built:
+
+| Option | Cost |
+|---|---|
+| An operator confirms the clocks after each such restart | A new command, and refused pushes after every ordinary power cut |
+| A push sends its own clock, and stops if that differs from the log's since such a restart | A new field and a new check in every way to push. It misses a job whose clock is wrong alike, though that job's own times are then cut rightly |

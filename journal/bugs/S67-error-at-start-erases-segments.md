@@ -48,3 +48,5 @@ Two cases of `GuardedQuorumTest` failed before. They make `stat` fail with a lin
 
 **Tests.** `RecoveryVetoTest`, and two cases in `DamageIT`. They put a folder where Kafka writes its note, which needs no injected system call.
 `aCopyThatKafkaHasEmptiedIsNoticed` runs without the veto, so it shows Kafka's fault, and will fail once Kafka has mended it.
+
+On 9 January 2027, a request to Maven Central for `kafka-clients` 4.4.1 found nothing.

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.broker.kafka.Fields;
+import dev.tarn.known.KnownBug;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.Log;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ProveEnds;
@@ -27,12 +30,7 @@ class BusyLoaderIT {
                 NettyTransport transport = new NettyTransport(cluster.config, 1)) {
             String address = cluster.config.nodes().getFirst().guardAddress();
             awaitProofAfter(transport, address, transport.loop().nowMs());
-            SharedServer kafka =
-                    (SharedServer) Fields.get(((KafkaRunner) Fields.get(node, "runner")).kafka(), "shared");
-
-            ((KafkaEventQueue) Fields.get(kafka.loader(), "eventQueue"))
-                    .append(() -> Uninterruptibles.awaitUninterruptibly(released));
-
+            holdLoader(node, released);
             try {
                 // The quorum adds a record twice a second.
                 awaitProofAfter(transport, address, transport.loop().nowMs() + 2_000);
@@ -40,6 +38,39 @@ class BusyLoaderIT {
                 released.countDown();
             }
         }
+    }
+
+    @Test
+    @KnownBug(value = "H481", failsWith = "a write after the leader's death")
+    void soDoesATakeOverFromAFailedLeader(@TempDir Path root) throws Exception {
+        CountDownLatch released = new CountDownLatch(1);
+        try (LogCluster cluster = new LogCluster(root, 3);
+                BrokerNode one =
+                        BrokerNode.start(cluster.config, cluster.config.nodes().get(1), new SimpleMeterRegistry());
+                BrokerNode other =
+                        BrokerNode.start(cluster.config, cluster.config.nodes().get(2), new SimpleMeterRegistry());
+                Log log = new KafkaLog(cluster.config, "east")) {
+            cluster.start(0);
+            cluster.awaitReady(0);
+            LogCluster.eventually("all are ready", () -> one.ready() && other.ready());
+            Sample sample = new Sample(cluster, 0, 1, 2);
+            try {
+                holdLoader(one, released);
+                holdLoader(other, released);
+                cluster.kill(0);
+                assertThat(log.append(sample.topic, 0, new byte[1]))
+                        .as("a write after the leader's death")
+                        .succeedsWithin(LogCluster.PATIENCE);
+            } finally {
+                released.countDown();
+            }
+        }
+    }
+
+    private static void holdLoader(BrokerNode node, CountDownLatch released) {
+        SharedServer kafka = (SharedServer) Fields.get(((KafkaRunner) Fields.get(node, "runner")).kafka(), "shared");
+        ((KafkaEventQueue) Fields.get(kafka.loader(), "eventQueue"))
+                .append(() -> Uninterruptibles.awaitUninterruptibly(released));
     }
 
     private static void awaitProofAfter(NettyTransport transport, String address, long timeMs) throws Exception {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tarn.broker.copy.BatchReader;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.Log;
 import java.nio.ByteBuffer;
@@ -32,6 +33,16 @@ class DamagedTailIT {
     @ParameterizedTest
     @ValueSource(ints = {0, 25_000})
     void aDeposedLeaderWhoseUnsavedRecordsAreDamagedFollowsAgain(int before, @TempDir Path root) throws Exception {
+        deposeDamagedLeader(root, before, false);
+    }
+
+    @Test
+    @KnownBug(value = "H103", failsWith = "the deposed leader still runs")
+    void damageThatNoCopyCanPatchDoesNotEndIt(@TempDir Path root) throws Exception {
+        deposeDamagedLeader(root, 25_000, true);
+    }
+
+    private static void deposeDamagedLeader(Path root, int before, boolean hidesOtherCopies) throws Exception {
         try (LogCluster cluster = new LogCluster(root, 3)) {
             cluster.start(0, 1, 2);
             cluster.awaitReady(0, 1, 2);
@@ -57,7 +68,26 @@ class DamagedTailIT {
                 eventually(
                         "the others save",
                         () -> log.append(sample.topic, 0, Sample.value(1)).get() > 0);
+                if (hidesOtherCopies) {
+                    // Kafka goes on with the files that it has open, but no repair can read them.
+                    for (int other : new int[] {1, 2}) {
+                        Files.move(sample.copy(other).segments().getLast().file(), root.resolve("hidden" + other));
+                    }
+                }
                 cluster.signal("CONT", 0);
+            }
+            if (hidesOtherCopies) {
+                eventually(
+                        "it has ended or follows",
+                        () -> !cluster.isAlive(0)
+                                || cluster.describe(sample.topic)
+                                                .getFirst()
+                                                .isr()
+                                                .size()
+                                        == 3);
+                assertThat(cluster.isAlive(0))
+                        .as("the deposed leader still runs")
+                        .isTrue();
             }
 
             await().atMost(Duration.ofSeconds(25))
