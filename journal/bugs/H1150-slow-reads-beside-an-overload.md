@@ -4,7 +4,7 @@
 And no test had Fresh under an overload on servers that rank their threads.
 
 **Restored.** The generator is as before `9ad2801a`. `FullOverloadIT` runs both full forms, whose servers rank their threads. It enforces every promise, and every demand but those on p99 and goodput.
-Those two are its expected failure. Goodput has passed 85% in both recorded runs, but one had only 91%, and the measured peak varies by more than that margin. `OverloadIT` is unchanged.
+Those two are its expected failure. Goodput has passed 85% in all three recorded runs, but one had only 91%, and the measured peak varies by more than that margin. `OverloadIT` is unchanged.
 
 One run of each, on seven cores of a busy machine:
 
@@ -14,6 +14,15 @@ One run of each, on seven cores of a busy machine:
 | `hot-prefix` | Kept; 0 | | 1,663 for other prefixes through the same clients, and 37 for another dataset |
 
 **Open,** as work on speed. Four servers share one core there.
+
+## Why these scenarios fail beside other load
+
+Their servers share one core, and their quiet readers ask for a fixed rate. In a passing `hot-prefix --short` the servers got about 80 to 90% of that core. In a failing one, beside other tests, they got 30 to 49%,
+and answered 35,000 to 45,000 keys a second in all. The quiet readers alone ask for 40,000, so refusing some of theirs is right. These tests need the cores that the runner reserves for them. `overload --short` failed 24 checked reads in that run, with 49 to 72% of the core and a peak of 30,000 keys a second in place of 139,000.
+
+In that crowded run the full `hot-prefix` broke Fresh too, and failed 2,905 bystanders' reads. Its servers got 58 to 71% of their core, against all of it in the run above. Its generator, which may have 200,000 reads under way,
+also ran in the test's heap of 2 GB. `FullOverloadIT` now starts `tarn chaos` as a process, as the run above did, with the same load and limits.
+Beside other tests it failed that way too, with 30 to 39% of the core.
 
 ## Reads that fail 2 to 5 s after an overload
 

@@ -2,16 +2,13 @@ package dev.tarn.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tarn.known.KnownBug;
-import dev.tarn.local.Layout;
-import dev.tarn.verify.chaos.Chaos;
-import dev.tarn.verify.chaos.Finding;
-import dev.tarn.verify.chaos.Outcome;
-import dev.tarn.verify.chaos.scenario.Scenarios;
-import dev.tarn.verify.check.Verdict;
+import dev.tarn.testing.CommandRunner;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -26,36 +23,44 @@ import org.junit.jupiter.api.condition.OS;
 class FullOverloadIT {
     private static final String SPEED = "the missed demands on speed";
 
-    @AutoClose
-    private static final Chaos CHAOS = new Chaos(
-            new Chaos.Settings(Path.of("target", "clusters", "full-overload"), 1, false),
-            Layout.onFreePorts(Layout.DEFAULT_SERVERS),
-            System.out::println);
-
     @Test
     @KnownBug(value = "H1150", failsWith = SPEED, racy = true)
-    void besideAHotPrefix() {
-        judge(CHAOS.run(Scenarios.named("hot-prefix")));
+    void besideAHotPrefix() throws Exception {
+        judge(run("hot-prefix"));
     }
 
     @Test
     @KnownBug(value = "H1150", failsWith = SPEED, racy = true)
-    void inAnOverload() {
-        judge(CHAOS.run(Scenarios.named("overload")));
+    void inAnOverload() throws Exception {
+        judge(run("overload"));
     }
 
-    private static void judge(Outcome outcome) {
-        System.out.println(outcome.text());
-        List<Finding> missed = outcome.findings().stream()
-                .filter(finding -> finding.status() != Finding.Status.MET)
+    /** As a process, since the generator may have 200,000 reads under way, which is too many for a test's heap. */
+    private static JsonNode run(String scenario) throws IOException, InterruptedException {
+        Path dir = Path.of("target", "clusters", "full-overload").toAbsolutePath();
+        ProcessBuilder command =
+                CommandRunner.tarn("chaos", scenario, "--seed", "1", "--dir", dir.toString(), "--json");
+        command.environment().remove("TARN_CROWDED");
+        Process chaos = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+        byte[] output = chaos.getInputStream().readAllBytes();
+        chaos.waitFor();
+        return new ObjectMapper().readTree(output).at("/scenarios/0");
+    }
+
+    private static void judge(JsonNode outcome) {
+        List<JsonNode> missed = outcome.path("demands")
+                .valueStream()
+                .filter(finding -> !finding.get("status").asText().equals("MET"))
                 .toList();
 
-        assertThat(outcome.verdicts()).as(outcome::text).isNotEmpty().allMatch(Verdict::kept);
-        assertThat(missed).as(outcome::text).allMatch(FullOverloadIT::isOnSpeed);
+        assertThat(outcome.path("promises"))
+                .isNotEmpty()
+                .allMatch(verdict -> verdict.get("status").asText().equals("KEPT"));
+        assertThat(missed).allMatch(finding -> isOnSpeed(finding.get("demand").asText()));
         assertThat(missed).as(SPEED).isEmpty();
     }
 
-    private static boolean isOnSpeed(Finding finding) {
-        return finding.demand().contains("read p99") || finding.demand().startsWith("Goodput");
+    private static boolean isOnSpeed(String demand) {
+        return demand.contains("read p99") || demand.startsWith("Goodput");
     }
 }
