@@ -13,6 +13,10 @@ Only a replica knows whether a write with an id, a feed's mark, a label, an even
 
 A tester later noticed that a pipeline took a field that `HSET` had set to null for one with a value. Own and rival sets now go through the same code.
 
+Another tester, also a model, broke the first form of this fix in two ways (W1217). An `HDEL` that had found no row was applied to the row that a later write started, and a rival's set was taken to start a row that still lacked a required field.
+The first is now skipped by the read's position, and unfinished rows are followed apart. `RedisCountsTest.aCountHasTheWritesThatCameJustBeforeItsRead` has both.
+No read shows what an unfinished row had before the command. If a rival or the same pipeline finishes that row, those earlier fields still count as unset.
+
 | Option | Why not |
 |---|---|
 | The replica reports what the key had before | Every replica would keep that answer for each recent write, on the path of all writes |
@@ -22,3 +26,4 @@ A tester later noticed that a pipeline took a field that `HSET` had set to null 
 
 **Tests.** `RedisCountsTest`, whose `soItIsAtTwoGateways` was an expected failure, and `RedisClientsIT.connectionsThatRaceCountEachChangeOnce`.
 On real processes, `trials/W657-counts-at-two-gateways.py` counted each of 60 changes once.
+With nine connections at three gateways on five keys, and a log node paused for 25 s, none of 1,567 commands failed, and each key was counted as made exactly as often as it was counted as deleted.

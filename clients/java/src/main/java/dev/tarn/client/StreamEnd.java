@@ -15,6 +15,9 @@ public interface StreamEnd {
 
     Dataset dataset();
 
+    /** The session's position in the key's partition. */
+    long seenBy(Session session, byte[] key);
+
     /**
      * Gives the other writes that lie between this end and the caller's own, with their positions. It may give those too, and each
      * partition's come in order. The reader is called on several threads, and must not block.

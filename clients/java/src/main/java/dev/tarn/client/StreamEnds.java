@@ -77,6 +77,11 @@ public final class StreamEnds {
         }
 
         @Override
+        public long seenBy(Session session, byte[] key) {
+            return session.position(placement.partition(key));
+        }
+
+        @Override
         public CompletableFuture<?> readOthers(List<OwnWrite> own, ObjLongConsumer<StreamRecord> reader) {
             Dataset now = States.requireDataset(
                     client.admin().state(), dataset.getSpec().getName(), dataset.getId());

@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.apache.avro.Schema;
 import org.apache.avro.util.internal.Accessor;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,7 @@ final class RedisRows {
                         Limits.check("The number of keys", keys.size(), Limits.KEYS_PER_REQUEST);
                         return metered.read(dataset, codec -> keys, view, ReadOptions.in(session));
                     })
-                    .thenAcceptAsync(result -> rows.take(keys, fields, result), room.encoder())
+                    .thenAcceptAsync(result -> rows.take(keys, fields, result, session), room.encoder())
                     .exceptionallyComposeAsync(
                             failure -> {
                                 if (TarnException.from(failure).code() != ErrorCode.TOO_LARGE) {
@@ -126,6 +127,12 @@ final class RedisRows {
     /** By encoded key: the fields that may or may not be null, and {@link #ROW} if the row may or may not exist. */
     private final SetMultimap<ByteBuffer, String> doubts = HashMultimap.create();
 
+    /** By encoded key: what has been set in a row that lacks a required field, and so isn't shown. */
+    private final Map<ByteBuffer, Map<String, Boolean>> unfinished = new HashMap<>();
+    /** By encoded key: the row that was read has the writes below this position. */
+    private final Map<ByteBuffer, Long> readUpTo = new HashMap<>();
+
+    private final List<String> required;
     private final StreamEnd end;
     private final List<StreamEnd.OwnWrite> own = new ArrayList<>();
     private @Nullable Throwable rivalsUnread;
@@ -135,6 +142,11 @@ final class RedisRows {
         Dataset dataset = end.dataset();
         codec = DatasetCodec.of(dataset);
         value = PushSchemas.newestShown(dataset) == 0 ? null : codec.schemas().newestValue();
+        required = value == null
+                ? List.of()
+                : namesOf(
+                        value,
+                        field -> !field.hasDefaultValue() && !field.schema().isNullable());
     }
 
     private void watch(RedisKey key, Collection<String> names) {
@@ -181,13 +193,26 @@ final class RedisRows {
         return values.size() - before;
     }
 
-    private void update(ByteBuffer id, Map<String, Boolean> fields) {
-        Set<String> filled = new HashSet<>(fields.keySet());
+    private void update(ByteBuffer id, Map<String, Boolean> written) {
+        Map<String, Boolean> fields = new HashMap<>(unfinished.getOrDefault(id, Map.of()));
+        fields.putAll(written);
         if (!present.containsKey(id) && value != null) {
-            addDefaults(value.getFields(), counted.get(id), filled);
+            if (!fields.keySet().containsAll(required)) {
+                unfinished.put(id, fields);
+                return;
+            }
+            unfinished.remove(id);
+            add(
+                    id,
+                    namesOf(
+                            value,
+                            field -> field.hasDefaultValue()
+                                    && !Accessor.defaultValue(field).isNull()));
         }
-        add(id, filled).removeIf(field -> !fields.getOrDefault(field, true));
-        doubts.get(id).removeIf(name -> name.equals(ROW) || fields.containsKey(name));
+        add(id, fields.keySet()).removeIf(field -> !fields.getOrDefault(field, true));
+        doubts.get(id)
+                .removeIf(name ->
+                        (name.equals(ROW) && written.keySet().containsAll(required)) || written.containsKey(name));
     }
 
     void noteSaved(RedisKey key, long position) {
@@ -205,7 +230,17 @@ final class RedisRows {
                                 .ifPresent(ofKey::add);
                     }
                 }))
+                .thenRun(() -> rivals.forEach(this::skipThoseBeforeTheRow))
                 .handle((_, failure) -> rivalsUnread = failure);
+    }
+
+    /** A write that needs a row may have found none, so it must not be applied to the row that a later one started. */
+    private void skipThoseBeforeTheRow(ByteBuffer id, Queue<RivalWrite> ofKey) {
+        ofKey.stream()
+                .filter(rival -> rival.kind() != RivalWrite.Kind.UPDATE_IF_PRESENT)
+                .findFirst()
+                .filter(first -> first.position() < readUpTo.getOrDefault(id, 0L))
+                .ifPresent(first -> ofKey.removeIf(rival -> rival.position() < first.position()));
     }
 
     /**
@@ -236,16 +271,27 @@ final class RedisRows {
                 add(id, rival.fields().keySet());
             }
             case DELETE -> remove(id);
-            case UPDATE -> update(id, rival.fields());
+            case UPDATE -> {
+                update(id, rival.fields());
+                if (unfinished.containsKey(id)
+                        && !Collections.disjoint(rival.fields().keySet(), required)) {
+                    // Writes from before the read may have set the rest.
+                    doubtAll(id);
+                }
+            }
             case UPDATE_IF_PRESENT -> {
                 if (doubts.containsEntry(id, ROW)) {
                     doubts.putAll(id, rival.fields().keySet());
-                } else if (present.containsKey(id)) {
+                } else if (present.containsKey(id) || unfinished.containsKey(id)) {
                     update(id, rival.fields());
                 }
             }
-            case UNREADABLE -> doubts.putAll(id, Sets.union(counted.get(id), Set.of(ROW)));
+            case UNREADABLE -> doubtAll(id);
         }
+    }
+
+    private void doubtAll(ByteBuffer id) {
+        doubts.putAll(id, Sets.union(counted.get(id), Set.of(ROW)));
     }
 
     private Set<String> shape(ByteBuffer id) {
@@ -267,18 +313,8 @@ final class RedisRows {
                                 : "Another write of the key came just before it, which replicas may have ignored")));
     }
 
-    /** A row that lacks a required field isn't shown, and so has none. */
-    private static void addDefaults(List<Schema.Field> fields, Set<String> counted, Set<String> row) {
-        if (fields.stream()
-                .allMatch(field -> row.contains(field.name())
-                        || field.hasDefaultValue()
-                        || field.schema().isNullable())) {
-            fields.stream()
-                    .filter(field -> counted.contains(field.name())
-                            && field.hasDefaultValue()
-                            && !Accessor.defaultValue(field).isNull())
-                    .forEach(field -> row.add(field.name()));
-        }
+    private static List<String> namesOf(Schema record, Predicate<Schema.Field> which) {
+        return record.getFields().stream().filter(which).map(Schema.Field::name).toList();
     }
 
     boolean exists(RedisKey key) {
@@ -301,6 +337,7 @@ final class RedisRows {
 
     private boolean remove(ByteBuffer id) {
         doubts.removeAll(id);
+        unfinished.remove(id);
         return present.remove(id) != null;
     }
 
@@ -318,10 +355,11 @@ final class RedisRows {
                 .toList();
     }
 
-    private void take(List<byte[]> keys, List<String> fields, ReadResult<byte[]> result) {
+    private void take(List<byte[]> keys, List<String> fields, ReadResult<byte[]> result, Session session) {
         for (int i = 0; i < keys.size(); i++) {
             byte[] found = result.values().get(i);
             if (found != null) {
+                readUpTo.put(ByteBuffer.wrap(keys.get(i)), end.seenBy(session, keys.get(i)));
                 add(
                         ByteBuffer.wrap(keys.get(i)),
                         fields.isEmpty() ? fields : filled(GetDocument.reader(result, fields), found));

@@ -77,6 +77,8 @@ final class MemoryDatasets implements Datasets, Management {
     /** Reads are answered only once this has ended. */
     volatile CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
 
+    /** A count's read begins only once this has. */
+    volatile CompletableFuture<Void> reaching = CompletableFuture.completedFuture(null);
     /** Writes end only once this has. */
     volatile CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
 
@@ -97,6 +99,7 @@ final class MemoryDatasets implements Datasets, Management {
     private final Map<String, Dataset> fullest = new ConcurrentHashMap<>();
 
     private final Map<String, List<StreamRecord>> streams = new HashMap<>();
+    private final Map<Session, Integer> readUpTo = new ConcurrentHashMap<>();
     private final Random random = new Random(5);
     private Map<List<Object>, byte[]> shown = values;
     private final List<Change> deletions = new ArrayList<>();
@@ -123,8 +126,7 @@ final class MemoryDatasets implements Datasets, Management {
     @Override
     public CompletableFuture<ReadResult<byte[]>> read(
             String name, Function<KeyCodec, List<byte[]>> keys, View view, ReadOptions options) {
-        return CompletableFuture.supplyAsync(
-                        () -> lookUp(name, keys, view, atTheEnd.contains(options.session())), soon())
+        return CompletableFuture.supplyAsync(() -> lookUp(name, keys, view, options.session()), soon())
                 .thenCombine(answering, (result, _) -> result)
                 .thenCompose(result -> readMs == 0
                         ? CompletableFuture.completedFuture(result)
@@ -133,7 +135,11 @@ final class MemoryDatasets implements Datasets, Management {
     }
 
     private synchronized ReadResult<byte[]> lookUp(
-            String name, Function<KeyCodec, List<byte[]>> keys, View view, boolean current) {
+            String name, Function<KeyCodec, List<byte[]>> keys, View view, Session session) {
+        boolean current = atTheEnd.contains(session);
+        if (current) {
+            readUpTo.put(session, streams.get(name).size());
+        }
         codec(name);
         Dataset dataset = current ? fullest.getOrDefault(name, known(name)) : known(name);
         DatasetCodec codec = DatasetCodec.of(dataset);
@@ -268,10 +274,18 @@ final class MemoryDatasets implements Datasets, Management {
         List<StreamRecord> stream =
                 streams.computeIfAbsent(dataset, _ -> Collections.synchronizedList(new ArrayList<>()));
         int end = stream.size();
-        return CompletableFuture.supplyAsync(() -> new End(known(dataset), stream, end), soon());
+        return CompletableFuture.supplyAsync(
+                        () -> new End(known(dataset), stream, end, () -> readUpTo.getOrDefault(session, 0)), soon())
+                .thenCombine(reaching, (reached, _) -> reached);
     }
 
-    private record End(Dataset dataset, List<StreamRecord> stream, int from) implements StreamEnd {
+    private record End(Dataset dataset, List<StreamRecord> stream, int from, LongSupplier readUpTo)
+            implements StreamEnd {
+        @Override
+        public long seenBy(Session session, byte[] key) {
+            return readUpTo.getAsLong();
+        }
+
         @Override
         public CompletableFuture<?> readOthers(List<OwnWrite> own, ObjLongConsumer<StreamRecord> reader) {
             IntStream.range(from, stream.size()).forEach(position -> reader.accept(stream.get(position), position));

@@ -101,6 +101,26 @@ class RedisCountsTest {
                 .startsWith(reply);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "HDEL d:1 a, HDEL d:1 a;HMSET d:1 must 1, :1",
+        "DEL d:1, HMSET d:1 a 1, :0",
+        "DEL d:1, HMSET d:1 a 1;HMSET d:1 must 1, :1"
+    })
+    void aCountHasTheWritesThatCameJustBeforeItsRead(String command, String before, String count) throws IOException {
+        gateway.datasets.putDataset(
+                "d", "{'name':'must','type':'long'},{'name':'a','type':['long','null'],'default':7}");
+        CompletableFuture<Void> held = new CompletableFuture<>();
+        gateway.datasets.reaching = held;
+        try (Socket socket = TestGateway.send(gateway.redisPort, command + "\n")) {
+            await().until(() -> held.getNumberOfDependents() > 0);
+            gateway.datasets.reaching = CompletableFuture.completedFuture(null);
+            assertThat(gateway.redis(before.replace(';', '\n') + "\n")).endsWith("+OK");
+            held.complete(null);
+            assertThat(count(socket)).isEqualTo(count);
+        }
+    }
+
     private String answer(String command, Callable<?> afterItsRead) throws Exception {
         assertThat(gateway.redis("HMSET members:1 connections 1 name Ann\n")).isEqualTo("+OK");
         gateway.datasets.answering = new CompletableFuture<>();
