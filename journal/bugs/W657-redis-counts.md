@@ -17,6 +17,8 @@ Another tester, also a model, broke the first form of this fix in two ways (W121
 The first is now skipped by the read's position, and unfinished rows are followed apart. `RedisCountsTest.aCountHasTheWritesThatCameJustBeforeItsRead` has both.
 No read shows what an unfinished row had before the command. If a rival or the same pipeline finishes that row, those earlier fields still count as unset.
 
+That tester also had 200 connections pipeline `HSET`s of ten keys, and a third got `OUTCOME_UNKNOWN` (H1218). Each connection parsed and kept every rival. Now a record is parsed once, and `RivalLine` joins the rivals between two own writes (`theRivalsOfABusyKeyAreJoined`). In one rerun none of 68,000 failed, and exactly ten counted 1.
+
 | Option | Why not |
 |---|---|
 | The replica reports what the key had before | Every replica would keep that answer for each recent write, on the path of all writes |

@@ -1,13 +1,10 @@
 package dev.tarn.client;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.client.write.Stretches;
-import dev.tarn.log.LogRecord;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
-import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
@@ -96,22 +93,10 @@ public final class StreamEnds {
             written.forEach((partition, writes) -> {
                 Long from = positions.get(partition);
                 if (from != null && writes.getMax() - from >= writes.getCount()) {
-                    reads.add(stretches.read(
-                            Topic.stream(dataset), partition, from, writes.getMax(), logged -> give(logged, reader)));
+                    reads.add(stretches.read(Topic.stream(dataset), partition, from, writes.getMax(), reader));
                 }
             });
             return StreamMarks.all(reads);
-        }
-    }
-
-    private static void give(LogRecord logged, ObjLongConsumer<StreamRecord> reader) {
-        try {
-            StreamRecord write = StreamRecord.parseFrom(logged.value());
-            if (AppendWindows.admit(write, logged.appendTimeMs())) {
-                reader.accept(write, logged.offset());
-            }
-        } catch (InvalidProtocolBufferException malformed) {
-            // The servers skip it too.
         }
     }
 }

@@ -34,7 +34,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.apache.avro.Schema;
@@ -123,7 +122,7 @@ final class RedisRows {
     private final SetMultimap<ByteBuffer, String> counted = HashMultimap.create();
 
     /** For each key that was read, the rival writes that are yet to be applied. */
-    private final Map<ByteBuffer, Queue<RivalWrite>> rivals = new HashMap<>();
+    private final Map<ByteBuffer, RivalLine> rivals = new HashMap<>();
     /** By encoded key: the fields that may or may not be null, and {@link #ROW} if the row may or may not exist. */
     private final SetMultimap<ByteBuffer, String> doubts = HashMultimap.create();
 
@@ -151,7 +150,7 @@ final class RedisRows {
 
     private void watch(RedisKey key, Collection<String> names) {
         for (byte[] encoded : encode(List.of(key), codec)) {
-            rivals.put(ByteBuffer.wrap(encoded), new ConcurrentLinkedQueue<>());
+            rivals.put(ByteBuffer.wrap(encoded), new RivalLine());
             counted.putAll(ByteBuffer.wrap(encoded), fields(names));
         }
     }
@@ -216,7 +215,13 @@ final class RedisRows {
     }
 
     void noteSaved(RedisKey key, long position) {
-        encode(List.of(key), codec).forEach(id -> own.add(new StreamEnd.OwnWrite(id, position)));
+        encode(List.of(key), codec).forEach(id -> {
+            own.add(new StreamEnd.OwnWrite(id, position));
+            RivalLine line = rivals.get(ByteBuffer.wrap(id));
+            if (line != null) {
+                line.expectOwn(position);
+            }
+        });
     }
 
     /** Call it once all of the run's writes are noted. It doesn't fail, but the counts then may. */
@@ -224,13 +229,13 @@ final class RedisRows {
         return completedFuture(own)
                 .thenCompose(saved -> end.readOthers(saved, (write, position) -> {
                     ByteBuffer id = write.getKey().asReadOnlyByteBuffer();
-                    Queue<RivalWrite> ofKey = rivals.get(id);
+                    RivalLine ofKey = rivals.get(id);
                     if (ofKey != null) {
                         RivalWrite.of(write, position, end.dataset(), field -> counted.containsEntry(id, field))
                                 .ifPresent(ofKey::add);
                     }
                 }))
-                .thenRun(() -> rivals.forEach(this::skipThoseBeforeTheRow))
+                .thenRun(() -> rivals.forEach((id, line) -> skipThoseBeforeTheRow(id, line.writes)))
                 .handle((_, failure) -> rivalsUnread = failure);
     }
 
@@ -249,12 +254,10 @@ final class RedisRows {
      */
     void catchUp(RedisKey key, long position) {
         ByteBuffer id = id(key);
-        Queue<RivalWrite> ofKey = rivals.get(id);
-        while (ofKey != null && !ofKey.isEmpty() && ofKey.element().position() <= position) {
-            RivalWrite rival = ofKey.remove();
-            if (rival.position() == position) {
-                return;
-            }
+        // After a failure, the log's thread may still be adding to the lines.
+        RivalLine line = rivalsUnread == null ? rivals.get(id) : null;
+        while (line != null && !line.writes.isEmpty() && line.writes.element().position() < position) {
+            RivalWrite rival = line.writes.remove();
             Set<String> before = shape(id);
             Set<String> doubted = Set.copyOf(doubts.get(id));
             apply(rival, id);

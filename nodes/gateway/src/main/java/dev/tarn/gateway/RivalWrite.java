@@ -1,9 +1,11 @@
 package dev.tarn.gateway;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Names;
 import dev.tarn.records.StreamRecords;
@@ -31,8 +33,27 @@ record RivalWrite(long position, Kind kind, Map<String, Boolean> fields, boolean
         UNREADABLE
     }
 
+    private record Decoded(StreamRecord write, int shownSchema, Optional<RivalWrite> rival) {}
+
+    /** Every waiting connection is given the same record in turn. */
+    private static final ThreadLocal<Decoded> LAST = new ThreadLocal<>();
+
     /** Empty for a record that writes no row. */
+    @SuppressWarnings("ReferenceEquality")
     static Optional<RivalWrite> of(StreamRecord write, long position, Dataset dataset, Predicate<String> counted) {
+        Decoded last = LAST.get();
+        int shownSchema = PushSchemas.newestShown(dataset);
+        if (last == null || last.write != write || last.shownSchema != shownSchema) {
+            last = new Decoded(write, shownSchema, decode(write, position, dataset));
+            LAST.set(last);
+        }
+        return last.rival.map(rival -> rival.kind != Kind.PUT
+                ? rival
+                : new RivalWrite(
+                        position, Kind.PUT, Map.copyOf(Maps.filterKeys(rival.fields, counted::test)), rival.certain));
+    }
+
+    private static Optional<RivalWrite> decode(StreamRecord write, long position, Dataset dataset) {
         Kind kind = switch (write.getChangeCase()) {
             case PUT -> Kind.PUT;
             case DELETE -> Kind.DELETE;
@@ -48,14 +69,13 @@ record RivalWrite(long position, Kind kind, Map<String, Boolean> fields, boolean
                 && !write.hasEventMs()
                 && dataset.getSpec().getOrderBy().isEmpty();
         try {
-            return Optional.of(
-                    new RivalWrite(position, kind, fields(write, DatasetCodec.of(dataset), counted), certain));
+            return Optional.of(new RivalWrite(position, kind, fields(write, DatasetCodec.of(dataset)), certain));
         } catch (RuntimeException malformedOrOfANewerSchema) {
             return Optional.of(new RivalWrite(position, Kind.UNREADABLE, Map.of(), false));
         }
     }
 
-    private static Map<String, Boolean> fields(StreamRecord write, DatasetCodec codec, Predicate<String> counted) {
+    private static Map<String, Boolean> fields(StreamRecord write, DatasetCodec codec) {
         Map<String, Boolean> fields = new HashMap<>();
         if (codec.isBytes() || write.hasDelete()) {
             return fields;
@@ -64,7 +84,6 @@ record RivalWrite(long position, Kind kind, Map<String, Boolean> fields, boolean
             byte[] value = ByteString.copyFrom(StreamRecords.row(write)).toByteArray();
             codec.values().reader().cells(value).stream()
                     .map(cell -> cell.field().name())
-                    .filter(counted)
                     .forEach(name -> fields.put(name, true));
             return fields;
         }

@@ -176,4 +176,14 @@ class RedisCountsTest {
                 .as("the fields that are kept")
                 .isOne();
     }
+
+    @Test
+    void theRivalsOfABusyKeyAreJoined() {
+        RivalLine line = new RivalLine();
+        line.expectOwn(10_000);
+        for (int i = 0; i < 20_000; i++) {
+            line.add(new RivalWrite(i, RivalWrite.Kind.UPDATE, Map.of("f" + i % 2, i != 9_999), true));
+        }
+        assertThat(line.writes).extracting(RivalWrite::fields).containsExactly(Map.of("f0", true, "f1", false));
+    }
 }

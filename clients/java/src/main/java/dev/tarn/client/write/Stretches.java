@@ -1,8 +1,11 @@
 package dev.tarn.client.write;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
@@ -11,16 +14,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
- * Reads short stretches of saved records. A second cursor on a partition would cost a thread and connections of its own, so
+ * Reads short stretches of a stream. A second cursor on a partition would cost a thread and connections of its own, so
  * the stretches that are asked for during one pass share the next. Thread-safe.
  */
 public final class Stretches {
     private record Place(Topic topic, int partition) {}
 
-    private record Stretch(long from, long to, Consumer<LogRecord> reader, CompletableFuture<Void> done) {}
+    private record Stretch(long from, long to, ObjLongConsumer<StreamRecord> reader, CompletableFuture<Void> done) {}
 
     private final Loop loop;
     private final Log log;
@@ -33,7 +36,8 @@ public final class Stretches {
     }
 
     /** The stretch must not be empty, and ends before {@code to}. The reader must not block. */
-    public CompletableFuture<Void> read(Topic topic, int partition, long from, long to, Consumer<LogRecord> reader) {
+    public CompletableFuture<Void> read(
+            Topic topic, int partition, long from, long to, ObjLongConsumer<StreamRecord> reader) {
         Place place = new Place(topic, partition);
         Stretch stretch = new Stretch(from, to, reader, new CompletableFuture<>());
         Loop.Timer timeout = loop.schedule(
@@ -84,7 +88,7 @@ public final class Stretches {
             return;
         }
         var unused = cursor.next()
-                .thenAccept(records -> open.forEach(stretch -> give(records, stretch)))
+                .thenAccept(records -> records.forEach(logged -> give(logged, open)))
                 .whenCompleteAsync(
                         (given, failure) -> {
                             if (failure != null) {
@@ -95,15 +99,25 @@ public final class Stretches {
                         loop);
     }
 
-    private static void give(List<LogRecord> records, Stretch stretch) {
-        for (LogRecord logged : records) {
+    private static void give(LogRecord logged, List<Stretch> stretches) {
+        StreamRecord write = parse(logged);
+        for (Stretch stretch : stretches) {
             if (logged.offset() >= stretch.from && logged.offset() < stretch.to) {
-                stretch.reader.accept(logged);
+                stretch.reader.accept(write, logged.offset());
             }
             if (logged.offset() + 1 >= stretch.to) {
                 stretch.done.complete(null);
-                return;
             }
+        }
+    }
+
+    /** What servers skip becomes an empty record. */
+    private static StreamRecord parse(LogRecord logged) {
+        try {
+            StreamRecord write = StreamRecord.parseFrom(logged.value());
+            return AppendWindows.admit(write, logged.appendTimeMs()) ? write : StreamRecord.getDefaultInstance();
+        } catch (InvalidProtocolBufferException malformed) {
+            return StreamRecord.getDefaultInstance();
         }
     }
 }
