@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -172,20 +173,27 @@ final class Auditor {
     private CompletableFuture<?> audit(Dataset dataset) {
         running++;
         Map<Long, CompletableFuture<Finding>> findings = new HashMap<>();
-        findings.put(dataset.getId(), check(Topic.stream(dataset), dataset.getTrimList(), List.of()));
+        findings.put(
+                dataset.getId(),
+                check(Topic.stream(dataset), () -> latest(dataset).getTrimList(), List.of()));
         for (Push push : States.storedPushes(dataset)) {
             Topic batch = Topic.batch(dataset.getId(), push.getId()).withIdentity(push.getTopicId());
             List<Long> ends = push.getManifest().getPartitionsList().stream()
                     .map(PartitionManifest::getEndOffset)
                     .toList();
-            findings.put(push.getId(), check(batch, Collections.nCopies(Partitions.of(dataset, push), 0L), ends));
+            findings.put(push.getId(), check(batch, () -> Collections.nCopies(Partitions.of(dataset, push), 0L), ends));
         }
         return CompletableFuture.allOf(findings.values().toArray(CompletableFuture<?>[]::new))
                 .thenComposeAsync(_ -> conclude(dataset, findings), loop)
                 .whenCompleteAsync((_, _) -> running--, loop);
     }
 
-    private CompletableFuture<Finding> check(Topic topic, List<Long> neededFrom, List<Long> neededTo) {
+    /** The janitor trims and deletes while an audit runs, so what the log answers is judged by the state after that answer. */
+    private Dataset latest(Dataset dataset) {
+        return States.dataset(log.state(), dataset.getId()).orElse(dataset);
+    }
+
+    private CompletableFuture<Finding> check(Topic topic, Supplier<List<Long>> neededFrom, List<Long> neededTo) {
         boolean stream = topic.kind() == Topic.Kind.STREAM;
         String what = stream ? "Its stream" : "The log of its push " + Long.toHexString(topic.pushId());
         return admin.describe(topic)
@@ -219,17 +227,21 @@ final class Auditor {
     }
 
     /** A partition without a leader can't tell, and has other alerts. */
-    private CompletableFuture<LogFault> checkStart(Topic topic, List<Long> neededFrom, String what) {
-        return admin.startOffsets(topic, neededFrom.size())
-                .exceptionally(_ -> neededFrom)
-                .thenApply(starts -> IntStream.range(0, neededFrom.size())
-                        .filter(partition -> starts.get(partition) > neededFrom.get(partition))
-                        .mapToObj(partition -> fault(
-                                LogFault.Kind.RECORDS_MISSING,
-                                what + " has lost records from the start of partition " + partition
-                                        + ", as a retention or a trim by another program would take them"))
-                        .findFirst()
-                        .orElse(LogFault.getDefaultInstance()));
+    private CompletableFuture<LogFault> checkStart(Topic topic, Supplier<List<Long>> neededFrom, String what) {
+        return admin.startOffsets(topic, neededFrom.get().size())
+                .exceptionally(_ -> List.of())
+                .thenApplyAsync(starts -> judgeStart(starts, neededFrom.get(), what), loop);
+    }
+
+    private static LogFault judgeStart(List<Long> starts, List<Long> neededFrom, String what) {
+        return IntStream.range(0, starts.size())
+                .filter(partition -> starts.get(partition) > neededFrom.get(partition))
+                .mapToObj(partition -> fault(
+                        LogFault.Kind.RECORDS_MISSING,
+                        what + " has lost records from the start of partition " + partition
+                                + ", as a retention or a trim by another program would take them"))
+                .findFirst()
+                .orElse(LogFault.getDefaultInstance());
     }
 
     /** An overridden log may have gone back to a moment within the push. */
@@ -292,6 +304,11 @@ final class Auditor {
     private CompletableFuture<?> conclude(Dataset dataset, Map<Long, CompletableFuture<Finding>> findings) {
         TopicAudit.Builder audit = TopicAudit.newBuilder().setDatasetId(dataset.getId());
         List<LogFault> faults = new ArrayList<>();
+        List<Long> stored = States.storedPushes(latest(dataset)).stream()
+                .map(Push::getId)
+                .filter(findings::containsKey)
+                .toList();
+        findings.keySet().removeIf(id -> id != dataset.getId() && !stored.contains(id));
         findings.forEach((id, finding) -> {
             long recorded = States.push(dataset, id).map(Push::getTopicId).orElse(dataset.getTopicId());
             if (recorded == 0 && finding.join().identity() != 0) {
@@ -304,8 +321,7 @@ final class Auditor {
         LogFault.Kind before =
                 none ? suspected.remove(dataset.getId()) : suspected.put(dataset.getId(), worst.getKind());
         boolean sure = none || before == worst.getKind() || worst.getKind() == LogFault.Kind.STREAM_LOST;
-        List<Long> lostPushes = States.storedPushes(dataset).stream()
-                .map(Push::getId)
+        List<Long> lostPushes = stored.stream()
                 .filter(id -> States.inFormat(log.state(), 5)
                         && requireNonNull(findings.get(id)).join().fault().getKind() == LogFault.Kind.RECORDS_MISSING)
                 .toList();

@@ -399,6 +399,18 @@ class ControllerTest {
     }
 
     @Test
+    void aSlowAuditTakesNoTrimOfTheJanitorsForALoss() {
+        cluster.startsDelayMs = 8_000;
+        for (long push = 1; push <= 20; push++) {
+            write();
+            push(push);
+            awaitVersion(push, 500);
+            loop.runFor(2_000);
+            assertThat(cluster.dataset().getLogFault().getMessage()).isEmpty();
+        }
+    }
+
+    @Test
     void trimsTheStreamToTheOldestKeptCutAndDeletesADeletedDataset() {
         for (long push = 1; push <= 3; push++) {
             write();

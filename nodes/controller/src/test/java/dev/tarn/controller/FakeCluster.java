@@ -3,6 +3,7 @@ package dev.tarn.controller;
 import com.google.common.reflect.Reflection;
 import dev.tarn.controller.plan.RebuildBudget;
 import dev.tarn.log.LogAdmin;
+import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
 import dev.tarn.log.memory.VirtualLoop;
@@ -70,6 +71,7 @@ final class FakeCluster implements Transport {
     final List<ClockError> clockErrors = new ArrayList<>();
     long wallErrorMs;
     boolean deletesFail;
+    long startsDelayMs;
     Executor schemaChecks = Runnable::run;
     LongSupplier brokerErrorMs = () -> 0;
     final MemoryLog log = new MemoryLog(loop, () -> wallMs() + brokerErrorMs.getAsLong());
@@ -212,7 +214,9 @@ final class FakeCluster implements Transport {
                         LogAdmin.class,
                         (_, method, args) -> deletesFail && method.getName().equals("delete")
                                 ? CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "No answer"))
-                                : method.invoke(connection, args)),
+                                : startsDelayMs > 0 && method.getName().equals("startOffsets")
+                                        ? lateStarts((Topic) args[0], (int) args[1])
+                                        : method.invoke(connection, args)),
                 check -> schemaChecks.execute(check),
                 new SimpleMeterRegistry());
         controllers.put(
@@ -223,6 +227,12 @@ final class FakeCluster implements Transport {
                         environment,
                         RebuildBudget.DEFAULT,
                         Witnesses.of(lastSeen, config, this)));
+    }
+
+    private CompletableFuture<List<Long>> lateStarts(Topic topic, int partitions) {
+        CompletableFuture<Boolean> arrived = new CompletableFuture<>();
+        loop.schedule(startsDelayMs, () -> arrived.complete(true));
+        return arrived.thenCompose(_ -> admin.startOffsets(topic, partitions));
     }
 
     void pauseRegion(String region) {
