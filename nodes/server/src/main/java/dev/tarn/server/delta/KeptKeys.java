@@ -101,7 +101,8 @@ public final class KeptKeys {
                 && delta.getChangesCount() > 0
                 && (delta.getHidesBase() || reader.inBase(key) == null);
         if (!mayTie && !lacksOrder && !delta.hasExpiresAtMs() && RowReader.size(delta) <= Limits.VALUE_BYTES) {
-            byte[] value = reader.resolve(entry, state, null, _ -> {}).value();
+            byte[] value = LargeMerges.inTurn(Long.MAX_VALUE, turn -> reader.resolve(entry, state, null, turn))
+                    .value();
             if (value != null && value.length <= Limits.VALUE_BYTES && Deltas.showsOrder(delta, value, codec)) {
                 return row(value);
             }

@@ -29,7 +29,8 @@ public final class KeyOrigins {
             return page.build();
         }
         try {
-            RowReader.Resolved now = new RowReader(layers, codec, ColdPagePolicy.LOAD).read(key);
+            RowReader.Resolved now = LargeMerges.inTurn(
+                    LargeMerges.MOST_BYTES, turn -> new RowReader(layers, codec, ColdPagePolicy.LOAD).read(key, turn));
             page.setPosition(Math.max(page.getPosition(), now.position()));
             byte[] value = now.value();
             if (value != null && value.length > MAX_VALUE_BYTES) {

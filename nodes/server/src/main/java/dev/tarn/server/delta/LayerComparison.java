@@ -1,10 +1,8 @@
 package dev.tarn.server.delta;
 
-import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
-
-import com.google.protobuf.ByteString;
 import dev.tarn.proto.Delta;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyShare;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
@@ -15,7 +13,6 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares what a version's streamed and patched keys read as with and without a new checkpoint or merge, at one position. It blocks, is
@@ -24,9 +21,15 @@ import org.jspecify.annotations.Nullable;
 public final class LayerComparison implements AutoCloseable {
     private static final int KEY_OVERHEAD_BYTES = 64;
 
-    /** @param order the lowest that a write must have to bring an absent key back */
-    private record Reading(@Nullable ByteString value, long order) {
-        static final Reading OVERSIZED = new Reading(ByteString.EMPTY, Long.MAX_VALUE);
+    /** The check runs unasked, beside gets that may take most of the heap. */
+    private static final long MOST_MERGED_BYTES = LargeMerges.MOST_BYTES / 4;
+
+    /**
+     * @param bytes of the value, or -1 for an absent key
+     * @param order the lowest that a write must have to bring an absent key back
+     */
+    private record Reading(int bytes, long hash, long order) {
+        static final Reading OVERSIZED = new Reading(0, 0, Long.MAX_VALUE);
     }
 
     private final Layers before;
@@ -84,8 +87,12 @@ public final class LayerComparison implements AutoCloseable {
         while (bytes < Math.max(stepBytes, 2L * KEY_OVERHEAD_BYTES) && !keys.isEmpty()) {
             byte[] key = keys.remove();
             Reading was = read(before, readerBefore, key);
-            differs |= !was.equals(read(after, readerAfter, key));
-            bytes += (long) KEY_OVERHEAD_BYTES + key.length + (was.value == null ? 0 : was.value.size());
+            Reading is = read(after, readerAfter, key);
+            // The layers store a row in different forms, so it may be too large to compare in only one of them.
+            differs |= was.equals(Reading.OVERSIZED) || is.equals(Reading.OVERSIZED)
+                    ? isGone(was, readerBefore, key) || isGone(is, readerAfter, key)
+                    : !was.equals(is);
+            bytes += (long) KEY_OVERHEAD_BYTES + key.length + Math.max(0, was.bytes);
         }
         return bytes;
     }
@@ -98,12 +105,19 @@ public final class LayerComparison implements AutoCloseable {
         return differs;
     }
 
+    private static boolean isGone(Reading reading, RowReader reader, byte[] key) {
+        StreamEntry entry = reader.find(key);
+        return reading.bytes < 0 && (entry == null || reader.delta(entry).getChangesCount() == 0);
+    }
+
     private static Reading read(Layers layers, RowReader reader, byte[] key) {
         try {
-            byte[] value = reader.read(key).value();
-            return value != null
-                    ? new Reading(unsafeWrap(value), 0)
-                    : new Reading(null, orderOfAbsent(layers, reader, key));
+            return LargeMerges.inTurn(MOST_MERGED_BYTES, turn -> {
+                byte[] value = reader.read(key, turn).value();
+                return value != null
+                        ? new Reading(value.length, KeyHash.of(value), 0)
+                        : new Reading(-1, 0, orderOfAbsent(layers, reader, key));
+            });
         } catch (TarnException e) {
             if (e.code() == ErrorCode.TOO_LARGE) {
                 return Reading.OVERSIZED;

@@ -8,6 +8,7 @@ import dev.tarn.proto.Delta;
 import dev.tarn.proto.Marks;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyShare;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PackedValues;
@@ -58,21 +59,27 @@ public final class RowCursor implements AutoCloseable {
     /** A key and its value. If {@code coded}, that is as a base stores it, perhaps compressed. */
     public record Row(byte[] key, byte[] stored, boolean coded) {}
 
-    /** TOO_LARGE, for a row that no reply could hold. */
+    /** TOO_LARGE, for a row that no reply could hold, or that this heap can't merge. */
     public static final class Oversized extends TarnException {
         private static final long serialVersionUID = 1;
 
         private final byte[] key;
         private final long offset;
+        private final boolean onlyForThisHeap;
 
-        Oversized(StreamEntry delta, TarnException cause) {
+        Oversized(StreamEntry delta, boolean onlyForThisHeap, TarnException cause) {
             super(ErrorCode.TOO_LARGE, cause.getMessage(), cause);
+            this.onlyForThisHeap = onlyForThisHeap;
             key = delta.key();
             offset = StoredWrites.delta(delta).getOffset();
         }
 
         public byte[] key() {
             return key;
+        }
+
+        public boolean onlyForThisHeap() {
+            return onlyForThisHeap;
         }
 
         /** Of the key's last write. */
@@ -247,7 +254,9 @@ public final class RowCursor implements AutoCloseable {
                     : new Row(entry.key(), coded ? entry.value() : PackedValues.unpack(entry.value()), coded);
         }
         try {
-            byte[] value = reader.resolve(entry, snapshot.stream().state(), null, _ -> {})
+            byte[] value = LargeMerges.inTurn(
+                            LargeMerges.MOST_BYTES,
+                            turn -> reader.resolve(entry, snapshot.stream().state(), null, turn))
                     .value();
             if (value != null && !codec.isOrdered()) {
                 return new Row(entry.key(), value, false);
@@ -265,7 +274,9 @@ public final class RowCursor implements AutoCloseable {
             }
             return value == null ? null : new Row(entry.key(), value, false);
         } catch (TarnException e) {
-            throw e.code() == ErrorCode.TOO_LARGE ? new Oversized(entry, e) : e;
+            throw e.code() == ErrorCode.TOO_LARGE
+                    ? new Oversized(entry, RowReader.size(reader.delta(entry)) <= Limits.REQUEST_BYTES, e)
+                    : e;
         }
     }
 

@@ -112,13 +112,19 @@ public final class RowReader {
     }
 
     public Resolved read(byte[] key) {
+        return read(key, _ -> {});
+    }
+
+    Resolved read(byte[] key, IntConsumer beforeReading) {
         StreamState state = version.stream().state();
         long erasedAt = erasures.offsetOf(key);
         if (erasedAt >= 0) {
             return new Resolved(null, erasedAt + 1, Long.MAX_VALUE);
         }
         StreamEntry entry = find(key);
-        return entry == null ? Resolved.of(pushedRow(key), 0, Long.MAX_VALUE) : resolve(entry, state, null, _ -> {});
+        return entry == null
+                ? Resolved.of(pushedRow(key), 0, Long.MAX_VALUE)
+                : resolve(entry, state, null, beforeReading);
     }
 
     /**

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import dev.tarn.protocol.Limits;
+import dev.tarn.server.delta.LargeMerges;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,7 +17,7 @@ final class AsideReads {
     static final int THREADS = 16;
 
     /** Memory is set aside for so many times a large read's bytes: its parts, and buffers that double as they grow. */
-    static final int COPIES = 8;
+    static final int COPIES = LargeMerges.COPIES;
 
     private static final long MAX_BYTES = 16 << 20;
 

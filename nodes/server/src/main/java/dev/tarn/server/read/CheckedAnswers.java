@@ -8,6 +8,7 @@ import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.server.delta.LargeMerges;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.read.PartitionReads.Held;
 import dev.tarn.server.replica.DatasetView;
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Writes the answers that the server has to check or work out itself: all but the entries that go out as stored. */
 final class CheckedAnswers {
     private static final String DAMAGED = "a read found a damaged entry";
-    private static final int SMALL_ROW_BYTES = 2 << 20;
-    private static final long MOST_MERGED_BYTES = Runtime.getRuntime().maxMemory() / AsideReads.COPIES;
 
     private final LookupBatch lookups;
     private final DerivedValues derived;
@@ -171,8 +170,8 @@ final class CheckedAnswers {
 
     /** Merging holds several copies of the row on the heap, and only the lane of large reads is bounded by that. */
     private void beforeMerging(int bytes) {
-        Limits.check("For this server's heap, the size in bytes of a row that has updates", bytes, MOST_MERGED_BYTES);
-        if (bytes > SMALL_ROW_BYTES && lane != ReadTier.LARGE) {
+        LargeMerges.check(bytes, LargeMerges.MOST_BYTES);
+        if (bytes > LargeMerges.SMALL_ROW_BYTES && lane != ReadTier.LARGE) {
             throw new Postponed(ReadTier.LARGE);
         }
         examine(bytes);

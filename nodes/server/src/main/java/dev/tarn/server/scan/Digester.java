@@ -44,6 +44,7 @@ public final class Digester {
     private final boolean ofValues;
 
     private boolean done;
+    private @Nullable TarnException refusal;
     private long keys;
     private long sum;
 
@@ -113,6 +114,8 @@ public final class Digester {
         rows.close();
         if (failure != null) {
             result.completeExceptionally(TarnException.from(failure));
+        } else if (refusal != null) {
+            result.completeExceptionally(refusal);
         } else {
             result.complete(
                     DigestResult.newBuilder().setKeys(keys).setDigest(sum).build());
@@ -133,6 +136,12 @@ public final class Digester {
                 count(row.key(), value);
                 bytes += value.length;
             } catch (RowCursor.Oversized row) {
+                if (row.onlyForThisHeap()) {
+                    // A server with a larger heap would come to another sum.
+                    refusal = row;
+                    done = true;
+                    break;
+                }
                 count(row.key(), Long.toString(ofValues ? 0 : row.offset()).getBytes(UTF_8));
             }
         }
