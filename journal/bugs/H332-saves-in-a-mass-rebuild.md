@@ -32,3 +32,5 @@ So the turns read as much as in the first failed run, in two thirds of the time,
 
 A reviewer, a model, found that files in memory make the demands on reads lighter. So `rebuild-storm` stays on the disk, with every demand but the one on saves, and with the log nodes' own cores. It has not been run again,
 so its read p99 of 7.9 ms and the pushes that were read 1.12 times still stand as misses.
+
+`rebuild-storm` has its demand on saves back, with the same limit. It was not run again, and is expected to miss it on one disk.

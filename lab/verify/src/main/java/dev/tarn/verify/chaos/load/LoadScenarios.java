@@ -9,11 +9,11 @@ public final class LoadScenarios {
             new Scenario(
                     "rebuild-storm",
                     "324 replicas and 10 GB are rebuilt under a drain, a stream and pushes",
-                    run -> Rebuilds.storm(run, false)),
+                    Rebuilds::storm),
             new Scenario(
                             "rebuild-storm-saves",
                             "The same with the disk left to the log nodes, and saves stay quick",
-                            run -> Rebuilds.storm(run, true))
+                            Rebuilds::storm)
                     .withServersInMemory(),
             new Scenario(
                     "rebuild-speed",

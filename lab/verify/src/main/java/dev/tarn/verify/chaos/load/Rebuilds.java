@@ -38,12 +38,8 @@ final class Rebuilds {
 
     private Rebuilds() {}
 
-    /**
-     * The drained region loses all its servers' disks, and each other region one.
-     *
-     * @param judgesSaves makes sense only if the servers don't write to the disk that the log nodes sync to
-     */
-    static void storm(Run run, boolean judgesSaves) {
+    /** The drained region loses all its servers' disks, and each other region one. */
+    static void storm(Run run) {
         Workload workload = Workload.of(
                 DATA,
                 "keys = " + run.fullOrShort(2_200_000, 200_000),
@@ -76,13 +72,11 @@ final class Rebuilds {
             List<WindowReport> during = windows.subList(DRAIN_SECOND / Load.WINDOW_SECONDS, windows.size());
             read.demandUnharmed("Before", windows.subList(0, 1));
             read.demandUnharmed("From the drain on", during);
-            if (judgesSaves) {
-                read.demandUnder(
-                        "Save p99, at 1.5 times the usual,",
-                        SLOWER_SAVES * windows.getFirst().saveP99Ms(),
-                        during,
-                        WindowReport::saveP99Ms);
-            }
+            read.demandUnder(
+                    "Save p99, at 1.5 times the usual,",
+                    SLOWER_SAVES * windows.getFirst().saveP99Ms(),
+                    during,
+                    WindowReport::saveP99Ms);
             read.demandUnder("Save to readable, p99", 2_000, during, WindowReport::readableP99Ms);
             read.demandUnder("Save to readable, longest", 10_000, during, WindowReport::readableMaxMs);
         }
