@@ -81,4 +81,4 @@ The failures were matched to bugs by their messages and last steps alone.
 | A late put revives a key | W649 |
 | Version 0 is gone after patches and a checkpoint | S1046, which was new |
 
-None of the 74 seeds showed W651, W659 or W823. The test doesn't draw S606, W650, W653 or W654.
+None of the 74 seeds showed W651, W659 or W823. It now draws W650's rollback beneath patches, but not S606, W653 or W654. `trials/lifecycle-guards.patch` adds those. With it, seed 1 fails at an undated push that its model wrongly or rightly allows, which was not looked into.

@@ -17,3 +17,8 @@ A rollback to either is rightly refused, as the manual says.
 
 **Test.** `ReleasesTest.anAcceptedLossKeepsTheCheckpointThatIsTheOnlyWayBack`, which failed before.
 `ControlFoldTest.anAcceptedLossKeepsAnEarlierCheckpointOnlyIfItsWritesCantChange` has the two kinds that go.
+
+## A checkpoint with writes from after the served cut
+
+A checkpoint of format 5 records where its rows end, and so gets [origins](../origins.md), by which a write that is sent again counts once over it. It now stays, unless a feed's marks are lost too.
+One of 0.4.0 still goes, since nothing says which writes it has. The test is `OriginsTest.theCheckpointToRollBackToStaysThoughItHasLostWrites`.

@@ -19,7 +19,7 @@ With none, the start is refused. `tarn status DATASET` lists that dataset's trou
 | Load from a `memfd`, which needs no folder | The clients run on Java 17, which can't make that call, and Netty needs a folder all the same |
 | Only refuse | Servers and log nodes have a folder that they can write, so they needn't be refused |
 
-**Limit.** A region reports its first 20 troubles, halts first, so with more than that a dataset's may be missing from its status.
+**The status.** A region reported only its first 20 troubles, so a dataset's could be missing. It now adds each dataset's worst (`ShortagesTest.manyTroublesOfOneDatasetHideNoOthers`).
 
 **Rerun.** Neither script shows it, in one run of each. Both made the temporary folder unusable, and left the root writable.
 

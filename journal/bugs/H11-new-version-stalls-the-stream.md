@@ -18,3 +18,8 @@ processor. It would slow the stream for as long, and wasn't built.
 **Test.** Two cases in `BacklogTest`, which failed before the fix. The script showed the bug on the old build in one run of one.
 After the fix the fold took 34 s of a server's processor, and no write took over 0.5 s to be read. With two partitions none took
 over 0.3 s.
+
+## A fold that is slower than its stream
+
+Such a version never became ready. Now half of each background step must be a gain, and live threads fold the difference, without the writer's lock. That costs the stream about what the version will cost once it is attached.
+`SlowFoldTest` has the test. It was not timed on real processes.

@@ -12,6 +12,6 @@ entry's 16 MiB.
 again at the upgrade.
 
 **Cost.** A read of such a row takes a look-up for each part. A delta still has some 50 bytes and two names for each field, so
-several hundred thousand changed fields of one key would again be too many.
+several hundred thousand changed fields of one key are kept in pieces ([O16](O16-schemas-records-mappings.md)).
 
 **Test.** Two cases in `GrownRowsTest`, which were expected to fail before the fix. The tester's scripts no longer show it.

@@ -57,3 +57,8 @@ the key and doesn't misread it. That was read in its code, and not run.
 Fixed with what remained of [H8](H8-too-many-partitions.md). It was reproduced with descriptors, which share that budget: under
 `ulimit -n 2048`, one partition's growth ended its leader at about 1,865 segments, in two runs. With the fix, writes are refused at
 about 680, and the node lives.
+
+## A key's delta didn't fit an entry
+
+A model found by reading that a float's exact sum can take 600 bytes, so twelve additions to 100,000 fields of one key outgrow an entry. A delta of over 32 MiB is now kept in pieces, as in a checkpoint.
+That ends H15's and H84's rest too. `GrownRowsTest.norDoExactSumsOfExtremeNumbersInManyFields` has the test. Other rows pay a check of their delta's size, which was not timed.

@@ -1,4 +1,4 @@
-# W1011: if no replica outlasts a loss, a retry counts again over a push that has it (open)
+# W1011: if no replica outlasts a loss, a retry counts again over a push that has it
 
 **Found by** a model, as what the fix of [W669](W669-writes-count-again-over-a-push.md) leaves.
 
@@ -6,7 +6,8 @@
 
 **Cause.** Nothing that answers has the ids.
 
-**Why it is open.** No fix was built. Ids in the push's own topic would help only if that topic outlasts its stream while every replica is lost.
-Refusing all writes with ids for ten minutes would stop the writers that the acceptance is meant to let in. Feeds stop in this case, and the runbook starts all servers first.
+**Fix.** If a layer ends past every replica that answers, the acceptance stays unfinished until such a replica is back, or the layer's last write is 12 minutes old, when no id of it counts any more. The janitor finishes it.
 
-**Test.** `OriginsTest.thoughEveryReplicaIsLostTooAndThePushIsNot`, which is expected to fail.
+**Test.** `OriginsTest.thoughEveryReplicaIsLostTooAndThePushIsNot` was expected to fail. No id is left by which its retries could be recognised, so it now demands that they are refused, and that writes go on by themselves. `writersWaitForTheReplicasThatHaveTheIds` has the servers return.
+
+**Cost.** In that disaster the dataset stays unavailable for up to 12 minutes after its last push or checkpoint.

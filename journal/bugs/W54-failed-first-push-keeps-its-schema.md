@@ -27,3 +27,8 @@ The log refuses a write under a hidden schema, and no longer excepts the restore
 `CanaryColumnsTest.aFirstSchemaGoesWithItsCanaryUnlessOthersMayHaveUsedIt`, which all failed before.
 
 **Cost.** None.
+
+## What stays open
+
+If the dataset took writes, the aborted first canary's columns stay. Those writes are stored under its schema, and the control state can't tell which columns they filled, so hiding any could hide saved values.
+Refusing writes during the trial would be worse than a stray column, and was not built. `CanaryColumnsTest.itsColumnsGoThoughTheDatasetTookWrites` is expected to fail.

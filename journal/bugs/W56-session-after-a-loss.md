@@ -99,3 +99,7 @@ have to wait the lease out. That cost follows from the rule, and was not measure
 
 Writers from before 0.3.0 are now [refused](../old-programs.md), and stop writing once they reach an upgraded server or controller. One that never has can't be told from a writer of 0.3.0,
 which the manual says. The expected failure is gone, since its writer only stood for an old one. `OldProgramsTest` has the refusal.
+
+## An acceptance that fails halfway
+
+The record now comes before any heartbeat, and the janitor finishes it, so no note stays too high. `LostRecordsCommandsTest.writersWaitForThatHeartbeatIfItsControllerDies` shows that.

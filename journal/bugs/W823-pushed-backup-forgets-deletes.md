@@ -18,4 +18,4 @@ The backup's delete lay in its second layer, and hid the later one that the push
 
 **Test.** `PatchDeletesTest.soDoesOneThatHasAnEarlierDeleteOfTheKey`, which failed before. `aRestoreGoesBackToItsOwnDelete` is its control.
 
-**Cost.** One more lookup for such a key. An embedded reader of 0.4.0 folds by itself, and still goes by the backup's order.
+**Cost.** One more lookup for such a key. An embedded reader of 0.4.0 folds by itself, and would go by the backup's order. So it, and that release's export, are refused such a push by name (`aReaderOfTheLastReleaseIsRefusedSuchABackup`).

@@ -21,3 +21,5 @@ at the upgrade. Until all have, replicas can differ in a float's last digits. A 
 has.
 
 **Test.** Two cases in `MergedRowsTest`, and `MergeReplayTest`, which failed before the fix. The tester's scripts no longer show it.
+
+**What 0.2.0 left.** A wrong sum or default in its checkpoint (also W10 and W21) can't be mended, because the writes beneath it are trimmed, and the checkpoint doesn't tell a wrong value from a right one. The next push replaces it.

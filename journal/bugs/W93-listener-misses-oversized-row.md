@@ -7,10 +7,9 @@
 **Cause.** The feed skipped a row that it couldn't read, and a scan ended at it.
 
 **Fix.** Both give a `Row` with the key, whose value throws `TOO_LARGE` as a get does. A listener gets it in a call of its own,
-which is not repeated if that refusal fails it.
+which is repeated each second if that refusal fails it, while other keys go on. Meanwhile the reader's status lists it as a trouble.
 
-**Options.** Telling it as absent would be a wrong answer. Repeating the call would hold up all other keys of a listener that
-was written for 0.2.0. One that doesn't catch the refusal still keeps its old value, and that is logged.
+**Options.** Telling it as absent would be a wrong answer.
 
 **Cost.** None.
 
