@@ -89,7 +89,7 @@ public final class LayerComparison implements AutoCloseable {
             Reading was = read(before, readerBefore, key);
             Reading is = read(after, readerAfter, key);
             // The layers store a row in different forms, so it may be too large to compare in only one of them.
-            differs |= was.equals(Reading.OVERSIZED) || is.equals(Reading.OVERSIZED)
+            differs |= (was.equals(Reading.OVERSIZED) || is.equals(Reading.OVERSIZED))
                     ? isGone(was, readerBefore, key) || isGone(is, readerAfter, key)
                     : !was.equals(is);
             bytes += (long) KEY_OVERHEAD_BYTES + key.length + Math.max(0, was.bytes);
