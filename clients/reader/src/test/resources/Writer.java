@@ -24,6 +24,9 @@ class Writer {
     public static void main(String[] args) throws Exception {
         System.out.println("own Kafka " + AppInfoParser.getVersion());
         try (TarnClient tarn = TarnClient.connect(Path.of(args[0]), "east")) {
+            var clients = new dev.tarn.log.KafkaClients(tarn.cluster());
+            System.out.println("resolver " + (hasResolver(clients, "admin", "client")
+                    && hasResolver(clients, "sampler", "delegate.client.client")));
             await(tarn.admin().createDataset(DatasetSpec.newBuilder().setName("blobs").setPartitions(1).build(), null));
             PushJob job = await(PushJob.begin(tarn, "blobs", AsOf.NOW, 0));
             var task = job.newTask(1 << 20);
@@ -62,5 +65,20 @@ class Writer {
                 "sasl.jaas.config", "${file:" + secret + ":jaas}");
         Admin.create(new HashMap<>((Map<String, Object>) resolve.invoke(null, given))).close(Duration.ZERO);
         System.out.println("login true");
+    }
+
+    /** An admin gets its resolver in one way, and every other client as the sampler does. */
+    static boolean hasResolver(Object clients, String kind, String path) throws Exception {
+        var make = clients.getClass().getDeclaredMethod(kind);
+        make.setAccessible(true);
+        try (AutoCloseable client = (AutoCloseable) make.invoke(clients)) {
+            Object part = client;
+            for (String name : (path + ".connectionStates.hostResolver").split("[.]")) {
+                var field = part.getClass().getDeclaredField(name);
+                field.setAccessible(true);
+                part = field.get(part);
+            }
+            return part.getClass().getSimpleName().equals("LogNodeNames");
+        }
     }
 }
