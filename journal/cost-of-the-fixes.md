@@ -38,3 +38,12 @@ Two later builds were each run three times in turn with 0.4.0, on the whole mach
 | A get of 100 records over HTTP, p50 in microseconds | 715 (706-717) | 765 (742-809) |
 
 In the runs at 74c919aa the host withheld more CPU time from 0.4.0 (78 to 186 s a run, against 15 to 50), so they flatter the fixes. The check of checkpoints, `ingest` and Spark were not timed.
+
+The fixes of outages, at 67381c9f, ran the same stream three times in turn with 0.4.0. No request failed, and no cost showed.
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| The reads' worst p99, in ms | 5.2 (4.5-5.7) | 4.5 (4.0-4.9) |
+| The saves' worst p99, in ms | 42 (41-53) | 38 (35-41) |
+| The server's CPU for each key, in microseconds | 13.4 (12.3-14.0) | 12.1 (11.8-13.2) |
+| The client's | 8.3 (8.2-8.8) | 8.6 (8.2-8.9) |
