@@ -11,3 +11,5 @@
 **Test.** `SparkExportsIT.aQueryAndACachedJobStopAtAKeyThatWasErasedSinceTheExport`.
 
 The tests of the latest fix fail at `890358b6`, which lacks it.
+
+A tester, a model, found that the first fix missed `wholeTextFiles` and `binaryFiles`. Their splits are now searched too, and the test has the former.

@@ -18,3 +18,5 @@ It also stops over a full push of newer data, which speaks of every key. A full 
 **Test.** `OvertakenInputIT`. Its cases of a patch and of a trim failed before.
 
 The tests of the latest fix fail at `890358b6`, which lacks it.
+
+**Open.** A tester, a model, found that an old patch still passes if it gives no `--as-of`, over a full push as of a cut, or if the newer patch is still held. `OpenLoadsIT.aPatchOfOldFilesThatGivesNoTimeReplacesNoNewerRow` shows the first, and is expected to fail.

@@ -17,3 +17,5 @@ Messages without a Kafka key are watched by their rows' keys, which `GrownTopics
 **Test.** `GrownTopicsIT.oneMovedKeyIsFoundUnderAProducersOwnRule`, which failed before the fix, and `BacklogTest`.
 
 The tests of the latest fix fail at `890358b6`, which lacks it.
+
+**Open.** A tester, a model, found that a running feed watches only a sample of the rows in messages without keys. `KeylessMessagesTest` is expected to fail.

@@ -25,6 +25,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.compress.CompressionCodec;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
 import org.apache.hadoop.mapred.FileSplit;
+import org.apache.hadoop.mapreduce.lib.input.CombineFileSplit;
 import org.apache.spark.Partition;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.Function;
@@ -135,6 +136,9 @@ final class ExportedInputs {
                 : partition instanceof NewHadoopPartition recent
                         ? recent.serializableHadoopSplit().value()
                         : partition;
+        if (split instanceof CombineFileSplit whole) {
+            return Arrays.stream(whole.getPaths()).map(path -> path.toUri().toString());
+        }
         Object file = split instanceof FileSplit old
                 ? old.getPath()
                 : split instanceof org.apache.hadoop.mapreduce.lib.input.FileSplit recent ? recent.getPath() : split;

@@ -8,6 +8,7 @@ import dev.tarn.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
@@ -47,7 +48,15 @@ class SparkExportsIT {
             Dataset<Row> read = spark.read().json(input.toString());
             Dataset<String> lines =
                     spark.createDataset(spark.sparkContext().textFile(input.toString(), 1), Encoders.STRING());
+            Dataset<String> whole = spark.createDataset(
+                    JavaSparkContext.fromSparkContext(spark.sparkContext())
+                            .wholeTextFiles(input.toString())
+                            .values()
+                            .flatMap(text -> text.lines().iterator())
+                            .rdd(),
+                    Encoders.STRING());
             for (Dataset<Row> export : List.of(
+                    spark.read().json(whole),
                     spark.createDataFrame(read.javaRDD(), read.schema()),
                     spark.read().json(lines),
                     read.cache(),

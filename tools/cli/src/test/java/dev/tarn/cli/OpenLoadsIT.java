@@ -9,6 +9,7 @@ import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -120,6 +121,19 @@ class OpenLoadsIT extends FedDataset {
         cluster.run(words(service));
 
         assertThat(rows()).as("the sum").containsAnyOf("1=1", "1=111");
+    }
+
+    @Test
+    @KnownBug(value = "S885", failsWith = "the newer row")
+    void aPatchOfOldFilesThatGivesNoTimeReplacesNoNewerRow() throws Exception {
+        create("timeless-patch", "");
+        Path old = Files.setLastModifiedTime(
+                Path.of(row(1)), FileTime.from(Instant.now().minusSeconds(600)));
+        tarn("push NAME --patch " + row(2));
+
+        cluster.run(words("push NAME --patch " + old));
+
+        assertThat(rows()).as("the newer row").containsExactly("1=2");
     }
 
     private String ownGroup() throws Exception {
