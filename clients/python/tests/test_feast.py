@@ -12,7 +12,7 @@ import pandas as pd
 import pytest
 
 import tarn
-from tarn._http import Address, Connections, Message, Response
+from tarn._http import Address, AsyncConnections, Connections, Message, Response
 
 feast = pytest.importorskip("feast")
 
@@ -122,11 +122,15 @@ def test_apply_materialize_read_and_tear_down(
         "name": [None, None, "é"],
     }
     paths = []
-    send = Connections.send
+    send, send_async = Connections.send, AsyncConnections.send
 
     def counted(connections: Connections, address: Address, message: Message) -> Response:
         paths.append(message.path)
         return send(connections, address, message)
+
+    async def counted_async(connections: AsyncConnections, address: Address, message: Message) -> Response:
+        paths.append(message.path)
+        return await send_async(connections, address, message)
 
     async def both_ways_in_a_running_loop() -> list[Any]:
         awaited = await store.get_online_features_async(features, entities)
@@ -134,6 +138,7 @@ def test_apply_materialize_read_and_tear_down(
         return [awaited.to_dict(), store.get_online_features(features, entities).to_dict()]
 
     monkeypatch.setattr(Connections, "send", counted)
+    monkeypatch.setattr(AsyncConnections, "send", counted_async)
     answer = store.get_online_features(features, entities)
     assert answer.to_dict() == expected
     assert answer.to_dict(include_event_timestamps=True)["trips__ts"][0] == NOON.timestamp()
