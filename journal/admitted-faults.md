@@ -25,7 +25,7 @@ A row that is open has a test only where one is named.
 | W111, S69 | Fixed | `AwkwardTextTest` |
 | W113, and a repeated rollback | Fixed | `LateChangesTest`, `RepeatedCallsIT` |
 | O18: late writes | Open in part, as S615, S617 and S930 | Expected failures |
-| O18: Redis counts, and pools | Fixed | `RedisCountsTest`, `RedisSessionsTest` |
+| O18: Redis counts, and pools | Fixed, but for W1217 | `RedisCountsTest`, `RedisSessionsTest` |
 | W30, W54, H65 | Fixed, but for an aborted first canary over writes | `PushSchemasTest`, `CanaryColumnsTest` |
 | W117, W34, H19, H31 | Fixed | W673, W34, H681 and H691 name their tests |
 | W56, S46, H423, W411, W154, and other rows on programs from before 0.4.0 | Ended, as those are refused | `TransportTest`, `StrangersIT` |
@@ -62,15 +62,16 @@ A row that is open has a test only where one is named.
 | "A backup of a grown dataset" | Open as H1275 | An expected failure |
 | "Fresh was excused again" | Open as H1240 for the unknown schema | An expected failure |
 | H62; W56's unfinished acceptance | Did not occur | `AwkwardRestoresIT`, `LostRecordsCommandsTest` |
-| H490: slow CPU on a log node | Did not occur in one run on free cores | `trials/StarvedLogNode.java` |
+| H490: slow CPU on a log node | Open without a test. It did not occur in one smaller run on free cores | `trials/StarvedLogNode.java` |
 | Reads that fail 2 to 5 s after an overload | Did not occur in two full runs with the old generator | `ManyClientsTest` |
 | H8; "A saved write can stay unreadable" | No fix is possible | The limit is the system's, and the last copy can't know what was saved |
 | H450, H550, H555, "A dense server failed 2,819 requests" | Open without a test | |
 | O14, H230, "A rollout on full cores", "If 30% of a region's servers fail", "A gateway closed a benchmark's connection" | Open without a test. They were not run again | |
-| O8, H52, H69, S50, "With one voter a region" | Unchanged and without a test, since each cure is a new feature | |
+| H52 | Open without a test. Its cure was not tried | |
+| O8, H69, S50, "With one voter a region" | Unchanged and without a test, since each cure is a new feature | |
 | H49, H112, H240, H332, O11's p99, and the other rows on speed | They wait for work on speed | |
 | `overload`'s generator; CI's `overload` and `hot-prefix`; `CoreWaitTest` | The generator is back, and CI runs the full forms. Their demands on speed are open as H1150 | `FullOverloadIT` |
-| `rebuild-storm` | It has its demand on saves back | [Changed tests](changed-fault-tests.md) |
+| `rebuild-storm` | It has its demand on saves back. No test runs it | [Changed tests](changed-fault-tests.md) |
 | Tests that fail beside other load | For `hot-prefix`, the servers got 30 to 49% of their core in a failing run, and 80 to 90% in passing ones. The others were not examined | H1150 |
 | Followers that stay with a stale leader | Scripted cases exist. The fault was not planted again | `FeedTest`, `OverloadedLogTest` |
 | "The independent check failed twice" | It awaits the last check | |

@@ -319,3 +319,71 @@ A model that made none of the changes read them, up to commit `3419697f`. It ran
 | S634: a paused embedded reader | Yes | Nothing can delete its files. The status could name the readers that have fallen silent |
 | S612: a late tombstone | For the stop. **Not for the seconds after a put of 0.4.0** | The entry says that no call could be refused. But the log's leader could hold that append off, as it refuses those under an unshown schema. No expected failure shows the rest |
 | O9: an old gateway's certificate | **Only for certificates that exist** | New servers' certificates could carry a mark. Nodes could then refuse an unmarked one unless its name is a member. A server that has yet to join would need a new certificate |
+
+## Changes since `3419697f`
+
+A model that made none of the changes read them, up to commit `bf7d8113`. It ran nothing.
+
+| Tests | Verdict | Why |
+|---|---|---|
+| `RedisClientsIT`, the new case of racing connections | **Weaker, after a failure** | It counted 13 changes for 6 under a schema with required fields, and then got a nullable one. No test shows that wrong count. The old cases are unchanged |
+| `ReaderJarIT` | Was weaker; restored | For some commits it only looked for a warning. It now finds the resolver in two live clients of the renamed Kafka |
+| `FullOverloadIT`, which is new | Stricter than CI was, but **not yet the strict form** | It runs both full forms, and enforces every promise. But it excuses any goodput, though every recorded run passed 85%. Its expected failures are marked racy, so a fix wouldn't show |
+| `FullOverloadIT`, after it failed | The same seed, load and limits | It now runs `tarn chaos` as a process, with more heap and without `TARN_CROWDED`. It would pass with an empty list of demands. Beside other load it broke Fresh in this form too, so the heap doesn't explain that failure |
+| The generator `Load` | Was weaker; restored | It is the same as before `9ad2801a`. `ClientsBench` and `Moments` only report more |
+| `rebuild-storm` | Was weaker; restored | It has the old demand on saves. It was not run, and no test runs it, so H332 has no expected failure |
+| `features.py` and `judge.py` | Stricter | Lost writes may stay only up to the checkpoint's time and a second. That time still comes from Tarn's listing |
+| `OriginsTest`, W1011's case | It follows a documented change | It demanded that retries are saved and count once. Now they must be refused, and all replicas must have the exact sum afterwards. So it demands less availability, and no less of the answer |
+| `AnotherLogTest`, `SparkWriteIT` | Stricter | Each had asserted its bug, and now demands a refusal |
+| `WriteStallTest` | Stricter | The old case shares a key, so that its write still waits. A new one has other keys. S1140's case demands one exact code |
+| `KnownBugTest` | Stricter | It shows that `@KnownBug` alone runs a test |
+| `ListenerOfLargeRowTest`, `BackupIT`, `SparkExportsIT`, `LostLogIT`, `WitnessIT` | Stricter | They have more assertions or inputs |
+| The former expected failures of S1012, W657, H42, H482, H689, H690 and H692 | Stricter | The mark is gone, and the assertions stay |
+| `RedisCountsTest` | As strict | The deleted case tested a class that is gone. The new ones use a model of the log, so only `RedisClientsIT` races over a real one |
+| `FullDiskIT` | As strict | It fills the disk until a write fails, and has the old assertions |
+| `HttpTest` | As strict | It still demands the exact list of codes, less the Java client's new `INTERRUPTED` |
+| `GuardTest` | As strict | It has three new cases. The old ones get an empty note, and keep their assertions |
+| `UserReads`, since `bfc01bdc` | As strict | It passes on all of a row's columns in place of a fixed list. It leaves out nulls and widens numbers, so it doesn't check their types |
+| `UserWrites`, since `bfc01bdc` | Stricter | It adds event times and a sure delete. Schedules without event times draw the same numbers from it |
+| `SimBackup`, since `bfc01bdc` | As strict | It carries ids, event times and a checksum. The oracle uses the saved rows only to tell whether two backups are the same |
+| All other tests and fixtures | As strict | They have new cases, helpers or signatures, and the old assertions |
+
+### The new expected failures
+
+By reading, each fails for its bug's reason. These have flaws, and the others assert the right behaviour.
+
+| Bug | Flaw |
+|---|---|
+| W54 | The case above it demands schema 1 after the same steps, so both can't pass. It would also accept no schema, which hides saved values |
+| O6 | Its entry shows that no rule on these readings can pass it. A push that checks its own clock would fix the bug and still fail the test |
+| S612 | It demands that the control state changes in no time, and sends no tombstone. A fix in the feed wouldn't pass it |
+| S610, W107, W970 | They ignore the command's exit status, so any failure of the command would look like a fix |
+
+### Promises and caveats
+
+| Page | Verdict |
+|---|---|
+| `promises.md` | **Weaker in two sentences,** which now match unchanged code. A cut can lie 1.5 s early in two more cases (W664, open). Lost writes can stay in a push or checkpoint. The eight promises are unchanged |
+| `existing-kafka.md` | **A new caveat without a fix.** Late writes are S615, which is open. Ids that a clock's jump ages have no test or known issue |
+| `promises.md`, `redis.md` | **They promise too much.** The caveat on counts is gone, but a row that lacks a required field is still miscounted. The known issues don't have that |
+| `push.md`, `erasure.md` | They promise too much for S885 and S1273. The README has what remains |
+| `http.md`, `redis.md`, `log.md`, `runbook/servers.md` | They state what fixes cost in time or availability |
+| `known-issues.md` | The rests of S609 and S1241, W90, H450, H550, H555, H1152 and O14 are open without an expected failure or a row in the README |
+
+### Arguments that don't hold
+
+| Bug | Claim | Why not |
+|---|---|---|
+| W90 on an existing Kafka | No fix | The stamps can't tell a step from a pause. But an id may be kept too long, so every such gap could count as no time |
+| S1273 after `checkpoint()` | No fix | The job can't tell. It could still stop if its lineage is unknown, as it now does if its age is |
+| W1125 | No gateway can fix it | It holds by default. A setting that demands one tag would be exact |
+| W664, S610 | A stop would refuse correct pushes | That is a cost, which step 4 accepts. No fix was tried |
+| S617 | The attempt failed | It failed because old callers send no deadline, which is a change of protocol. A setting was not tried. It holds for Redis |
+| H1150 | Only speed | It holds for p99. The runs on shared cores broke Fresh, and once Served |
+| H1152 | Only the speed of a start | Reads failed, also in a benchmark of three regions |
+| H490, H550 | It didn't recur | H490 had one run, with under half the partitions and no far regions. H550 had a model without its log. Neither is shown not to occur |
+| H52 | A new feature | Writes stop, so it is an outage with an untried fix |
+
+The arguments for S43, O4, O5, O6, H8, H12, H62, W9, W56, W520's old backups and W665's pipes hold.
+
+After that reading, the racing connections' first schema came back as W1217's expected failure, and S885 and W647 got theirs.

@@ -48,6 +48,7 @@ Testers, which were models, listed these after reading release 0.4.0 and the fix
 
 ## Versions
 
+- With `trials/lifecycle-guards.patch`, which draws S606, W653 and W654, seed 1 fails on a refused undated push. Either the model or the product is wrong.
 - No tester has met the check of checkpoints with faults, accepted losses or groups.
 - `verify` may blame a sound replica at the moment when the format is raised.
 - A server that is down while a growth is called off.
