@@ -322,7 +322,7 @@ A model that made none of the changes read them, up to commit `3419697f`. It ran
 
 ## Changes since `3419697f`
 
-A model that made none of the changes read them, up to commit `bf7d8113`. It ran nothing.
+A model that made none of the changes read them, up to commit `d3bbddea`. It ran nothing.
 
 | Tests | Verdict | Why |
 |---|---|---|

@@ -39,7 +39,7 @@ Two later builds were each run three times in turn with 0.4.0, on the whole mach
 
 In the runs at 74c919aa the host withheld more CPU time from 0.4.0 (78 to 186 s a run, against 15 to 50), so they flatter the fixes. The check of checkpoints, `ingest` and Spark were not timed.
 
-The fixes of outages, at 67381c9f, ran the same stream three times in turn with 0.4.0. No request failed, and no cost showed.
+The fixes of outages, at d9ee157c, ran the same stream three times in turn with 0.4.0. No request failed, and no cost showed.
 
 | | 0.4.0 | With the fixes |
 |---|---|---|
