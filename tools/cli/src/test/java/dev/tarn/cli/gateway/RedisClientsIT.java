@@ -278,6 +278,17 @@ class RedisClientsIT {
         }
     }
 
+    @Test
+    @KnownBug(value = "W1217", failsWith = "a field that was set before")
+    void aRowThatLacksARequiredFieldCountsEachChangeOnce() {
+        try (Jedis redis = connect(RedisProtocol.RESP2)) {
+            assertThat(redis.hset("redis:800", "connections", "1")).isOne();
+            assertThat(redis.hset("redis:800", "connections", "1"))
+                    .as("a field that was set before")
+                    .isZero();
+        }
+    }
+
     private static boolean savedByARefusedMset(String bad, String good) {
         try (RedisClusterClient client = RedisClusterClient.create("redis://" + HOST + ":" + port);
                 StatefulRedisClusterConnection<String, String> lettuce = client.connect()) {
