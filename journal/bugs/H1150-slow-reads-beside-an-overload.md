@@ -24,6 +24,9 @@ In that crowded run the full `hot-prefix` broke Fresh too, and failed 2,905 byst
 also ran in the test's heap of 2 GB. `FullOverloadIT` now starts `tarn chaos` as a process, as the run above did, with the same load and limits.
 Beside other tests it failed that way too, with 30 to 39% of the core.
 
+At first `FullOverloadIT` took the place of `OverloadIT`, which then ran beside all other jobs. Although it had its own cores, its `hot-prefix` failed one bystander's read there, and served 25,000 to 92,000 hot keys a second,
+against 100,000 or more in a passing run. Shared hardware is the likely cause, and is unproven. `ChaosIT` now has 20 cores in place of 24, so that all three start first. No test's load or limits changed.
+
 ## Reads that fail 2 to 5 s after an overload
 
 This did not recur. In the simulation, where the generator is never late, seven cases of 8 to 1,000 clients with timeouts of 0.1 to 10 s failed no read that was sent over 2 s after the end.
