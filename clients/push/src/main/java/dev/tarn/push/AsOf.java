@@ -233,8 +233,8 @@ public final class AsOf {
 
     /** Whether a delay of the push makes the moment later, though its data stays as old. */
     @Internal
-    public boolean movesWithThePush(Dataset dataset) {
-        return isAge || equals(NOW) || (equals(DEFAULT) && dataset.getSpec().hasRewindMs());
+    public boolean movesWithThePush() {
+        return isAge || equals(NOW) || equals(DEFAULT);
     }
 
     /** Reads {@code now}, the text of a cut, or an ISO-8601 time with its offset. */

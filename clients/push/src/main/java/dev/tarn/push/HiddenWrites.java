@@ -1,16 +1,17 @@
 package dev.tarn.push;
 
 import static dev.tarn.client.TarnClient.await;
-import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
-import dev.tarn.client.Cut;
 import dev.tarn.client.Internal;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.ClockReading;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.Check;
@@ -19,18 +20,22 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Generations;
+import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
+import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.Restores;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.write.StreamScan;
+import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -48,22 +53,31 @@ public final class HiddenWrites {
     /** Files' times are coarse, and the log's nodes differ a little. */
     private static final long SLACK_MS = 50;
 
+    /** Longer than a controller takes to abort the push of a job that has died. */
+    private static final Duration RIVALS_TIMEOUT = Duration.ofSeconds(90);
+
     private final TarnClient client;
     private final Dataset dataset;
     private final Push push;
     private final boolean counts;
+    private final Exported export;
+    private final PushTarget target;
+    private final LackedWrites lacked;
+    /** Those with newer data that aren't served yet, but may be before this one. */
+    private List<Push> newerRivals = List.of();
     /** On the log's clock. It errs late, so that no write which was saved before the input counts as saved after it. */
     private long inputMs = Long.MAX_VALUE;
 
     private final Tally hidden = new Tally();
     private final Tally afterInput = new Tally();
-    /** The rows and deletes of served patches that are newer than a patch's input. */
+    /** The rows and deletes of patches that are newer than a patch's input. */
     private final Tally newerRows = new Tally();
 
     /** Records up to this time were left unread. */
     private final AtomicLong unreadUntilMs = new AtomicLong(Long.MIN_VALUE);
 
     private volatile String whyUnread = "";
+    private volatile boolean mayLackUnread;
 
     private final class Tally {
         final LongAdder writes = new LongAdder();
@@ -86,21 +100,30 @@ public final class HiddenWrites {
      * Reads the stream, and blocks meanwhile.
      *
      * @param inputWritten by this machine's clock, if it is known
+     * @param export what the input says of itself, if it is one
      * @param counts whether to {@link #report} the writes. Otherwise it reads none unless the input is older than the as-of time
      */
     public HiddenWrites(
-            TarnClient client, PushJob job, Optional<Instant> inputWritten, Confirmed confirmed, boolean counts) {
+            TarnClient client,
+            PushJob job,
+            Optional<Instant> inputWritten,
+            Optional<Exported> export,
+            Confirmed confirmed,
+            boolean counts) {
         this.client = client;
         this.counts = counts;
+        this.export = export.orElse(Exported.getDefaultInstance());
         dataset = job.dataset();
-        push = States.push(dataset, job.target().pushId()).orElseThrow();
+        target = job.target();
+        push = States.push(dataset, target.pushId()).orElseThrow();
+        lacked = new LackedWrites(
+                push.getPatch(), !dataset.getSpec().getOrderBy().isEmpty());
         inputWritten.ifPresent(written -> {
-            // The first question also waits for a connection.
-            ClockReading ahead =
-                    Collections.min(List.of(readLogClock(), readLogClock()), comparingLong(ClockReading::errorMs));
+            // A push without a time can hide nothing yet, and mustn't depend on the stream's log for a mere note.
+            ClockReading ahead = push.getAsOfMs() == 0 ? LogClock.SAME : await(LogClock.ahead(client, dataset));
             // S3, and some file systems, keep only whole seconds.
-            long writtenMs =
-                    written.toEpochMilli() + (written.toEpochMilli() % 1_000 == 0 ? 1_000 : 0) + ahead.offsetMs();
+            long writtenMs = written.toEpochMilli() + (written.toEpochMilli() % 1_000 == 0 ? 1_000 : 0);
+            writtenMs = Math.min(writtenMs, System.currentTimeMillis()) + ahead.offsetMs();
             job.dateInput(writtenMs - ahead.errorMs() - SLACK_MS);
             if (!confirmed.has(Check.HIDDEN_WRITES)) {
                 inputMs = writtenMs + ahead.errorMs() + SLACK_MS;
@@ -109,12 +132,13 @@ public final class HiddenWrites {
         if (!counts && inputMs >= push.getAsOfMs()) {
             return;
         }
-        servedPush()
-                .filter(Restores::holdsStreamedWrites)
-                .ifPresent(
-                        restored -> leaveUnread(exportedMs(restored), "those in a restored export can't be searched"));
+        servedPush().filter(Restores::holdsStreamedWrites).ifPresent(restored -> {
+            leaveUnread(exportedMs(restored), "those in a restored export can't be searched");
+            mayLackUnread = this.export.getAsOfMs() < exportedMs(restored);
+        });
+        Dataset later = findRivals();
         if (push.getPatch()) {
-            readNewerPatches();
+            readNewerPatches(later);
         }
         if (!dataset.getStreamed()) {
             return;
@@ -123,13 +147,14 @@ public final class HiddenWrites {
             StreamScan.forEachPartition(dataset, this::read);
         } catch (TarnException e) {
             leaveUnread(push.getAsOfMs(), "the stream can't be read: " + e.getMessage());
+            mayLackUnread = true;
         }
     }
 
-    private void readNewerPatches() {
+    private void readNewerPatches(Dataset later) {
         long keys = 0;
-        for (Push patch : Patches.of(dataset, States.currentVersion(dataset))) {
-            if (!isNewerThanInput(patch)) {
+        for (Push patch : Iterables.concat(Patches.of(dataset, States.currentVersion(dataset)), newerRivals)) {
+            if (!patch.getPatch() || !isNewerThanInput(patch)) {
                 continue;
             }
             keys += States.keys(patch.getManifest());
@@ -137,7 +162,7 @@ public final class HiddenWrites {
                 leaveUnread(patch.getAsOfMs(), "the newer patches are too large to search");
             } else {
                 try {
-                    PushedRows.read(client, dataset, patch, (key, value) -> newerRows.add(key));
+                    PushedRows.read(client, later, patch, (key, value) -> newerRows.add(key));
                 } catch (TarnException e) {
                     leaveUnread(patch.getAsOfMs(), "a newer patch can't be read: " + e.getMessage());
                 }
@@ -145,15 +170,49 @@ public final class HiddenWrites {
         }
     }
 
-    private ClockReading readLogClock() {
-        long askedMs = System.currentTimeMillis();
-        return ClockReading.of(await(Cut.logTime(client, dataset)).toEpochMilli(), askedMs, System.currentTimeMillis());
+    /** Only a sealed push shows its input's age and its keys, so this waits for the others. Returns the dataset after that. */
+    private Dataset findRivals() {
+        List<Long> ids = dataset.getPushesList().stream()
+                .filter(other -> other.getId() != push.getId()
+                        && States.running(other)
+                        && PushKind.of(other).makesVersion()
+                        && (other.getPatch() || push.getPatch())
+                        && other.getLabel().equals(push.getLabel())
+                        && other.getAsOfMs() <= push.getAsOfMs()
+                        && isNewerThanInput(other))
+                .map(Push::getId)
+                .toList();
+        if (ids.isEmpty()) {
+            return dataset;
+        }
+        Function<ClusterState, Dataset> find =
+                state -> States.requireDataset(state, dataset.getSpec().getName(), dataset.getId());
+        Function<Dataset, Stream<Push>> rivals = now -> ids.stream().flatMap(id -> States.push(now, id).stream());
+        Dataset later = find.apply(await(client.admin()
+                .awaitState(state -> rivals.apply(find.apply(state)).noneMatch(HiddenWrites::isWriting), RIVALS_TIMEOUT)
+                .exceptionally(timedOut -> client.admin().state())));
+        if (rivals.apply(later).anyMatch(HiddenWrites::isWriting)) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Another push began after this input was written, and is still being written, so it may have newer rows."
+                            + " Run this one again once that has ended, or give --as-of the time up to which its input is complete");
+        }
+        newerRivals = rivals.apply(later)
+                .filter(rival -> rival.getStage() != Push.Stage.ABORTED && isNewerThanInput(rival))
+                .toList();
+        return later;
     }
 
-    /** A repeat's as-of time is later each time, and its input's is not. */
-    private boolean isNewerThanInput(Push served) {
-        return served.getAsOfMs() > inputMs
-                && (!served.getManifest().hasInputMs() || served.getManifest().getInputMs() > inputMs);
+    private static boolean isWriting(Push other) {
+        return other.getStage() == Push.Stage.WRITING;
+    }
+
+    /** A repeat's as-of time is later each time, and its input's is not. A push that named no time has only its input's. */
+    private boolean isNewerThanInput(Push other) {
+        if (!other.getManifest().hasInputMs()) {
+            return other.getAsOfMs() > inputMs;
+        }
+        return other.getManifest().getInputMs() > inputMs && (!other.hasEventsFromMs() || other.getAsOfMs() > inputMs);
     }
 
     private Optional<Push> servedPush() {
@@ -188,6 +247,10 @@ public final class HiddenWrites {
             leaveUnread(push.getAsOfMs(), why);
         }
         long from = Generations.position(dataset, partition, first);
+        long exported = exportedBelow(partition);
+        if (Math.min(first, end) > Math.max(served, Generations.offset(dataset, partition, exported))) {
+            mayLackUnread = true;
+        }
         StreamScan.read(client, dataset, partition, from, push.getCut(partition), (write, logged) -> {
             if (skips && logged.offset() == from) {
                 leaveUnread(logged.appendTimeMs(), why);
@@ -197,7 +260,11 @@ public final class HiddenWrites {
                     && !write.hasRestored()
                     && AppendWindows.admit(write, logged.appendTimeMs())) {
                 if (logged.offset() >= servedCut) {
-                    hidden.add(write.getKey().toByteArray());
+                    byte[] key = write.getKey().toByteArray();
+                    hidden.add(key);
+                    if (logged.offset() >= exported && !target.erased().contains(target.placement(), key)) {
+                        lacked.noteWrite(write);
+                    }
                 }
                 if (logged.appendTimeMs() > inputMs) {
                     afterInput.add(write.getKey().toByteArray());
@@ -205,6 +272,17 @@ public final class HiddenWrites {
             }
             return true;
         });
+    }
+
+    /** If the input is an export of this dataset, it has the partition's writes below this position. */
+    private long exportedBelow(int partition) {
+        return !AsOf.namesWrites(export, dataset)
+                ? 0
+                : IntStream.range(0, export.getEndsCount())
+                        .filter(ofRows -> Partitions.inStream(dataset, ofRows) == partition)
+                        .mapToLong(export::getEnds)
+                        .min()
+                        .orElse(0);
     }
 
     private void leaveUnread(long untilMs, String why) {
@@ -226,19 +304,34 @@ public final class HiddenWrites {
             hidden.takePatched(hash);
             afterInput.takePatched(hash);
             newerRows.takePatched(hash);
+            lacked.noteKey(hash);
         }
         return key;
     }
 
-    /** For an input of unknown age, which may lack any of them. */
-    public void requireNone() {
-        if (hidden.writes.sum() > 0 || !whyUnread.isEmpty()) {
+    /** After {@link #notePatched}. */
+    public void noteRow(byte[] key, byte[] value) {
+        lacked.noteRow(key, value);
+    }
+
+    /**
+     * For a push as of now. A file's time shows only that its data is no newer, since the job may have read long before, and the file
+     * may be a copy. So the rows themselves must show that they have each write.
+     *
+     * @param sawRows whether every row was {@linkplain #noteRow noted}
+     */
+    public void requireNoneLacked(boolean sawRows) {
+        if (!sawRows && !push.getPatch()) {
+            lacked.noteAnyKey();
+        }
+        long writes = lacked.count();
+        if (writes > 0 || mayLackUnread) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    "Nothing shows how old the input is, and as of now the push "
-                            + (hidden.writes.sum() > 0
-                                    ? "would hide " + count(hidden.writes.sum())
-                                    : "may hide saved writes")
+                    "Nothing shows when the input's data was read, and as of now the push "
+                            + (writes > 0
+                                    ? "would hide " + count(writes) + " that it may lack"
+                                    : "may hide saved writes" + (whyUnread.isEmpty() ? "" : ", but " + whyUnread))
                             + ". Give it the time up to which the input is complete, or a `tarn cut` from before that was read. To discard any writes that it lacks, add "
                             + Check.HIDDEN_WRITES.flagOrSparkOption());
         }
@@ -272,18 +365,17 @@ public final class HiddenWrites {
                         !staying.contains(patch.getId()) && patch.getLabel().equals(push.getLabel()))
                 .filter(this::isNewerThanInput)
                 .count();
+        patches += push.getPatch() ? 0 : newerRivals.size();
         if (patches > 0) {
             return Optional.of("would drop " + patches + (patches == 1 ? " patch" : " patches") + " from after that");
         }
         if (newerRows.writes.sum() > 0) {
             return Optional.of("would replace rows of a patch from after that");
         }
-        // A full push speaks of every key, also by lacking it. One that gave no time may have data of any age.
+        // A full push speaks of every key, also by lacking it.
         if (push.getPatch()
-                && servedPush()
-                        .filter(full -> full.getManifest().hasInputMs() || full.hasEventsFromMs())
-                        .filter(this::isNewerThanInput)
-                        .isPresent()) {
+                && Stream.concat(servedPush().stream(), newerRivals.stream())
+                        .anyMatch(other -> !other.getPatch() && isNewerThanInput(other))) {
             return Optional.of("would replace rows of a full push from after that");
         }
         return unreadUntilMs.get() > inputMs ? Optional.of("may hide some, but " + whyUnread) : Optional.empty();

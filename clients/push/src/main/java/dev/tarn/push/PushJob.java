@@ -148,7 +148,23 @@ public final class PushJob {
                                         .setRun(options.run())
                                         .setOmitsThrough(0)
                                         .build()))
-                .thenCompose(begun -> start(client, begun, pushId));
+                .thenCompose(begun -> start(client, begun, pushId))
+                .thenCompose(PushJob::withClockChecked);
+    }
+
+    private CompletableFuture<PushJob> withClockChecked() {
+        if (States.push(dataset, target.pushId())
+                .filter(Push::getByUnmeasuredClock)
+                .isEmpty()) {
+            return CompletableFuture.completedFuture(this);
+        }
+        return LogClock.requireAgreement(client, dataset)
+                .exceptionallyCompose(
+                        failure -> abort(TarnException.from(failure).getMessage())
+                                .handle((unused, abortFailure) -> {
+                                    throw TarnException.from(failure);
+                                }))
+                .thenApply(unused -> this);
     }
 
     private static CompletableFuture<PushJob> start(TarnClient client, Dataset begun, long pushId) {

@@ -29,13 +29,13 @@ final class StaleInputs {
 
     /** Takes a pass over a patch's entries if the stream has writes that it may hide. */
     static void check(Dataset<Row> rows, JavaRDD<Row> entries, TarnPush push, WriteOptions options) {
-        if (!push.asOf.movesWithThePush(push.job.dataset())) {
+        if (!push.asOf.movesWithThePush()) {
             return;
         }
         Optional<Instant> written = written(rows);
         Confirmed confirmed = options.toSeal().confirmed();
         boolean isNow = push.asOf.equals(AsOf.NOW);
-        HiddenWrites hidden = new HiddenWrites(push.client, push.job, written, confirmed, isNow);
+        HiddenWrites hidden = new HiddenWrites(push.client, push.job, written, Optional.empty(), confirmed, isNow);
         Set<Long> hashes = hidden.keysInQuestion();
         if (!hashes.isEmpty()) {
             entries.map(RowEncoder::key)
@@ -43,10 +43,10 @@ final class StaleInputs {
                     .collect()
                     .forEach(hidden::notePatched);
         }
-        if (isNow && written.isEmpty() && !push.precedesInput && !confirmed.has(Check.HIDDEN_WRITES)) {
-            hidden.requireNone();
-        }
         hidden.requireNoneAfterInput();
+        if (isNow && !push.precedesInput && !confirmed.has(Check.HIDDEN_WRITES)) {
+            hidden.requireNoneLacked(false);
+        }
         hidden.report().ifPresent(LoggerFactory.getLogger(StaleInputs.class)::warn);
     }
 

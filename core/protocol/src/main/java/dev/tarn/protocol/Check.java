@@ -9,6 +9,7 @@ public enum Check {
     MISSING_SHARD,
     CUT_SHARD,
     NO_MARKER,
+    FEWER_PARTS,
     OPEN_LINE,
     SPARE_CELLS,
     SECOND_HEADER,

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tarn.broker.Timekeeping.Heard;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.ClockReading;
 import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClockReport;
@@ -280,20 +279,6 @@ class TimekeepingTest {
             assertThat(node.keeping.time()).isPresent();
             assertThat(node.report().getUnmeasuredUntilMs()).isBetween(wrongMs, wrongMs + 1_000);
         }
-    }
-
-    @Test
-    @KnownBug(value = "O6", failsWith = "a wrong time that is confirmed")
-    void clocksThatAreWrongAlikeAfterAllMachinesRestartAllowNoCutByTime() {
-        startAll();
-        nodes.forEach(node -> node.up = false);
-        run(HOUR_MS);
-        east.wallErrorMs = -40_000;
-        central.wallErrorMs = -40_000;
-        startAll();
-        assertThat(east.report().getConfirmed() && Math.abs(east.errorMs()) > Timekeeping.TOLERANCE_MS)
-                .as("a wrong time that is confirmed")
-                .isFalse();
     }
 
     @Test

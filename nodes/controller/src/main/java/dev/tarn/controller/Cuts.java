@@ -149,7 +149,7 @@ final class Cuts {
         long timeMs = begin.hasTimeMs()
                 ? begin.getTimeMs()
                 : Math.max(0, nowMs - survey.dataset.getSpec().getRewindMs());
-        return offsetsAt(survey, begin, timeMs, nowMs).thenApply(cut -> with(begin, cut, timeMs));
+        return byTime(survey, begin, timeMs, nowMs);
     }
 
     /** A repeat just after the cut is known only by its first copy. Where that is in doubt, all is kept. */
@@ -256,10 +256,10 @@ final class Cuts {
         return IntStream.range(0, offsets.size()).anyMatch(partition -> offsets.get(partition) > limits.get(partition));
     }
 
-    private CompletableFuture<List<Long>> offsetsAt(Survey survey, BeginPush begin, long timeMs, long nowMs) {
+    private CompletableFuture<BeginPush> byTime(Survey survey, BeginPush begin, long timeMs, long nowMs) {
         if (!survey.dataset.getStreamed()) {
             checkPast(timeMs, nowMs);
-            return CompletableFuture.completedFuture(survey.ends.offsets());
+            return CompletableFuture.completedFuture(with(begin, survey.ends.offsets(), timeMs));
         }
         if (cluster.kafka() != null && !begin.hasCheckpointOf()) {
             throw inDoubt(
@@ -275,7 +275,11 @@ final class Cuts {
                                     .flatMap(report -> report.getDoubtsList().stream())
                                     .forEach(doubt -> checkOutside(doubt, timeMs));
                             checkPast(timeMs, nowMs);
-                            return cutAt(survey, begin, timeMs, reports);
+                            BeginPush marked = begin.toBuilder()
+                                    .setByUnmeasuredClock(!begin.hasCheckpointOf()
+                                            && reports.stream().anyMatch(report -> report.getUnmeasuredUntilMs() > 0))
+                                    .build();
+                            return cutAt(survey, begin, timeMs, reports).thenApply(cut -> with(marked, cut, timeMs));
                         },
                         loop);
     }

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Utf8;
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.cli.gateway.GatewayFixture;
@@ -202,7 +201,7 @@ class BackupIT {
                 .isEqualTo(1);
         assertThat(rows("carried")).containsOnlyKeys("other");
 
-        cluster.tarn("push", "carried", night, "--as-of", "now");
+        cluster.tarn("push", "carried", night, "--as-of", "now", "--confirm=hidden-writes");
         assertThat(Exports.rows(cluster, "carried", "--batch", "2")).hasSize(1);
         backUpAndRestore("carried");
         write("carried", RecordWrite.put("quiet", Map.of("a", 5)));
@@ -295,7 +294,8 @@ class BackupIT {
         assertThat(rows("resent").get("k").get("a").asInt())
                 .as("the write that was sent again")
                 .isEqualTo(2);
-        cluster.tarn("push", "resent", file("next.jsonl", "{'id':'k','a':2}"), "--as-of=now");
+        cluster.tarn(
+                "push", "resent", file("next.jsonl", "{'id':'k','a':2}"), "--as-of=now", "--confirm=hidden-writes");
         write("resent", other);
         assertThat(rows("resent")).containsKey("other");
     }
@@ -314,7 +314,7 @@ class BackupIT {
         // This one still lacks the 100, though that lies below its end.
         cluster.tarn("export", "once", path("second.backup"));
         add.accept(1000);
-        cluster.tarn("push", "once", path("second.backup"), "--as-of", "now");
+        cluster.tarn("push", "once", path("second.backup"), "--as-of", "now", "--confirm=hidden-writes");
         assertThat(rows("once").get("k").get("a").asInt()).isEqualTo(11);
 
         IntStream.of(1, 10, 100, 100, 1000).forEach(add);
@@ -551,14 +551,7 @@ class BackupIT {
         GatewayFixture.assumeInstalled("faketime", "--version");
         create("slow", schema(ID, A));
         write("slow", RecordWrite.put("k", Map.of("a", 2)));
-        ProcessBuilder export = cluster.command("export", "slow", path("slow.avro"));
-        // A killed process leaves faketime's semaphore behind, which fails the next one with its id.
-        String slowly = "rm -f /dev/shm/*faketime_s[eh]m_$$; exec faketime -m --exclude-monotonic -f -1h \"$@\"";
-        export.command(ImmutableList.<String>builder()
-                .add("sh", "-c", slowly, "sh")
-                .addAll(export.command())
-                .build());
-        export.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
+        ProcessBuilder export = WrongClock.by("-1h", cluster.command("export", "slow", path("slow.avro")));
         CommandResult exported = CommandRunner.run(export, "");
         assertThat(exported.exitCode()).as(exported.toString()).isZero();
         create("slow-copy", schema(ID, A));

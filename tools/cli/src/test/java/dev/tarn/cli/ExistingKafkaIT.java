@@ -79,7 +79,7 @@ class ExistingKafkaIT {
             assertThat(tarn.runWithInput(pushed, "push", "rows", "-", "--as-of", "1h")
                             .toString())
                     .contains("nothing shows whether those were right");
-            assertThat(tarn.runWithInput(pushed, "push", "rows", "-", "--as-of", "now")
+            assertThat(tarn.runWithInput(pushed, "push", "rows", "-", "--as-of", "now", "--confirm=hidden-writes")
                             .exitCode())
                     .isZero();
             String control = new KafkaLayout(tarn.config()).name(Topic.CONTROL);

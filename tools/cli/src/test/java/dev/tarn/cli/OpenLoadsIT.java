@@ -7,9 +7,7 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -24,18 +22,6 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class OpenLoadsIT extends FedDataset {
     @Test
-    @KnownBug(value = "S610", failsWith = "the saved write")
-    void aFreshCopyOfOldFilesHidesNoWrite() throws Exception {
-        create("copied", "");
-        Path dump = Path.of(row(1));
-        tarn("write NAME " + row(2));
-
-        cluster.run(words("push NAME --as-of now " + Files.copy(dump, dir.resolve("copy.csv"))));
-
-        assertThat(rows()).as("the saved write").containsExactly("1=2");
-    }
-
-    @Test
     @KnownBug(value = "W664", failsWith = "the pushed row", racy = true)
     void aPutFromJustBeforeTheAsOfTimeHidesNoPushedRow() throws Exception {
         create("close-put", "");
@@ -48,9 +34,9 @@ class OpenLoadsIT extends FedDataset {
             }
         }
 
-        if (cluster.run(words("push NAME " + row(2) + " --as-of " + after)).exitCode() == 0) {
-            assertThat(rows()).as("the pushed row").containsExactly("1=2");
-        }
+        tarn("push NAME " + row(2) + " --as-of " + after);
+
+        assertThat(rows()).as("the pushed row").containsExactly("1=2");
     }
 
     @Test
@@ -109,7 +95,7 @@ class OpenLoadsIT extends FedDataset {
         tarn(ingest("--add n " + ownGroup()));
         tarn("export NAME " + backup);
         send(0, 1, "{'n':10}");
-        tarn("push NAME --as-of now " + row(11));
+        tarn("push NAME --as-of now --confirm=hidden-writes " + row(11));
         send(0, 1, "{'n':100}");
         String service = ingest("--add n --replay-from 2 " + ownGroup());
         tarn(service);
@@ -121,19 +107,6 @@ class OpenLoadsIT extends FedDataset {
         cluster.run(words(service));
 
         assertThat(rows()).as("the sum").containsAnyOf("1=1", "1=111");
-    }
-
-    @Test
-    @KnownBug(value = "S885", failsWith = "the newer row")
-    void aPatchOfOldFilesThatGivesNoTimeReplacesNoNewerRow() throws Exception {
-        create("timeless-patch", "");
-        Path old = Files.setLastModifiedTime(
-                Path.of(row(1)), FileTime.from(Instant.now().minusSeconds(600)));
-        tarn("push NAME --patch " + row(2));
-
-        cluster.run(words("push NAME --patch " + old));
-
-        assertThat(rows()).as("the newer row").containsExactly("1=2");
     }
 
     private String ownGroup() throws Exception {

@@ -1,10 +1,14 @@
 package dev.tarn.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.control.States;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -13,6 +17,9 @@ import java.time.Instant;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** S885: a slow job pushes as of now, after a newer job has. */
 class OvertakenInputIT {
@@ -74,6 +81,87 @@ class OvertakenInputIT {
         assertThat(Exports.rows(cluster, "pushed-since")).containsExactly("{'id':1,'n':3}");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "--patch, --patch, rows of a patch",
+        "--label=, --patch, rows of a full push",
+        "--patch, --label=, drop 1 patch"
+    })
+    void norIfNeitherGivesATime(String newer, String older, String harm) throws IOException {
+        String name = "timeless-" + harm.replace(' ', '-');
+        String stale = begin(name);
+        cluster.tarn("push", name, row(2).toString(), newer);
+
+        assertThatThrownBy(() -> cluster.tarn("push", name, stale, older)).hasMessageContaining(harm);
+        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':2}");
+        cluster.tarn("push", name, row(3).toString(), older);
+        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':3}");
+    }
+
+    @Test
+    void norOfAFullPushAsOfACut() throws IOException {
+        String stale = begin("cut-since");
+        String cut = cluster.tarn("cut", "cut-since").get("cut").asText();
+        cluster.tarn("push", "cut-since", row(2).toString(), "--as-of", cut);
+
+        assertThatThrownBy(() -> cluster.tarn("push", "cut-since", stale, "--patch", "--as-of=now"))
+                .hasMessageContaining("rows of a full push");
+        cluster.tarn("push", "cut-since", row(3).toString(), "--patch", "--as-of=now");
+        assertThat(Exports.rows(cluster, "cut-since")).containsExactly("{'id':1,'n':3}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--patch, --patch, rows of a patch",
+        "--label=, --patch, rows of a full push",
+        "--patch, --label=, drop 1 patch"
+    })
+    void norOfAPushThatIsHeld(String newer, String older, String harm) throws IOException {
+        String name = "held-" + harm.replace(' ', '-');
+        String stale = begin(name);
+        String held = cluster.tarn("push", name, row(2).toString(), newer, "--as-of=now", "--hold")
+                .get("push")
+                .asText();
+
+        assertThatThrownBy(() -> cluster.tarn("push", name, stale, older, "--as-of=now", "--hold"))
+                .hasMessageContaining(harm);
+        cluster.tarn("activate", name, "--push", held);
+        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':2}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void itWaitsForTheKeysOfAPatchThatIsStillBeingWritten(int key) throws Exception {
+        String name = "written-" + key;
+        String stale = begin(name);
+        Process newer = cluster.command("push", name, "-", "--patch", "--hold").start();
+        awaitRunningPushes(name, 1);
+        Process older =
+                cluster.command("push", name, stale, "--patch", "--hold").start();
+        awaitRunningPushes(name, 2);
+        try (Writer rows = newer.outputWriter(UTF_8)) {
+            rows.write("{\"id\": " + key + ", \"n\": 2}");
+        }
+
+        String said = new String(older.getErrorStream().readAllBytes(), UTF_8);
+        assertThat(newer.waitFor()).isZero();
+        assertThat(older.waitFor()).as(said).isEqualTo(key == 1 ? 1 : 0);
+        assertThat(said.contains("rows of a patch")).as(said).isEqualTo(key == 1);
+    }
+
+    private void awaitRunningPushes(String name, int count) {
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            TarnClient.await(client.admin()
+                    .awaitState(
+                            state -> state.containsDatasets(name)
+                                    && state.getDatasetsOrThrow(name).getPushesList().stream()
+                                                    .filter(States::running)
+                                                    .count()
+                                            == count,
+                            Duration.ofMinutes(1)));
+        }
+    }
+
     @Test
     void itDropsAPatchOfAnOlderFileThatWasPushedLater() throws IOException {
         String oldPatch = begin("patched-late");
@@ -119,13 +207,16 @@ class OvertakenInputIT {
         assertThat(cluster.run("push", "backed-up", stale, "--as-of=now").stderr())
                 .contains("may hide some", "run the job again");
         assertThat(Exports.rows(cluster, "backed-up")).containsExactly("{'id':1,'n':2}");
-        cluster.tarn("push", "backed-up", row(3).toString(), "--as-of=now");
+        String cut = cluster.tarn("cut", "backed-up").get("cut").asText();
+        cluster.tarn("push", "backed-up", row(3).toString(), "--as-of", cut);
     }
 
     /** Returns the slow job's file. */
     private String begin(String name) throws IOException {
         cluster.tarn("dataset", "create", name, "--key=id", "--partitions=1");
-        cluster.tarn("push", name, row(0).toString());
+        Path first =
+                Files.setLastModifiedTime(row(0), FileTime.from(Instant.now().minusSeconds(900)));
+        cluster.tarn("push", name, first.toString());
         return Files.setLastModifiedTime(row(1), FileTime.from(Instant.now().minusSeconds(600)))
                 .toString();
     }

@@ -145,7 +145,7 @@ class ReleasesIT {
     }
 
     private JsonNode push(String text, String... options) throws IOException {
-        return cluster.tarn(with(options, "push", name, rows(text), "--as-of=now"));
+        return cluster.tarn(with(options, "push", name, rows(text), "--as-of=now", "--confirm=hidden-writes"));
     }
 
     private String rows(String text) throws IOException {

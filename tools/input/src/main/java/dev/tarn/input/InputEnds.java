@@ -25,6 +25,9 @@ public final class InputEnds {
     /** A smaller file is written in one piece, and is more likely to have been edited by hand. */
     private static final long BLOCK_BYTES = 4096;
 
+    /** Parts that have grown by more were dealt out anew, so their number says nothing. */
+    private static final double REGROUPED_GROWTH = 1.25;
+
     private record Csv(Found file, boolean endsItsLine) {}
 
     private final List<Found> files;
@@ -46,6 +49,9 @@ public final class InputEnds {
         return Manifest.newBuilder()
                 .setInputWasMarked(served.getInputWasMarked())
                 .setInputEndedLines(served.getInputEndedLines())
+                .setInputParts(served.getInputParts())
+                .setInputPartBytes(served.getInputPartBytes())
+                .setInputPartsVary(served.getInputPartsVary())
                 .build();
     }
 
@@ -71,10 +77,37 @@ public final class InputEnds {
                     .findFirst();
             refuse(open, " ends within a line", Check.OPEN_LINE, confirmed);
         }
-        return Manifest.newBuilder()
+        return requireAsManyParts(served, confirmed)
                 .setInputWasMarked(!folders.isEmpty() && unmarked.isEmpty())
                 .setInputEndedLines(!tables.isEmpty() && tables.stream().allMatch(Csv::endsItsLine))
                 .build();
+    }
+
+    /** A lost last part leaves no hole, and the marker stays. But most jobs write the same number of parts each time. */
+    private Manifest.Builder requireAsManyParts(Manifest served, Confirmed confirmed) {
+        List<Found> parts =
+                files.stream().filter(file -> Shards.isOpenEnded(file.path())).toList();
+        if (parts.isEmpty()) {
+            return Manifest.newBuilder();
+        }
+        long partBytes = parts.stream().mapToLong(Found::bytes).sum() / parts.size();
+        Path last = parts.getLast().path();
+        if (parts.size() < served.getInputParts()
+                && !served.getInputPartsVary()
+                && partBytes <= served.getInputPartBytes() * REGROUPED_GROWTH
+                && !confirmed.has(Check.FEWER_PARTS)
+                && !JobMarkers.isListed(last)) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "The input ends with " + last + ", and has " + parts.size() + " parts where the served push had "
+                            + served.getInputParts()
+                            + ", so it seems cut short. Copy it again, or give --expect-rows the"
+                            + " job's own count. To load it as it is, add " + Check.FEWER_PARTS.flag());
+        }
+        return Manifest.newBuilder()
+                .setInputParts(parts.size())
+                .setInputPartBytes(partBytes)
+                .setInputPartsVary(served.getInputParts() > 0 && served.getInputParts() != parts.size());
     }
 
     /** A partitioned job keeps its marker above the name=value folders. */

@@ -49,6 +49,12 @@ final class Shards {
         return WITH_TOTAL.matcher(name).matches() || COUNTED.matcher(name).matches();
     }
 
+    /** Its name has its number, but not how many there are. */
+    static boolean isOpenEnded(Path file) {
+        return isNumbered(file)
+                && !WITH_TOTAL.matcher(file.getFileName().toString()).matches();
+    }
+
     private static void requireNoHole(List<Folders.Found> files, Confirmed confirmed) {
         Map<Series, NavigableSet<Long>> found = new LinkedHashMap<>();
         Set<Series> fromZero = new HashSet<>();

@@ -53,6 +53,31 @@ class InputEndsTest {
     }
 
     @Test
+    void soDoesAFolderWithFewerPartsThanItsJobWritesEachTime() throws IOException {
+        push(night(4, 100));
+        push(night(4, 110));
+        assertThatThrownBy(() -> push(night(3, 120)))
+                .hasMessageContainingAll("has 3 parts where the served push had 4", "--confirm=fewer-parts");
+        push(night(3, 121), Check.FEWER_PARTS);
+        assertThatCode(() -> push(night(2, 120))).as("a job whose parts vary").doesNotThrowAnyException();
+    }
+
+    @Test
+    void rowsMayBeDealtToFewerAndLargerParts() throws IOException {
+        push(night(4, 100));
+        assertThatCode(() -> push(night(2, 200))).doesNotThrowAnyException();
+    }
+
+    private Path night(int parts, int rowsEach) throws IOException {
+        Path folder = Files.createTempDirectory(dir, "night");
+        for (int part = 0; part < parts; part++) {
+            Files.writeString(folder.resolve("part-0000" + part + ".jsonl"), "{\"id\":1}\n".repeat(rowsEach));
+        }
+        Files.createFile(folder.resolve("_SUCCESS"));
+        return folder;
+    }
+
+    @Test
     @KnownBug(value = "W662", failsWith = "text that was cut at the end of a line")
     void textThatLacksItsLastLinesIsRefused() throws IOException {
         String line = "{\"id\":1}\n";

@@ -133,7 +133,7 @@ final class PushRules {
             }
         }
         if (States.inFormat(state, 5)) {
-            push.setSchemasOver(PushSchemas.newestShown(dataset));
+            push.setSchemasOver(PushSchemas.newestShown(dataset)).setByUnmeasuredClock(begin.getByUnmeasuredClock());
             Restores.noteOrigin(dataset, push, begin);
             Origins.begin(dataset, push, before, begin, cut);
         }

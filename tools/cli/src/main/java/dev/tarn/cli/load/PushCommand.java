@@ -55,8 +55,8 @@ public final class PushCommand extends Subcommand {
             description =
                     "The time up to which the data is complete, in ISO-8601 or as an age such as 3h. Streamed writes since"
                             + " then win over it. The text of `tarn cut` is right only if the job's input has every"
-                            + " write from before the cut. `now` hides all earlier streamed writes, and is refused if some"
-                            + " were saved after the files were written.")
+                            + " write from before the cut. `now` hides all earlier streamed writes, and is refused unless the"
+                            + " rows are seen to have them.")
     @Nullable
     String asOf;
 
@@ -195,8 +195,13 @@ public final class PushCommand extends Subcommand {
 
         boolean hides = given.equals(AsOf.NOW)
                 || push.abortingOnFailure(files::batchTime).isPresent();
-        if (hides || given.movesWithThePush(job.dataset())) {
+        // An export without --as-of brings its own time.
+        boolean isRestored = asOf == null && !patch && files.exported().isPresent();
+        if (hides || (given.movesWithThePush() && !isRestored)) {
             push.findHiddenWrites(files, confirm.checks(), hides);
+        }
+        if (given.equals(AsOf.NOW) && !confirm.checks().has(Check.HIDDEN_WRITES)) {
+            push.requireHiddenWritesInRows();
         }
         if (!hides && !confirm.checks().has(Check.EXPORTED_ADDITIONS)) {
             push.checkAdditions(client, files);
