@@ -14,8 +14,12 @@
 
 ## A float's rounding
 
-The report also has a `float` that took 2^24 and 1, was restored, took -2^24, and read 0 where the original read 1. The backup keeps the float as it
-reads, and later additions are exact over that pushed row. That is also what adding one by one gives, so it was left, and the manual says so. Keeping the totals
-would take one more condition in `KeptKeys`, but no backup with a float's sum could then be pushed into a dataset that streams.
+The report also has a `float` that took 2^24 and 1, was restored, took -2^24, and read 0 where the original read 1.
 
-It is open, and `RestoredRowsTest.aSumKeepsWhatItsRoundingHides` is expected to fail. Kept totals would today make every backup with a float's sum need the admin right, and mark its new dataset as streamed.
+**Cause.** The backup kept the float as it reads, and later additions were exact over that rounded row.
+
+**Fix.** `KeptKeys` keeps a key with a float's sum as its pushed row and its exact totals. A backup of an earlier release has only the rounded value, and so does an export of rows.
+
+**Tests.** `RestoredRowsTest.aSumKeepsWhatItsRoundingHides`, which failed before, and `AwkwardRestoresIT.aFloatsExactSumGoesOnAfterARestore` with the real commands.
+
+**Cost.** A backup with a float's sum has more than plain rows. So `tarn push` of it needs the admin right, and marks a new dataset as streamed. Reads and writes are unchanged.

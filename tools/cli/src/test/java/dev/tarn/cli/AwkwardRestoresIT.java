@@ -128,6 +128,21 @@ class AwkwardRestoresIT extends FedDataset {
         tarn("restore NAME --confirm" + parts);
     }
 
+    @Test
+    void aFloatsExactSumGoesOnAfterARestore() throws Exception {
+        name = "float-sum";
+        String schema =
+                "{'type':'record','name':'R','fields':[{'name':'id','type':'long'},{'name':'f','type':'float'}]}";
+        tarn("dataset create NAME --key id --partitions 1 --schema " + file("schema", schema.replace('\'', '"')));
+        Path backup = dir.resolve("sum.backup");
+        tarn("write NAME --add f " + file("up.csv", "id,f\n1,16777216\n1,1\n"));
+        tarn("export NAME " + backup);
+        tarn("restore NAME --confirm " + backup);
+        tarn("write NAME --add f " + file("down.csv", "id,f\n1,-16777216\n"));
+
+        assertThat(rows()).containsExactly("{'id':1,'f':1.0}");
+    }
+
     private String backUp(String dataset) throws Exception {
         create(dataset, "");
         tarn(add("first"));

@@ -4,6 +4,7 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
+import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.KeyPrint;
@@ -100,7 +101,15 @@ public final class KeptKeys {
                 && !delta.hasOrder()
                 && delta.getChangesCount() > 0
                 && (delta.getHidesBase() || reader.inBase(key) == null);
-        if (!mayTie && !lacksOrder && !delta.hasExpiresAtMs() && RowReader.size(delta) <= Limits.VALUE_BYTES) {
+        // A row shows a float's sum rounded, and later additions count on the exact one.
+        boolean hasFloatSum = delta.getChangesList().stream()
+                .flatMap(change -> change.getTotalsList().stream())
+                .anyMatch(FieldTotal::hasReal);
+        if (!mayTie
+                && !lacksOrder
+                && !hasFloatSum
+                && !delta.hasExpiresAtMs()
+                && RowReader.size(delta) <= Limits.VALUE_BYTES) {
             byte[] value = LargeMerges.inTurn(Long.MAX_VALUE, turn -> reader.resolve(entry, state, null, turn))
                     .value();
             if (value != null && value.length <= Limits.VALUE_BYTES && Deltas.showsOrder(delta, value, codec)) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.ComposedValue;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -231,7 +230,6 @@ class RestoredRowsTest {
     }
 
     @Test
-    @KnownBug(value = "W101", failsWith = "the restored sum")
     void aSumKeepsWhatItsRoundingHides() {
         BareReplica original = replica();
         Layers version = original.serve(Beneath.of(null, 0));
