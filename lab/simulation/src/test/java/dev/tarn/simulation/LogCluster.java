@@ -4,6 +4,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
 import dev.tarn.proto.ClockReport;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -83,8 +84,9 @@ final class LogCluster {
 
     private void saved(Topic topic, int partition, byte[] value) {
         streams.saved(topic, partition, value, wallClockMs());
-        if (topic.kind() != Topic.Kind.STREAM
-                || topic.datasetId() == truth.dataset().getId()) {
+        // A record can land just after its dataset was deleted.
+        Dataset judged = truth.state().getDatasetsOrDefault(Rows.DATASET, Dataset.getDefaultInstance());
+        if (topic.kind() != Topic.Kind.STREAM || topic.datasetId() == judged.getId()) {
             truth.saved(topic, partition, value, wallClockMs());
         }
     }

@@ -19,6 +19,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.ErasureRules;
+import dev.tarn.protocol.control.FirstCanary;
 import dev.tarn.protocol.control.States;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ record Erasures(Controller.Environment world, ControlLog control, Set<Topic> fin
         if (call.getPushId() != 0) {
             return withLedger(call.getDatasetId()).thenCompose(dataset -> propose(dataset, call));
         }
-        return withLedger(call.getDatasetId())
+        return withLastingSchema(call.getDatasetId())
                 .thenCompose(dataset -> save(dataset, call.getKeys())
                         .thenCompose(number -> announce(dataset, call.getKeys().getPrintsList().stream())
                                 .thenApply(ends -> ErasureReport.newBuilder()
@@ -60,6 +61,20 @@ record Erasures(Controller.Environment world, ControlLog control, Set<Topic> fin
                                                             .getMessage(),
                                             failure);
                                 })));
+    }
+
+    /** Keys are spelled by the schema. This controller may lag behind a first canary's start or end, unless it knows of served data. */
+    private CompletableFuture<Dataset> withLastingSchema(long datasetId) {
+        if (States.dataset(control.state(), datasetId)
+                .filter(known ->
+                        known.getStreamed() || States.currentVersion(known).getPushId() != 0)
+                .isPresent()) {
+            return withLedger(datasetId);
+        }
+        return current(datasetId).thenCompose(dataset -> {
+            FirstCanary.requireNone(dataset);
+            return withLedger(datasetId);
+        });
     }
 
     private CompletableFuture<ErasureReport> propose(Dataset dataset, Erase call) {

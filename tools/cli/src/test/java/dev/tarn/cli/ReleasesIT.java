@@ -139,6 +139,24 @@ class ReleasesIT {
         assertThat(cluster.tarn("get", name, "1").get("values")).hasToString("[{\"text\":\"next\"}]");
     }
 
+    @Test
+    void aFirstCanaryHasTheDatasetToItselfAndLeavesNoColumn() throws IOException {
+        name = "first-canary";
+        cluster.tarn("dataset", "create", name, "--key=id", "--partitions=1");
+        String stray = Files.writeString(temp.resolve("stray.jsonl"), "{\"id\":1,\"text\":\"a\",\"n\":7}\n")
+                .toString();
+        cluster.tarn("push", name, stray, "--canary=west");
+
+        for (String[] other : new String[][] {{"write", name, stray}, {"push", name, stray}, {"erase", name, "1"}}) {
+            assertThat(cluster.run(other).stderr()).as(other[0]).contains("First end that trial");
+        }
+        cluster.tarn("abort", name);
+        push("good", "--canary=west");
+        cluster.tarn("activate", name);
+        cluster.tarn("write", name, rows("good"));
+        assertThat(cluster.tarn("get", name, "1").get("values")).hasToString("[{\"text\":\"good\"}]");
+    }
+
     private void create(String dataset, String... options) {
         name = dataset;
         cluster.tarn(with(options, "dataset", "create", name, "--key=id", "--partitions=3", "--schema", SCHEMA));

@@ -33,7 +33,12 @@ final class CanaryRules {
         if (PushState.of(push) != PushState.HELD) {
             throw Rejections.conflict("Only a push that is held can be tried in one region");
         }
-        PushRules.replace(dataset, push.toBuilder().setHeld(false).setCanaryRegion(trial.getRegion()));
+        PushRules.replace(
+                dataset,
+                push.toBuilder()
+                        .setHeld(false)
+                        .setCanaryRegion(trial.getRegion())
+                        .setTriesFirstSchema(FirstCanary.admit(state, dataset, push)));
     }
 
     static void begin(Dataset.Builder dataset, Push push, Version version) {

@@ -44,6 +44,7 @@ final class PushRules {
         if (!begin.getRun().isEmpty()) {
             JobRuns.begin(state, dataset, offset, begin.getRun());
         }
+        FirstCanary.requireNone(dataset);
         checkRoom(state, dataset, "The push", begin.getExpectedBytes());
         if (States.upgraded(state)
                 && dataset.getPushesList().stream().filter(States::running).count() >= MOST_RUNNING) {
@@ -369,7 +370,7 @@ final class PushRules {
         }
         if (CanaryRules.onTrial(dataset, pushId)) {
             CanaryRules.reject(state, dataset, offset);
-            PushSchemas.endTrial(state, dataset, push);
+            FirstCanary.abort(dataset, push);
         }
         if (States.running(push)) {
             markAborted(dataset, push, failure);

@@ -52,6 +52,7 @@ public final class PushSchemas {
             restore(dataset, command);
             return;
         }
+        FirstCanary.requireNoneBeside(dataset, command.getSchemaOfPush());
         int before = dataset.getSchemasCount();
         int shown = newestShown(dataset);
         int over = command.hasExtendsShown() ? command.getExtendsShown() : shown;
@@ -108,19 +109,8 @@ public final class PushSchemas {
         return shown == 0 && !States.inFormat(state, 4);
     }
 
-    /** A canary shows a dataset's first schema everywhere. It takes that back unless something else may have been stored under it. */
-    static void endTrial(ClusterStateOrBuilder state, Dataset.Builder dataset, Push canary) {
-        if (States.inFormat(state, 5)
-                && canary.getSchemasOver() == 0
-                && canary.getSchemasList().contains(newestShown(dataset))
-                && !dataset.getStreamed()
-                && !dataset.hasLedger()
-                && States.neededPushes(dataset).stream().allMatch(push -> push.getId() == canary.getId())) {
-            dataset.addAllUnshownSchemas(canary.getSchemasList());
-        }
-    }
-
     static void openStream(ClusterStateOrBuilder state, Dataset.Builder dataset) {
+        FirstCanary.requireNone(dataset);
         if (showsFirstAtOnce(state, newestShown(dataset))) {
             show(dataset, List.of(dataset.getSchemasCount()));
         }
