@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Cut;
-import dev.tarn.known.KnownBug;
+import dev.tarn.client.ReadOptions;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Exported;
@@ -85,7 +85,6 @@ class PurgesTest {
     }
 
     @Test
-    @KnownBug(value = "H1300", failsWith = "what an overdue purge waits for")
     void theIdsThatAFailedRestoreLeftArePurgedInTimeWithoutAPush() {
         Quiet.play(quick(), quiet -> {
             stopARestoreAfterItsIds(quiet);
@@ -94,6 +93,26 @@ class PurgesTest {
             assertThat(waitingFor(quiet, number))
                     .as("what an overdue purge waits for")
                     .isEmpty();
+        });
+    }
+
+    @Test
+    void soAreThoseOfAFinishedOneAndItsRowsStay() {
+        Quiet.play(quick(), quiet -> {
+            stopARestoreAfterItsIds(quiet);
+            quiet.push(AsOf.DEFAULT, 1_000);
+            long number = erase(quiet, 1);
+            quiet.runFor(Limits.ID_WINDOW_MS + Limits.ID_MARGIN_MS + 3 * WITHIN_MS);
+            assertThat(waitingFor(quiet, number)).isEmpty();
+
+            quiet.rebuildAll();
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
+            assertThat(quiet.read(2, ReadOptions.DEFAULT)).isEqualTo(1_000);
+            quiet.push(AsOf.DEFAULT, 2_000);
+            quiet.put(3, 30);
+            quiet.runFor(2_000);
+            assertThat(quiet.read(2, ReadOptions.DEFAULT)).isEqualTo(2_000);
+            assertThat(quiet.read(3, ReadOptions.DEFAULT)).isEqualTo(30);
         });
     }
 

@@ -103,7 +103,8 @@ final class Checkpointer {
 
     private static Optional<Version> dueByAge(ClusterState state, Dataset dataset) {
         Version current = States.currentVersion(dataset);
-        if (!dataset.getStreamed()) {
+        // A restore leaves keys in a stream that has no writes, and a purge waits for their trim.
+        if (!dataset.getStreamed() && !(dataset.hasLedger() && ErasureRules.streamMayHaveKeys(dataset))) {
             return Optional.empty();
         }
         if (ageMs(state, current) >= intervalMs(dataset)) {
