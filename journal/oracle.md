@@ -81,4 +81,7 @@ The failures were matched to bugs by their messages and last steps alone.
 | A late put revives a key | W649 |
 | Version 0 is gone after patches and a checkpoint | S1046, which was new |
 
-None of the 74 seeds showed W651, W659 or W823. It now draws W650's rollback beneath patches, but not S606, W653 or W654. `trials/lifecycle-guards.patch` adds those. With it, seed 1 fails at an undated push that its model wrongly or rightly allows, which was not looked into.
+None of the 74 seeds showed W651, W659 or W823. It now draws W650's rollback beneath patches, and `UserGuards` draws the cases of S606, W653 and W654.
+
+With those draws, seed 1 first failed at a refused undated push. The model was wrong. `SimBackup` wrote a layer of deltas for every backup, which marks a dataset as streamed,
+while the real command writes none for a backup of plain rows that goes into a new dataset. The model now does the same there. Its seeds and its expectation are unchanged.

@@ -42,6 +42,8 @@ final class JudgedDataset {
     final List<Moment> moments = new ArrayList<>();
 
     SimBackup backup;
+    /** With these, each push has a run's id. */
+    Optional<UserGuards> guards = Optional.empty();
 
     private final World world;
     private final SimClient client;
@@ -116,7 +118,9 @@ final class JudgedDataset {
     }
 
     Optional<Written> writePatch(boolean calm) {
-        return write(true, current().label(), commands.someRows(true, writes), calm && world.oneIn(8), calm);
+        var rows = commands.someRows(true, writes);
+        guards.ifPresent(tried -> tried.widen(rows));
+        return write(true, current().label(), rows, calm && world.oneIn(8), calm);
     }
 
     Optional<Written> writePush(String label, boolean calm) {
@@ -160,6 +164,7 @@ final class JudgedDataset {
     void noteServed(Written push) {
         noteTried(push);
         Optional.ofNullable(push.column).ifPresent(columns::served);
+        guards.ifPresent(tried -> tried.noteServed(push.data));
         schemas.put(push.data.name(), columns.changes());
     }
 
@@ -210,8 +215,9 @@ final class JudgedDataset {
     }
 
     private Optional<PushJob> begin(Oracle.Push data, AsOf asOf, boolean valid) {
-        PushOptions options =
-                (data.patch() ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT).withLabel(data.label());
+        PushOptions options = (data.patch() ? PushOptions.DEFAULT.asPatch() : PushOptions.DEFAULT)
+                .withLabel(data.label())
+                .withRun(guards.isPresent() && data.restores() == null ? data.name() : "");
         return commands.attempt("begin", PushJob.begin(client.tarn(), name, asOf, 0, options), valid);
     }
 

@@ -32,8 +32,30 @@ class LifecycleSchedulesTest {
                             "new column",
                             "rename",
                             "rollback",
+                            "rollback beneath patches",
                             "loss with checkpoints",
                             "loss past a cut");
+        }
+    }
+
+    @Test
+    void soAreTheChecksOfAPushOverPatchesAndAfterARestore() {
+        long count = Math.max(1, Long.getLong("simulation.schedules", 2_000) / 250);
+        Multiset<String> done = ConcurrentHashMultiset.create();
+        Schedules.check(
+                Long.getLong("simulation.seed", 1),
+                count,
+                _ -> Shape.of(3, 1),
+                simulation -> new LifecycleUser(simulation, done).withGuards().run());
+        System.out.println(count + " schedules passed, with " + done);
+        if (count >= 8) {
+            assertThat(done)
+                    .contains(
+                            "rerun",
+                            "refused rerun",
+                            "unconfirmed push",
+                            "refused unconfirmed push",
+                            "refused undated push");
         }
     }
 }

@@ -71,6 +71,12 @@ final class LifecycleUser {
         rollouts = new UserRollouts(simulation, client, commands, datasets);
     }
 
+    /** It also tries the checks of a push after each step. */
+    LifecycleUser withGuards() {
+        datasets.forEach(each -> each.guards = Optional.of(new UserGuards(world, client, commands, each)));
+        return this;
+    }
+
     void run() {
         simulation.runFor(1_000);
         simulation.traffic.stop();
@@ -117,6 +123,10 @@ final class LifecycleUser {
                     () -> world.pick(List.<Consumer<JudgedDataset>>of(this::grow, this::rename, this::verify))
                             .accept(dataset)));
         }
+        if (rollouts.calm && dataset.guards.isPresent() && world.oneIn(4)) {
+            // Most of what the guards are about follows a restore.
+            choices = List.of(dataset.backup == null ? () -> backUp(dataset) : () -> rollouts.restore(dataset));
+        }
         beginCommand();
         pickFavoured(choices).run();
         if (!rollouts.inDoubt) {
@@ -124,6 +134,7 @@ final class LifecycleUser {
         }
         datasets.forEach(each -> each.columns.check(each.describe()));
         datasets.forEach(this::readOwnWrites);
+        dataset.guards.filter(_ -> rollouts.calm).ifPresent(UserGuards::tryOne);
     }
 
     /** Each user has habits, since equal chances seldom give a long run of patches or of rollbacks. */
@@ -179,7 +190,10 @@ final class LifecycleUser {
                                 "backup",
                                 next.take(world, client, dataset.describe(), dataset.number(), dataset.writes.session),
                                 false)
-                        .ifPresent(_ -> dataset.backup = next);
+                        .ifPresent(_ -> {
+                            dataset.backup = next;
+                            dataset.guards.ifPresent(guards -> guards.noteBackup(next));
+                        });
             }
         }
     }

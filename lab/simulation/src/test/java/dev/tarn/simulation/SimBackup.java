@@ -73,6 +73,11 @@ final class SimBackup {
                 });
     }
 
+    /** Without this it is as a backup of release 0.4.0. */
+    void nameVersion(long version, boolean streamed) {
+        mark.setVersion(version).setStreamed(streamed);
+    }
+
     AsOf restoring() {
         return AsOf.restoring(mark.setAsOfMs(0).build());
     }
@@ -100,6 +105,20 @@ final class SimBackup {
         return keys.stream().anyMatch(KeptKey::hasDelta);
     }
 
+    /** In a new dataset, the real command makes no layer of deltas unless the backup has some. */
+    CompletableFuture<TaskResult> writeToNew(PushJob push) {
+        return hasDeltas() ? writeTo(push) : writeRows(push);
+    }
+
+    private CompletableFuture<TaskResult> writeRows(PushJob push) {
+        TaskWriter rows = push.newTask(1 << 20);
+        keys.stream()
+                .filter(KeptKey::hasRow)
+                .forEach(
+                        key -> rows.put(key.getKey().toByteArray(), key.getRow().toByteArray()));
+        return rows.finish();
+    }
+
     CompletableFuture<TaskResult> writeTo(PushJob push) {
         return push.beginDeltas()
                 .thenCompose(layer -> {
@@ -119,14 +138,7 @@ final class SimBackup {
                             .thenCompose(written ->
                                     layer.seal(List.of(written.withRowsChecksum(checksum)), PushJob.Option.CONFIRM));
                 })
-                .thenCompose(_ -> {
-                    TaskWriter rows = push.newTask(1 << 20);
-                    keys.stream()
-                            .filter(KeptKey::hasRow)
-                            .forEach(key -> rows.put(
-                                    key.getKey().toByteArray(), key.getRow().toByteArray()));
-                    return rows.finish();
-                })
+                .thenCompose(_ -> writeRows(push))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         var _ = push.abort("Its backup could not be written");

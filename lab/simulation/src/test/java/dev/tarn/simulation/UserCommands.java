@@ -77,6 +77,10 @@ final class UserCommands {
         return Optional.empty();
     }
 
+    void count(String what) {
+        done.add(what);
+    }
+
     static boolean isRefusal(CompletableFuture<?> failed) {
         return REFUSALS.contains(TarnException.from(failed.exceptionNow()).code());
     }

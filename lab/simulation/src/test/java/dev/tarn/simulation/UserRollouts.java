@@ -107,7 +107,7 @@ final class UserRollouts {
         }
     }
 
-    private void restore(JudgedDataset one) {
+    void restore(JudgedDataset one) {
         boolean pushed = world.oneIn(3);
         if (calm
                 && party(one).stream().allMatch(each -> each.backup != null)
