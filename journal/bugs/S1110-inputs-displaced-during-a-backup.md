@@ -14,4 +14,6 @@
 
 **Test.** `UnnamedInputsIT.inputsThatCameAndWentWhileABackupWasMadeAreCompletedAfterItsRestore`, which failed before the fix.
 
-**Open.** `FeedRewindTest.anyNumberOfInputsMayPassDuringABackup` shows the limit, and is expected to fail.
+**Open.** `FeedRewindTest.anyNumberOfInputsMayPassDuringABackup` shows the limit, and is expected to fail. Past it the restore loses no row of the backup, and says that it took no feed back.
+No restore can lift the limit altogether. A place remembers its last 250 inputs, so past about 2,000 the backup no longer says which inputs passed. Below that, each needs one of a dataset's 256 feeds.
+The cure is a backup whose partitions are all saved at one moment, as for H1275, and was not tried.

@@ -169,12 +169,17 @@ public final class Admin {
     }
 
     public CompletableFuture<Void> deleteDataset(String dataset) {
-        return describe(dataset).thenCompose(definitions::delete);
+        return describe(dataset).thenCompose(this::deleteDataset);
     }
 
     /** This very dataset, and not a newer one of its name. */
     public CompletableFuture<Void> deleteDataset(Dataset dataset) {
-        return definitions.delete(dataset);
+        return deleteDataset(dataset, List.of());
+    }
+
+    /** After a loss of the log, it gives up the erasures that only these servers or regions know, if they don't answer. */
+    public CompletableFuture<Void> deleteDataset(Dataset dataset, List<String> without) {
+        return definitions.delete(dataset, without);
     }
 
     /** Fails with an {@link OutdatedRevisionException} unless the dataset has this {@link Revisions revision}. */

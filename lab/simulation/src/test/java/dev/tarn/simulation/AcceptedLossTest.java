@@ -41,14 +41,14 @@ class AcceptedLossTest {
         return kept;
     }
 
-    private static void loseAndAccept(Quiet quiet, long kept) {
+    private static void loseAndAccept(Quiet quiet, long kept, String... without) {
         quiet.lose(quiet.stream(), kept);
-        accept(quiet);
+        accept(quiet, without);
     }
 
-    private static void accept(Quiet quiet) {
+    private static void accept(Quiet quiet, String... without) {
         quiet.runFor(8_000);
-        quiet.acceptLoss();
+        quiet.acceptLoss(without);
         quiet.runFor(10_000);
     }
 
@@ -217,7 +217,7 @@ class AcceptedLossTest {
         away.crash();
         quiet.lose(quiet.stream(), kept);
         others.forEach(SimNode::start);
-        accept(quiet);
+        accept(quiet, away.config.name());
     }
 
     @Test
@@ -308,7 +308,7 @@ class AcceptedLossTest {
             quiet.put(3, 30);
             quiet.runFor(2_000);
             away.crash();
-            loseAndAccept(quiet, writeWhatWillBeLost(quiet));
+            loseAndAccept(quiet, writeWhatWillBeLost(quiet), away.config.name());
             away.start();
             quiet.runFor(15_000);
             assertThat(quiet.ask(away, 1).stamp()).isEqualTo(10);

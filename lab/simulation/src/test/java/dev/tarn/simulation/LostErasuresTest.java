@@ -10,6 +10,7 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.log.Ledger;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.KeyPrints;
@@ -17,9 +18,10 @@ import dev.tarn.protocol.ErasedKeys;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Keys;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An erasure outlives a loss of its ledger while anything else in the cluster knows it. */
 class LostErasuresTest {
@@ -63,14 +65,7 @@ class LostErasuresTest {
     @Test
     void replicasAreAskedThoughTheControlStateKnowsNoLedger() {
         Quiet.play(quiet -> {
-            quiet.push(AsOf.NOW, 1_000);
-            quiet.put(2, 20);
-            long kept = quiet.logEnd();
-            KeyPrints keys = KeyPrints.newBuilder().addPrints(print(quiet, 1)).build();
-            quiet.await(quiet.world.log.save(quiet.stream(), 0, StreamMarks.erasing(keys)));
-            quiet.runFor(2_000);
-            quiet.lose(quiet.stream(), kept);
-            quiet.runFor(8_000);
+            eraseAndLoseWithItsLedger(quiet);
             quiet.acceptLoss();
             quiet.runFor(15_000);
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
@@ -78,19 +73,15 @@ class LostErasuresTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void noLossIsAcceptedUntilSilentServersAnswerOrAreNamed(boolean named) {
+    @CsvSource({"false,true", "true,true", "false,false", "true,false"})
+    void noLossIsAcceptedUntilSilentServersAnswerOrAreNamed(boolean named, boolean ledgerKnown) {
         Quiet.play(quiet -> {
-            eraseAndLose(quiet, 2_000);
-            SimServer last = quiet.world.line("east", 0).getLast();
-            quiet.servers().forEach(SimNode::crash);
-            for (SimServer server : quiet.servers()) {
-                if (!server.equals(last)) {
-                    server.disk.suffer(SimDisk.Fate.EMPTY);
-                    server.start();
-                }
+            if (ledgerKnown) {
+                eraseAndLose(quiet, 2_000);
+            } else {
+                eraseAndLoseWithItsLedger(quiet);
             }
-            quiet.runFor(8_000);
+            SimServer last = leaveOneSilentWitness(quiet);
 
             assertThatThrownBy(() -> quiet.acceptLoss("west"))
                     .hasStackTraceContaining("--without " + last.config.name() + ",");
@@ -105,6 +96,47 @@ class LostErasuresTest {
             quiet.runFor(15_000);
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(named ? 1_000 : Quiet.ABSENT);
         });
+    }
+
+    @Test
+    void aDeletionOverALossWaitsForThemToo() {
+        Quiet.play(quiet -> {
+            eraseAndLose(quiet, 2_000);
+            SimServer last = quiet.world.line("east", 0).getLast();
+            last.crash();
+            Dataset dataset = quiet.dataset();
+
+            assertThatThrownBy(() -> quiet.await(quiet.admin().deleteDataset(dataset)))
+                    .hasStackTraceContaining("--without " + last.config.name() + ",");
+            quiet.await(quiet.admin().deleteDataset(dataset, List.of(last.config.name())));
+            quiet.await(quiet.admin().createDataset(dataset.getSpec(), Rows.schema(0)));
+            assertThat(quiet.dataset().getId()).isNotEqualTo(dataset.getId());
+        });
+    }
+
+    /** Returns the only server that has kept its disk. It is down. */
+    private static SimServer leaveOneSilentWitness(Quiet quiet) {
+        SimServer last = quiet.world.line("east", 0).getLast();
+        quiet.servers().forEach(SimNode::crash);
+        for (SimServer server : quiet.servers()) {
+            if (!server.equals(last)) {
+                server.disk.suffer(SimDisk.Fate.EMPTY);
+                server.start();
+            }
+        }
+        quiet.runFor(8_000);
+        return last;
+    }
+
+    private static void eraseAndLoseWithItsLedger(Quiet quiet) {
+        quiet.push(AsOf.NOW, 1_000);
+        quiet.put(2, 20);
+        long kept = quiet.logEnd();
+        KeyPrints keys = KeyPrints.newBuilder().addPrints(print(quiet, 1)).build();
+        quiet.await(quiet.world.log.save(quiet.stream(), 0, StreamMarks.erasing(keys)));
+        quiet.runFor(2_000);
+        quiet.lose(quiet.stream(), kept);
+        quiet.runFor(8_000);
     }
 
     private static void eraseAndLose(Quiet quiet, long afterMs) {

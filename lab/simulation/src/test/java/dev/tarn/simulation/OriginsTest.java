@@ -362,7 +362,8 @@ class OriginsTest {
             quiet.runFor(8_000);
             quiet.servers().forEach(SimNode::crash);
             quiet.lose(quiet.stream(), kept);
-            assertThatThrownBy(() -> accept(quiet)).hasStackTraceContaining("when the ids expire");
+            assertThatThrownBy(() -> accept(quiet, "east", "north", "west"))
+                    .hasStackTraceContaining("when the ids expire");
 
             quiet.servers().forEach(SimNode::start);
             quiet.runFor(30_000);
@@ -413,9 +414,9 @@ class OriginsTest {
         accept(quiet);
     }
 
-    private static void accept(Quiet quiet) {
+    private static void accept(Quiet quiet, String... without) {
         quiet.runFor(8_000);
-        quiet.acceptLoss();
+        quiet.acceptLoss(without);
         quiet.runFor(10_000);
     }
 

@@ -10,7 +10,6 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.ErasureReport;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.LogNode;
 import dev.tarn.proto.Push;
@@ -176,12 +175,10 @@ final class Commands {
      */
     private CompletableFuture<Long> delete(Command command) {
         long id = command.getDatasetId() == 0 ? dataset(command).getId() : command.getDatasetId();
+        Command deletion = command.toBuilder().setDatasetId(id).build();
         return new LedgerRecovery(erasures)
-                .runIfDamaged(id)
-                // A deletion must work on a full log too.
-                .exceptionally(_ -> ErasureReport.getDefaultInstance())
-                .thenComposeAsync(
-                        _ -> append(command.toBuilder().setDatasetId(id).build()), loop)
+                .runBeforeDeletion(deletion)
+                .thenComposeAsync(_ -> append(deletion), loop)
                 .thenCompose(offset -> admin.delete(Topic.stream(id)).handle((_, failure) -> {
                     if (failure != null) {
                         throw new TarnException(

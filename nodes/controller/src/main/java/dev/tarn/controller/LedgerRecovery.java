@@ -44,24 +44,33 @@ record LedgerRecovery(Erasures erasures) {
     CompletableFuture<Void> runBefore(Command acceptance, Dataset dataset) {
         return run(dataset)
                 .thenAcceptAsync(
-                        report -> requireNamed(report.getWaitingForList(), acceptance),
+                        report -> requireNamed(report.getWaitingForList(), acceptance, "The loss is not accepted"),
                         erasures.world().loop());
     }
 
-    private void requireNamed(List<String> silent, Command acceptance) {
+    /** The same for a deletion, which must work on a full log too. */
+    CompletableFuture<Void> runBeforeDeletion(Command deletion) {
+        return runIfDamaged(deletion.getDatasetId())
+                .exceptionally(_ -> ErasureReport.getDefaultInstance())
+                .thenAcceptAsync(
+                        report -> requireNamed(report.getWaitingForList(), deletion, "The dataset is not deleted"),
+                        erasures.world().loop());
+    }
+
+    private void requireNamed(List<String> silent, Command command, String refusal) {
         ClusterState state = erasures.control().state();
-        List<String> named = acceptance.getWithoutList();
+        List<String> named = command.getWithoutList();
         String others = silent.stream()
                 .flatMap(name -> Stream.ofNullable(Servers.of(state).get(name)))
                 .filter(server -> !named.contains(server.getName()) && !named.contains(server.getRegion()))
                 .map(Server::getName)
                 .collect(Collectors.joining(","));
-        boolean isResend = acceptance.getId() != 0
-                && state.getChangesList().stream().anyMatch(change -> change.getCommandId() == acceptance.getId());
+        boolean isResend = command.getId() != 0
+                && state.getChangesList().stream().anyMatch(change -> change.getCommandId() == command.getId());
         if (!others.isEmpty() && !isResend) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    "The loss is not accepted, because some servers didn't say which erasures they know, and the log may"
+                    refusal + ", because some servers didn't say which erasures they know, and the log may"
                             + " have lost those. Start them, and try again. If they will never return, add --without "
                             + others + ", and then repeat the erasures of the lost period");
         }
@@ -88,7 +97,7 @@ record LedgerRecovery(Erasures erasures) {
                 .thenApply(number -> ErasureReport.newBuilder()
                         .setNumber(number)
                         .setKeys(lost.size())
-                        .addAllWaitingFor(dataset.hasLedger() || number > 0 ? witnesses.silent() : Set.of())
+                        .addAllWaitingFor(witnesses.silent())
                         .build());
     }
 

@@ -145,23 +145,23 @@ public record Definitions(
         });
     }
 
-    public CompletableFuture<Void> delete(Dataset dataset) {
+    public CompletableFuture<Void> delete(Dataset dataset, List<String> without) {
         String name = dataset.getSpec().getName();
         return synced().thenCompose(state -> {
             Dataset found = state.getDatasetsOrDefault(name, dataset);
-            return deleteAtAnyRevision(found.getId() == dataset.getId() ? found : dataset);
+            return deleteAtAnyRevision(found.getId() == dataset.getId() ? found : dataset, without);
         });
     }
 
-    private CompletableFuture<Void> deleteAtAnyRevision(Dataset dataset) {
-        return ifOutdated(deleteAsItIs(dataset), now -> deleteAtAnyRevision(same(dataset, now)));
+    private CompletableFuture<Void> deleteAtAnyRevision(Dataset dataset, List<String> without) {
+        return ifOutdated(deleteAsItIs(dataset, without), now -> deleteAtAnyRevision(same(dataset, now), without));
     }
 
     public CompletableFuture<Void> delete(String name, String revision) {
         return current().thenCompose(state -> {
             Dataset found = States.requireDataset(state, name, 0);
             requireHolds(state, name, revision);
-            return deleteAsItIs(found);
+            return deleteAsItIs(found, List.of());
         });
     }
 
@@ -173,9 +173,11 @@ public record Definitions(
         });
     }
 
-    private CompletableFuture<Void> deleteAsItIs(Dataset dataset) {
-        Command.Builder delete =
-                Command.newBuilder().setDatasetId(dataset.getId()).setDeleteDataset(NOTHING);
+    private CompletableFuture<Void> deleteAsItIs(Dataset dataset, List<String> without) {
+        Command.Builder delete = Command.newBuilder()
+                .setDatasetId(dataset.getId())
+                .addAllWithout(without)
+                .setDeleteDataset(NOTHING);
         return submit(dataset.getSpec().getName(), Revisions.of(dataset), delete)
                 .thenAccept(after -> {});
     }

@@ -11,9 +11,8 @@ import dev.tarn.proto.ErasureReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import java.util.ArrayList;
-import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,12 +26,8 @@ final class AcceptLossCommand extends AdminCommand {
     @Option(names = "--confirm", description = "Halted replicas may hold the only copy, which they then delete.")
     boolean confirmed;
 
-    @Option(
-            names = "--without",
-            paramLabel = "SERVER",
-            split = ",",
-            description = "Servers or regions that will never return. An erasure that only they know is lost.")
-    List<String> without = new ArrayList<>();
+    @Mixin
+    WithoutFlag without = new WithoutFlag();
 
     @Override
     protected void run(Admin admin) {
@@ -47,7 +42,7 @@ final class AcceptLossCommand extends AdminCommand {
         await(admin.submit(dev.tarn.proto.Command.newBuilder()
                 .setDataset(name)
                 .setDatasetId(dataset.getId())
-                .addAllWithout(without)
+                .addAllWithout(without.names)
                 .setAcceptLoss(Nothing.getDefaultInstance())
                 .build()));
         ObjectNode document = Output.object().put("accepted", name).put("recovered_erased_keys", recovered.getKeys());

@@ -296,6 +296,9 @@ public final class DatasetCommand {
         @Option(names = "--confirm", description = "Even if it has been pushed or written to.")
         boolean confirmed;
 
+        @Mixin
+        WithoutFlag without = new WithoutFlag();
+
         @Override
         protected void run(Admin admin) {
             Dataset dataset = await(admin.describe(name));
@@ -306,7 +309,7 @@ public final class DatasetCommand {
                         name + " is in use: it " + String.join(", and ", uses)
                                 + ". To delete it and all its data for good, add --confirm");
             }
-            await(admin.deleteDataset(dataset));
+            await(admin.deleteDataset(dataset, without.names));
             print(Output.object().put("deleted", name), "Deleted " + name + ".");
         }
 
