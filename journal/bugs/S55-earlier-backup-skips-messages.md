@@ -39,9 +39,16 @@ the log was lost. A feed that only idled after the backup now passes. The export
 
 ## A confirmation that stays in a job
 
-Spark's `lost-batches` and `earlier-dataset` now note in the checkpoint which loss or restore they have covered. At another, the query stops until it has run once without the name, and has so shown the new doubt.
-The two cases of `BatchNotesTest` whose names begin with `aConfirmationThatStays` test that.
+**In Spark,** `lost-batches`, `earlier-dataset`, `repeated-batch` and `unfinished-batch` note in the checkpoint which incident they have covered. At another, the query stops until it has run once without the name, and has so shown the new doubt.
+The cases of `BatchNotesTest` whose names begin with `aConfirmationThatStays` test the first three.
 
-**Open.** Other names, and all of `ingest`, still lift their check each time. `MisreadMessagesTest.aConfirmationCoversOneRunOfBadMessages` is expected to fail.
+**In `ingest`,** a run without the name records the doubt at which it stops in its feed (`Doubts`), and the name lifts only a recorded doubt. The record holds for one dataset, epoch and generation.
+Recording only the uses would not do, since a dataset that is made again has no record. A doubt about messages covers what all partitions have at the name's first use, so that one broken producer takes one confirmation.
 
-The tests of the latest fix fail at `890358b6`, which lacks it.
+**Not bound.** A bare `--confirm` keeps its meaning (S609). Names such as `tombstone-times` say what a topic is like. `earlier-dataset` for a group's offsets passes only with the proof above.
+`unfinished-batch` in `ingest` is about a batch of a release before 0.4.0, which a partition has at most once. Each `push` and `write` is a command of its own, and nothing tells a name that stayed from one that was given anew.
+
+**Cost.** Such a name no longer works in advance, and such a stop waits for the controllers. Feeds have a new field.
+
+**Test.** `StayingConfirmationsIT`, `DoubtsTest` and `MisreadMessagesTest.aConfirmationCoversNoLaterRunOfBadMessages`. The last replaces the expected failure, in which both runs were in the topic before the confirmation.
+

@@ -16,6 +16,15 @@ Messages without a Kafka key are watched by their rows' keys, which `GrownTopics
 
 **Test.** `GrownTopicsIT.oneMovedKeyIsFoundUnderAProducersOwnRule`, which failed before the fix, and `BacklogTest`.
 
-The tests of the latest fix fail at `890358b6`, which lacks it.
+## A running feed
 
-**Open.** A tester, a model, found that a running feed watches only a sample of the rows in messages without keys. `KeylessMessagesTest` is expected to fail.
+**Found by** a tester, a model. `trials/bugs/W647-keyless-live.py` showed it again before the fix: of two rows that were last sent as 2, one read 1.
+
+**Cause.** `Backlog` looked only at the messages that the topic had when the process began. Later ones were left to a sample of keys, which no other process saw.
+
+**Fix.** `Backlog` now covers every message. Order can go wrong only between two messages of which the older is still unsaved when the newer is written. So it may forget its keys, and begin again at the group's offsets,
+which it does every ten minutes and when its memory is full. Kafka keys that aren't the rows' keys count as absent. The sample stays for feeds with `--keys`, which don't compare the two.
+
+**Cost.** Each process of such a feed reads the whole topic once more, with a new consumer for each look ahead. Topics that a usual partitioner places by their rows' keys, and additions without such keys, cost nothing.
+
+**Test.** `BacklogTest.aRunningFeedNoticesEveryRowThatMovesBeforeItsOlderMessageIsSaved` replaces `KeylessMessagesTest`, which gave the feed no topic to read.

@@ -111,18 +111,26 @@ final class BatchNotes {
     private final Path folder;
     private final String query;
     private final long batch;
-    private final boolean mayRepeat;
+    private final Repeats repeats;
+    /** Tells a doubt about this batch from one about any other. */
+    private final long incident;
+
     private final Noted own;
     /** The batch was begun in another dataset, and the user has accepted that. */
     private boolean resumesElsewhere;
 
-    /** @param mayRepeat whether rows may be written that a batch has written which Spark no longer knows */
-    BatchNotes(String checkpoint, Configuration hadoop, String query, long batch, boolean mayRepeat)
-            throws IOException {
+    /** Whether rows may be written that a batch has written which Spark no longer knows. */
+    enum Repeats {
+        HARMLESS,
+        CONFIRMED,
+        REFUSED
+    }
+
+    BatchNotes(String checkpoint, Configuration hadoop, String query, long batch, Repeats repeats) throws IOException {
         this.checkpoint = new Path(checkpoint);
         this.query = query;
         this.batch = batch;
-        this.mayRepeat = mayRepeat;
+        this.repeats = repeats;
         folder = new Path(checkpoint, FOLDER);
         files = folder.getFileSystem(hadoop);
         files.mkdirs(folder);
@@ -130,6 +138,7 @@ final class BatchNotes {
         if (plan == null) {
             throw replaced();
         }
+        incident = plan.hashCode();
         own = keepOwn(list().tailMap(batch, true));
         if (own.paths.isEmpty()) {
             create("is-" + plan);
@@ -149,8 +158,8 @@ final class BatchNotes {
 
     /** The folder of the batch's rows. Null until they are stored. */
     @Nullable
-    Path storedRows() {
-        if ((own.rows.size() > 1 || own.rounds.size() > own.rows.size()) && !mayRepeat) {
+    Path storedRows() throws IOException {
+        if ((own.rows.size() > 1 || own.rounds.size() > own.rows.size()) && !mayRepeat()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "Two drivers have computed batch " + batch + " of " + checkpoint
@@ -163,7 +172,7 @@ final class BatchNotes {
 
     /** The stored rows are not whole, and must be computed anew. */
     void discardRows() throws IOException {
-        if (hasRound() && !mayRepeat) {
+        if (hasRound() && !mayRepeat()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "Some of the stored rows of batch " + batch + " in " + new Path(checkpoint, ROWS_FOLDER)
@@ -246,7 +255,7 @@ final class BatchNotes {
             doubts.add("Nothing shows that this one has the batches before " + batch + ". Only a .backup or an Avro"
                     + " export from after them can, if it is pushed without --as-of.");
         }
-        if (moved && own.wrote() && !mayRepeat) {
+        if (moved && own.wrote() && !mayRepeat()) {
             doubts.add("It stopped within batch " + batch + ". This one may have any part of that, whose additions and"
                     + " appends would count twice.");
         }
@@ -320,7 +329,7 @@ final class BatchNotes {
      * @param mark the feed's highest, which begins with a round and a batch
      */
     void requirePast(List<Long> mark) throws IOException {
-        if (mayRepeat || mark.isEmpty() || mark.get(1) < batch) {
+        if (repeats == Repeats.HARMLESS || mark.isEmpty() || mark.get(1) < batch) {
             return;
         }
         NavigableMap<Long, Noted> all = list();
@@ -328,8 +337,9 @@ final class BatchNotes {
             throw replaced();
         }
         Noted now = all.getOrDefault(batch, own);
-        if (mark.get(1) > batch
-                || (now.attempts.isEmpty() && now.rounds.stream().noneMatch(round -> round.number() == mark.get(0)))) {
+        boolean isUnknown = mark.get(1) > batch
+                || (now.attempts.isEmpty() && now.rounds.stream().noneMatch(round -> round.number() == mark.get(0)));
+        if (isUnknown && !mayRepeat()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The dataset has batch " + mark.get(1) + " of this query, which " + checkpoint
@@ -387,6 +397,15 @@ final class BatchNotes {
         return round;
     }
 
+    /** Ask only where the batch would otherwise be refused. */
+    boolean lifts(Check check, boolean confirmed) throws IOException {
+        return lifts(check, confirmed, incident);
+    }
+
+    private boolean mayRepeat() throws IOException {
+        return repeats == Repeats.HARMLESS || lifts(Check.REPEATED_BATCH, repeats == Repeats.CONFIRMED);
+    }
+
     /** An option that stays in a job covers only the first incident that it meets. The refusal of a run without it frees it again. */
     private boolean lifts(Check check, boolean confirmed, long incident) throws IOException {
         String prefix = "confirmed-" + check.label() + "-";
@@ -398,7 +417,7 @@ final class BatchNotes {
                 throw new TarnException(
                         ErrorCode.CONFLICT,
                         "The query of " + checkpoint + " has used " + check.sparkOption()
-                                + " for an earlier restore or loss, and there has been another. Run it without that to learn what is in doubt");
+                                + " for an earlier incident, and there has been another. Run it without that to learn what is in doubt");
             }
         }
         if (confirmed) {
@@ -448,7 +467,7 @@ final class BatchNotes {
                 kept = noted;
             }
         }
-        if (!mayRepeat && dropped.stream().anyMatch(Noted::wrote)) {
+        if (dropped.stream().anyMatch(Noted::wrote) && !mayRepeat()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "Spark's files in " + checkpoint + " were changed, and it has forgotten a batch that was written."

@@ -74,8 +74,7 @@ final class StreamSink implements Sink {
         try {
             String query = spark.sparkContext().getLocalProperty(QUERY_ID);
             Configuration hadoop = spark.sessionState().newHadoopConf();
-            BatchNotes notes = new BatchNotes(
-                    checkpoint, hadoop, query, batchId, confirmed.has(Check.REPEATED_BATCH) || !rules.merges());
+            BatchNotes notes = new BatchNotes(checkpoint, hadoop, query, batchId, repeats());
             if (notes.saved()) {
                 compute(batch);
                 return;
@@ -112,6 +111,13 @@ final class StreamSink implements Sink {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private BatchNotes.Repeats repeats() {
+        if (!rules.merges()) {
+            return BatchNotes.Repeats.HARMLESS;
+        }
+        return confirmed.has(Check.REPEATED_BATCH) ? BatchNotes.Repeats.CONFIRMED : BatchNotes.Repeats.REFUSED;
     }
 
     /** A query with state must compute each batch, or the next one finds none. */
@@ -199,11 +205,8 @@ final class StreamSink implements Sink {
         boolean isLost = feed.feed().getTrust() == Feed.Trust.LOST;
         if (feed.feed().getRounds() > 0) {
             FeedMarks marks = patiently(target, client -> FeedMarks.ask(client.admin(), rows.dataset(), feed));
-            if (notes.hasRound() && !confirmed.has(Check.UNFINISHED_BATCH)) {
-                var unused = marks.require(
-                        source(),
-                        "Or run once with " + Check.UNFINISHED_BATCH.sparkOption()
-                                + ", which sends all of the unfinished batch");
+            if (notes.hasRound()) {
+                requireKnown(marks, notes);
             }
             notes.requirePast(marks.highest());
         }
@@ -217,6 +220,19 @@ final class StreamSink implements Sink {
                     FeedEpoch.nextEpoch(now);
                 });
         return checked;
+    }
+
+    private void requireKnown(FeedMarks marks, BatchNotes notes) throws IOException {
+        try {
+            var unused = marks.require(
+                    source(),
+                    "Or run once with " + Check.UNFINISHED_BATCH.sparkOption()
+                            + ", which sends all of the unfinished batch");
+        } catch (TarnException unknown) {
+            if (!notes.lifts(Check.UNFINISHED_BATCH, confirmed.has(Check.UNFINISHED_BATCH))) {
+                throw unknown;
+            }
+        }
     }
 
     private FeedEpoch change(StreamRows rows, String name, Consumer<Feed.Builder> change) {

@@ -7,9 +7,11 @@ import dev.tarn.proto.Feed;
 import dev.tarn.proto.SavedWrites;
 import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.write.Restore;
+import dev.tarn.spark.BatchNotes.Repeats;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -184,6 +186,21 @@ class BatchNotesTest {
                 .hasMessageContaining("Run it without");
     }
 
+    @Test
+    void aConfirmationThatStaysInTheJobCoversOneRepair() throws IOException {
+        plan(0, "monday");
+        open("query", 0, false).markSaved();
+        plan(0, "tuesday");
+        BatchNotes repaired = open("query", 0, Repeats.CONFIRMED);
+        repaired.requirePast(List.of(1L, 3L));
+        repaired.markSaved();
+
+        plan(0, "wednesday");
+        assertThatThrownBy(() -> open("query", 0, Repeats.CONFIRMED)).hasMessageContaining("Run it without");
+        assertThatThrownBy(() -> open("query", 0, false)).hasMessageContaining("would count twice");
+        assertThat(open("query", 0, Repeats.CONFIRMED).saved()).isFalse();
+    }
+
     private void assertMayLackBatches(Restore restored) {
         assertThatThrownBy(() -> open("query", 1, true).feed(NEW, restored, false))
                 .hasMessageContaining("the batches before 1");
@@ -222,6 +239,10 @@ class BatchNotesTest {
     }
 
     private BatchNotes open(String query, long batch, boolean mayRepeat) throws IOException {
-        return new BatchNotes(checkpoint.toString(), new Configuration(), query, batch, mayRepeat);
+        return open(query, batch, mayRepeat ? Repeats.HARMLESS : Repeats.REFUSED);
+    }
+
+    private BatchNotes open(String query, long batch, Repeats repeats) throws IOException {
+        return new BatchNotes(checkpoint.toString(), new Configuration(), query, batch, repeats);
     }
 }

@@ -43,6 +43,7 @@ class SparkExportsIT {
                 .config("spark.driver.host", "127.0.0.1")
                 .getOrCreate()) {
             spark.sparkContext().setLogLevel("OFF");
+            spark.sparkContext().setCheckpointDir(dir.resolve("lineage").toString());
             Path packed = Files.write(
                     dir.resolve("rows.jsonl.zst"), Zstd.compress(Files.readAllBytes(input.resolve("rows.jsonl"))));
             Dataset<Row> read = spark.read().json(input.toString());
@@ -55,7 +56,14 @@ class SparkExportsIT {
                             .flatMap(text -> text.lines().iterator())
                             .rdd(),
                     Encoders.STRING());
+            Path gone = Files.copy(input.resolve("rows.jsonl"), dir.resolve("gone.jsonl"));
+            Dataset<Row> orphan = spark.read().json(gone.toString()).cache();
+            assertThat(orphan.count()).isEqualTo(2);
+            Files.delete(gone);
             for (Dataset<Row> export : List.of(
+                    read.checkpoint(),
+                    read.localCheckpoint(false),
+                    orphan,
                     spark.read().json(whole),
                     spark.createDataFrame(read.javaRDD(), read.schema()),
                     spark.read().json(lines),
@@ -69,6 +77,15 @@ class SparkExportsIT {
                                 .save())
                         .hasMessageContaining("--take-over");
             }
+            cluster.tarn("dataset", "create", "query-other", "--key", "subscriber", "--partitions", "1");
+            read.checkpoint()
+                    .where("subscriber = 2")
+                    .write()
+                    .format("tarn")
+                    .mode("overwrite")
+                    .option("cluster", cluster.file().toString())
+                    .option("dataset", "query-other")
+                    .save();
             DataStreamWriter<Row> query = spark.readStream()
                     .schema("subscriber long, text string")
                     .json(input.toString())

@@ -1,7 +1,6 @@
 package dev.tarn.input.kafka;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import dev.tarn.protocol.KeyHash;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Looks for keys that a growth has moved, among the messages that the topic had when this process began. While a usual partitioner
- * puts each key where it is, none has moved. Otherwise it reads ahead in all partitions, since other processes may have them.
+ * Looks for a key in two partitions, among the messages that the group has yet to save. While a usual partitioner puts each key where
+ * it is, none has moved. Otherwise it reads ahead in all partitions, since other processes may have them. So no message is written
+ * before it has been compared with all older ones that could still overwrite it.
  */
 final class Backlog {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
@@ -35,6 +36,12 @@ final class Backlog {
 
         /** Shows messages until the reader returns false, and returns the lower of {@code to} and the ends. */
         List<Long> read(List<Long> from, List<Long> to, Predicate<Keyed> reader);
+
+        /** The group has saved all messages below these. */
+        List<Long> saved(int partitions);
+
+        /** False once a message's key has not been that of its row. */
+        boolean keysNameRows();
 
         long nowMs();
     }
@@ -67,6 +74,8 @@ final class Backlog {
 
     /** How far it has read ahead. Empty until it has. */
     private List<Long> readTo = List.of();
+    /** The messages below these have been compared. That is less if the keys no longer fit in memory. */
+    private List<Long> clearedTo = List.of();
     /** Kept while producers may still be about to switch. */
     private @Nullable KeyPlaces keys;
 
@@ -85,18 +94,29 @@ final class Backlog {
     }
 
     /** Before a message is written. Gives any message whose key is in another partition too, if their order matters. */
-    Optional<Keyed> findMoved(ConsumerRecord<byte[], byte[]> next) {
-        if (moved == null && next.partition() < partitions() && next.offset() < stretches.get(next.partition()).end) {
-            explaining.removeIf(rule ->
-                    next.key() == null ? partitions() > 1 : rule.place(next.key(), partitions()) != next.partition());
-            if (explaining.isEmpty() && readTo.isEmpty()) {
-                readAhead(next.timestamp());
-            } else if (isStale && keys != null) {
+    Optional<Keyed> findMoved(Keyed keyed) {
+        ConsumerRecord<byte[], byte[]> next = keyed.message;
+        if (moved != null || partitions() == 1 || next.partition() >= partitions()) {
+            return Optional.ofNullable(moved);
+        }
+        boolean isPlacedByRow = next.key() != null && topic.keysNameRows();
+        explaining.removeIf(rule -> !isPlacedByRow || rule.place(next.key(), partitions()) != next.partition());
+        // Additions that aren't placed by their rows' keys ordinarily lie anywhere.
+        if (explaining.isEmpty() && (isPlacedByRow || keyed.needsOrder)) {
+            if (keys != null && (isCleared(next) ? isStale : keys.isWhole())) {
                 readTo = read(readTo, Lists.transform(stretches, Stretch::limit), keys);
+                clearedTo = keys.isWhole() ? readTo : clearedTo;
+            }
+            if (moved == null && !isCleared(next)) {
+                readAhead(next);
             }
             isStale = false;
         }
         return Optional.ofNullable(moved);
+    }
+
+    private boolean isCleared(ConsumerRecord<byte[], byte[]> message) {
+        return !clearedTo.isEmpty() && message.offset() < clearedTo.get(message.partition());
     }
 
     void endBatch() {
@@ -107,12 +127,18 @@ final class Backlog {
     }
 
     /** Another process may have read newer messages than this one's next. */
-    private void readAhead(long fromMs) {
-        LOG.info("The keys are not where the usual partitioners put them. Reading ahead, in case the topic has grown");
-        List<Long> from = Streams.zip(
-                        stretches.stream(),
-                        topic.offsetsAt(Math.max(0, fromMs), partitions()).stream(),
-                        (stretch, newer) -> Math.max(stretch.first, Math.min(stretch.unread, newer)))
+    private void readAhead(ConsumerRecord<byte[], byte[]> next) {
+        if (readTo.isEmpty()) {
+            LOG.info(
+                    "The keys are not where the usual partitioners put them. Reading ahead, in case the topic has grown");
+        }
+        keys = null;
+        List<Long> unsaved = next.offset() < stretches.get(next.partition()).end
+                ? Lists.transform(stretches, Stretch::unread)
+                : topic.saved(partitions());
+        List<Long> newer = topic.offsetsAt(Math.max(0, next.timestamp()), partitions());
+        List<Long> from = IntStream.range(0, partitions())
+                .mapToObj(at -> Math.max(stretches.get(at).first, Math.min(unsaved.get(at), newer.get(at))))
                 .toList();
         keptUntilMs = topic.nowMs() + SWITCH_MS;
         KeyPlaces seen = new KeyPlaces(mostBytes);
@@ -121,6 +147,7 @@ final class Backlog {
             var _ = read(from, ends, seen);
         }
         readTo = ends;
+        clearedTo = ends;
         keys = seen;
     }
 

@@ -6,7 +6,6 @@ import dev.tarn.proto.Feed;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
-import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -58,17 +58,17 @@ final class Compaction {
     private final Source topic;
     private final Supplier<Dataset> dataset;
     private final LongSupplier clock;
-    private final Confirmed confirmed;
+    private final Doubts doubts;
     private final boolean updates;
     private final long unstreamedUntilMs;
     private final Set<Check> warned = EnumSet.noneOf(Check.class);
     private Feed feed = Feed.getDefaultInstance();
 
-    Compaction(Source topic, Supplier<Dataset> dataset, LongSupplier clock, WriteRules rules, Confirmed confirmed) {
+    Compaction(Source topic, Supplier<Dataset> dataset, LongSupplier clock, WriteRules rules, Doubts doubts) {
         this.topic = topic;
         this.dataset = dataset;
         this.clock = clock;
-        this.confirmed = confirmed;
+        this.doubts = doubts;
         updates = rules.mode() == WriteRules.Mode.MERGE;
         unstreamedUntilMs = dataset.get().getStreamed() ? 0 : clock.getAsLong();
     }
@@ -139,7 +139,9 @@ final class Compaction {
         boolean tooOld = (wasTooOld || ageMs >= keeps.tombstonesMs()) && hasRows(dataset.get());
         boolean needsAll = updates || (!warned.contains(Check.COMPACTED_UPDATES) && mayHideNewestRow(source, hole));
         boolean matters = (needsAll && !warned.contains(Check.COMPACTED_UPDATES))
-                || (tooOld && !warned.contains(Check.MISSED_DELETES));
+                || (tooOld
+                        && !(warned.contains(Check.MISSED_DELETES)
+                                && doubts.covers(Check.MISSED_DELETES, source.partition(), hole.offset())));
         if (!matters || topic.hasAll(source, hole.offset(), hole.end())) {
             return;
         }
@@ -148,6 +150,9 @@ final class Compaction {
         if (needsAll) {
             doubt(
                     Check.COMPACTED_UPDATES,
+                    Optional.of(Check.COMPACTED_UPDATES)
+                            .filter(check -> !doubts.confirmed().has(check))
+                            .map(Check::flag),
                     "Updates may have been missed: " + gone,
                     (updates
                                     ? "Rows that merge, add or append need every message."
@@ -160,6 +165,7 @@ final class Compaction {
         if (tooOld) {
             doubt(
                     Check.MISSED_DELETES,
+                    doubts.stopAt(Check.MISSED_DELETES, source.partition(), hole.offset()),
                     "Deletes may have been missed: %s, %s. %s tombstones for %,d ms (delete.retention.ms)"
                             .formatted(
                                     gone,
@@ -188,9 +194,9 @@ final class Compaction {
         return dataset.getStreamed() || dataset.getPushesCount() > 0;
     }
 
-    private void doubt(Check check, String doubt, String advice) {
-        if (!confirmed.has(check)) {
-            throw new TarnException(ErrorCode.CONFLICT, doubt + ". " + advice + check.flag());
+    private void doubt(Check check, Optional<String> lacking, String doubt, String advice) {
+        if (lacking.isPresent()) {
+            throw new TarnException(ErrorCode.CONFLICT, doubt + ". " + advice + lacking.get());
         }
         if (warned.add(check)) {
             LOG.warn(doubt);

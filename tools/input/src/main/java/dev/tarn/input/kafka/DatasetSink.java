@@ -44,7 +44,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a {@link TopicFeed} does to a real dataset. */
-final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Control, AutoCloseable {
+final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Control, Doubts.Store, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
     private static final Duration STATE_PATIENCE = Duration.ofSeconds(10);
 
@@ -61,6 +61,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     private final Resender resender;
     private final FlagCheck flag;
     private final FeedIdentity identity;
+    private final Doubts doubts;
     private FeedEpoch epoch;
     private Sendable sendable;
     private boolean flagRecorded;
@@ -80,12 +81,37 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         flag = new FlagCheck(dataset, options.rules(), options.confirmed().has(Check.DELETE_FLAG) || flagRecorded);
         resender = new Resender(client, name());
         time = new LogTime(client, dataset);
-        compaction = new Compaction(topic, this::dataset, time::nowMs, options.rules(), options.confirmed());
-        screen = new Screen(options, dataset, this, topic);
+        doubts = new Doubts(options.confirmed(), this);
+        compaction = new Compaction(topic, this::dataset, time::nowMs, options.rules(), doubts);
+        screen = new Screen(options, dataset, this, topic, doubts);
         strangerRecorded = epoch.feed().getForeignKeys();
         if (strangerRecorded) {
             screen.keys().recallStranger();
         }
+    }
+
+    Doubts doubts() {
+        return doubts;
+    }
+
+    @Override
+    public Feed feed() {
+        return FeedRules.at(dataset(), epoch.index());
+    }
+
+    @Override
+    public List<Long> era() {
+        return List.of(dataset.getId(), epoch.epoch(), epoch.generation());
+    }
+
+    @Override
+    public List<Long> ends() {
+        return topic.ends();
+    }
+
+    @Override
+    public boolean keysNameRows() {
+        return !screen.keys().hasStranger();
     }
 
     Ingest.Counts counts(long writes) {
@@ -109,8 +135,8 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
 
     @Override
     public boolean reliesOnBeingAlone() {
-        return FeedRules.at(dataset(), epoch.index()).getUnvouchedTombstones()
-                || changeOwn(feed -> feed.setUnvouchedTombstones(feed.getOnlyWriter()))
+        return feed().getUnvouchedTombstones()
+                || change(feed -> feed.setUnvouchedTombstones(feed.getOnlyWriter()))
                         .getOnlyWriter();
     }
 
@@ -167,11 +193,11 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         resender.save(schemas, changes.iterator());
         if (!flagRecorded && flag.isKnown()) {
             // The next run may see no delete for a long time.
-            var _ = changeOwn(feed -> feed.setDeleteFlag(options.rules().deleteIf()));
+            var _ = change(feed -> feed.setDeleteFlag(options.rules().deleteIf()));
             flagRecorded = true;
         }
         if (!strangerRecorded && screen.keys().hasStranger()) {
-            var _ = changeOwn(feed -> feed.setForeignKeys(true));
+            var _ = change(feed -> feed.setForeignKeys(true));
             strangerRecorded = true;
         }
     }
@@ -264,7 +290,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     /** Once the group has committed in a restored epoch, its offsets hold, and no other group may go on from the backup. */
     private void claim() {
         if (epoch.feed().getUnclaimed()) {
-            var _ = changeOwn(Feed.Builder::clearUnclaimed);
+            var _ = change(Feed.Builder::clearUnclaimed);
             epoch = new FeedEpoch(
                     epoch.index(), epoch.feed().toBuilder().clearUnclaimed().build(), epoch.generation());
         }
@@ -291,7 +317,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     @Override
     public long newRound() {
         requireCurrent();
-        long round = changeOwn(feed -> feed.setRounds(feed.getRounds() + 1)).getRounds();
+        long round = change(feed -> feed.setRounds(feed.getRounds() + 1)).getRounds();
         requireKnownCurrent();
         return round;
     }
@@ -305,13 +331,14 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     }
 
     /** It does nothing once the feed has gone on without this process, which then starts over. */
-    private Feed changeOwn(Consumer<Feed.Builder> change) {
+    @Override
+    public Feed change(Consumer<Feed.Builder> change) {
         return Resender.patiently(() -> epoch.change(client.admin(), dataset, change));
     }
 
     /** Call it before the group takes a round. */
     void noteCompaction(Map<TopicPartition, Long> ends) {
-        compaction.recall(changeOwn(feed -> compaction.note(feed, ends)));
+        compaction.recall(change(feed -> compaction.note(feed, ends)));
     }
 
     @Override

@@ -35,6 +35,7 @@ final class FirstRun {
     private final SourceTopic topic;
     private final Consumer<byte[], byte[]> consumer;
     private final Map<TopicPartition, Long> ends;
+    private final Doubts doubts;
     /** Whether a push may still bring the topic's messages without saying its time. */
     private boolean watching;
 
@@ -44,7 +45,9 @@ final class FirstRun {
             Ingest.Options options,
             SourceTopic topic,
             Consumer<byte[], byte[]> consumer,
-            Map<TopicPartition, Long> ends) {
+            Map<TopicPartition, Long> ends,
+            Doubts doubts) {
+        this.doubts = doubts;
         this.admin = admin;
         this.dataset = dataset;
         this.options = options;
@@ -136,7 +139,7 @@ final class FirstRun {
 
     /** Offsets that were set with Kafka's tools can lie before additions that a restored export has. */
     private void refuseRestoredMessages(Dataset now, Map<TopicPartition, OffsetAndMetadata> offsets) {
-        if (!options.rules().merges() || options.confirmed().has(Check.RESTORED_MESSAGES)) {
+        if (!options.rules().merges()) {
             return;
         }
         Map<TopicPartition, OffsetAndMetadata> unfed = Maps.filterEntries(
@@ -152,14 +155,17 @@ final class FirstRun {
             long from = Objects.requireNonNull(unfed.get(source)).offset();
             long to = later == null ? ends.getOrDefault(source, 0L) : later.offset();
             if (from < to) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT,
-                        "The messages of " + source + " from offset " + from + " to " + to + " are older than the"
-                                + " export that " + name() + " was restored from, which ended at "
-                                + Instant.ofEpochMilli(endedMs) + ". Their additions and appends would count twice if"
-                                + " it has them. With Kafka's tools, set the group's offsets to the first messages"
-                                + " that it lacks. If they are there already, run once with "
-                                + Check.RESTORED_MESSAGES.flag());
+                doubts.stopAt(Check.RESTORED_MESSAGES, push.getId()).ifPresent(option -> {
+                    throw new TarnException(
+                            ErrorCode.CONFLICT,
+                            "The messages of " + source + " from offset " + from + " to " + to + " are older than the"
+                                    + " export that " + name() + " was restored from, which ended at "
+                                    + Instant.ofEpochMilli(endedMs)
+                                    + ". Their additions and appends would count twice if"
+                                    + " it has them. With Kafka's tools, set the group's offsets to the first messages"
+                                    + " that it lacks. If they are there already, run once with "
+                                    + option);
+                });
             }
         });
     }

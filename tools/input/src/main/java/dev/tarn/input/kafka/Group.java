@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -140,6 +141,18 @@ final class Group {
         Map<TopicPartition, Long> reached = new HashMap<>(consumer.beginningOffsets(offsets.keySet()));
         committed(offsets.keySet()).forEach((source, start) -> reached.put(source, start.position.offset()));
         return offsets.entrySet().stream().allMatch(end -> reached.getOrDefault(end.getKey(), 0L) >= end.getValue());
+    }
+
+    /** The offsets of so many partitions, and 0 for one that has none. */
+    List<Long> saved(int partitions) {
+        List<TopicPartition> sources = IntStream.range(0, partitions)
+                .mapToObj(partition -> new TopicPartition(topic, partition))
+                .toList();
+        Map<TopicPartition, Start> starts = committed(Set.copyOf(sources));
+        return sources.stream()
+                .map(starts::get)
+                .map(start -> start == null ? 0 : start.position.offset())
+                .toList();
     }
 
     static TarnException expired(TopicPartition source, long offset) {

@@ -1,7 +1,6 @@
 package dev.tarn.input.kafka;
 
 import dev.tarn.protocol.Check;
-import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
@@ -37,10 +36,10 @@ final class Growth {
     }
 
     private final String topic;
-    private final Confirmed confirmed;
+    private final Doubts doubts;
     /** The switches that the group has yet to reach, each with an offset for every partition that the topic then had. */
     private final Queue<List<Long>> switches;
-    /** In each slot the lowest hash of a key, so that the same keys stay however many there are. */
+    /** In each slot the lowest hash of a key, so that the same keys stay however many there are. It also shows moves that have done no harm yet. */
     private final Map<Integer, Seen> sample = new HashMap<>();
     /** For how many partitions the user has given offsets. */
     private final int told;
@@ -60,9 +59,9 @@ final class Growth {
     /** How far the group may have written when this member got its partitions. */
     private final Map<TopicPartition, Long> written = new HashMap<>();
 
-    Growth(String topic, List<Ingest.Switch> grownAt, Confirmed confirmed) {
+    Growth(String topic, List<Ingest.Switch> grownAt, Doubts doubts) {
         this.topic = topic;
-        this.confirmed = confirmed;
+        this.doubts = doubts;
         switches = new ArrayDeque<>(grownAt.stream().map(Ingest.Switch::offsets).toList());
         told = switches.stream().mapToInt(List::size).max().orElse(0);
     }
@@ -162,14 +161,15 @@ final class Growth {
                             + " message could overwrite a newer one, and the feed has stopped before its next batch."
                             + " To go on, add " + OFFSETS);
         }
-        if (!confirmed.has(Check.PASSED_GROWTH)
-                && written.entrySet().stream().anyMatch(end -> end.getValue() > waitsFrom(end.getKey()))) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "The group has already written messages from after the offsets of --grown-at, and earlier ones"
-                            + " could overwrite those. With Kafka's tools, move it back to these offsets where it is"
-                            + " past them. If rows add or append, push a new batch instead, and move the group on to"
-                            + " where that ends. To go on as it is, add " + Check.PASSED_GROWTH.flag());
+        if (written.entrySet().stream().anyMatch(end -> end.getValue() > waitsFrom(end.getKey()))) {
+            doubts.stopAt(Check.PASSED_GROWTH, switches.element()).ifPresent(option -> {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "The group has already written messages from after the offsets of --grown-at, and earlier ones"
+                                + " could overwrite those. With Kafka's tools, move it back to these offsets where it is"
+                                + " past them. If rows add or append, push a new batch instead, and move the group on to"
+                                + " where that ends. To go on as it is, add " + option);
+            });
         }
     }
 
@@ -178,7 +178,7 @@ final class Growth {
      * if any of its messages needs order, whichever is read first.
      */
     void requireOnePartition(Backlog.Keyed keyed, Backlog.Reader reader) {
-        if (confirmed.has(Check.MOVED_KEYS)) {
+        if (doubts.confirmed().has(Check.MOVED_KEYS)) {
             return;
         }
         int partition = keyed.message().partition();
@@ -188,15 +188,15 @@ final class Growth {
         if (seen.hash == hash && seen.needsOrder && seen.first != seen.other) {
             throw moved("its key is also in partition " + (seen.first == partition ? seen.other : seen.first));
         }
-        // A growth that is known has its own checks. Additions without a Kafka key ordinarily lie anywhere.
-        if (Math.max(settled, told) >= partitions && (keyed.message().key() != null || keyed.needsOrder())) {
+        // A growth that is known has its own checks.
+        if (Math.max(settled, told) >= partitions) {
             if (backlog == null) {
                 backlog = new Backlog(
                         IntStream.range(0, partitions).mapToObj(this::stretch).toList(),
                         reader,
                         Runtime.getRuntime().maxMemory() / 4);
             }
-            backlog.findMoved(keyed.message()).map(Backlog.Keyed::message).ifPresent(found -> {
+            backlog.findMoved(keyed).map(Backlog.Keyed::message).ifPresent(found -> {
                 throw moved("the key at offset " + found.offset() + " of partition " + found.partition()
                         + " is also in another partition");
             });

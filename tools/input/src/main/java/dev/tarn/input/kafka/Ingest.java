@@ -112,7 +112,7 @@ public final class Ingest {
                     if (!Replays.hasBegun(sink.epoch().feed(), replayFrom)) {
                         requireWithin(
                                 replayFrom, consumer.beginningOffsets(partitions), consumer.endOffsets(partitions));
-                        new OldReplays(sink.dataset(), topic).requireNone(replayFrom, options.confirmed);
+                        new OldReplays(sink.dataset(), topic).requireNone(replayFrom, sink.doubts());
                     }
                     sink.replayFrom(replayFrom);
                 }
@@ -137,12 +137,12 @@ public final class Ingest {
         long endsMs = sink.nowMs();
         Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
         sink.noteCompaction(ends);
-        FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends);
+        FirstRun first = new FirstRun(client.admin(), dataset, options, topic, consumer, ends, sink.doubts());
         Rounds rounds = new Rounds(sink, options.replayFrom != null);
         if (!rounds.needsNoOffsets() && first.startsOver()) {
             rounds.startOver();
         }
-        Growth growth = new Growth(options.topic, options.grownAt, options.confirmed);
+        Growth growth = new Growth(options.topic, options.grownAt, sink.doubts());
         growth.requireWithin(ends);
         TopicFeed feed = newFeed(topic, consumer, sink, first, growth, rounds);
         try {

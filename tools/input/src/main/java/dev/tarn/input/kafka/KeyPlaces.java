@@ -49,6 +49,11 @@ final class KeyPlaces {
         return (places[slot] & (NEEDS_ORDER | MOVED)) == (NEEDS_ORDER | MOVED);
     }
 
+    /** Whether it has all keys that it was shown. */
+    boolean isWhole() {
+        return share.bits == 0;
+    }
+
     /** Starts on hashes that it gave up, if any are left. */
     boolean turnToNextShare() {
         if (givenUp.isEmpty()) {

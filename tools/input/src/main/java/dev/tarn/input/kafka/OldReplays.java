@@ -2,7 +2,6 @@ package dev.tarn.input.kafka;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.Check;
-import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FeedRules;
@@ -13,15 +12,17 @@ import java.util.List;
 /** The replays of a dataset whose backup this one was loaded from. Their offsets may have stayed in a service's command line. */
 record OldReplays(Dataset dataset, SourceTopic topic) {
     /** Ask before a replay begins. */
-    void requireNone(List<Long> offsets, Confirmed confirmed) {
-        if (!confirmed.has(Check.EARLIER_DATASET) && (isInBackup(offsets) || isInNotes(offsets))) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "A replay from the offsets of --replay-from has begun before, in the dataset that "
-                            + dataset.getSpec().getName()
-                            + " was restored from. Here it could skip messages or count them twice. Leave the option out, or give it the first"
-                            + " messages that the rows lack. If these are the ones, run once with "
-                            + Check.EARLIER_DATASET.flag());
+    void requireNone(List<Long> offsets, Doubts doubts) {
+        if (isInBackup(offsets) || isInNotes(offsets)) {
+            doubts.stopAt(Check.EARLIER_DATASET, offsets).ifPresent(option -> {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "A replay from the offsets of --replay-from has begun before, in the dataset that "
+                                + dataset.getSpec().getName()
+                                + " was restored from. Here it could skip messages or count them twice. Leave the option out, or give it the first"
+                                + " messages that the rows lack. If these are the ones, run once with "
+                                + option);
+            });
         }
     }
 

@@ -64,6 +64,7 @@ final class Screen {
 
     private final Ingest.Options options;
     private final Schemas schemas;
+    private final Doubts doubts;
     private final String orderBy;
     private final MessageDecoder decoder;
     private final BadRuns badRuns;
@@ -76,7 +77,13 @@ final class Screen {
     private long messages;
     private long skipped;
 
-    Screen(Ingest.Options options, Dataset dataset, Schemas schemas, MessageDecoder.Neighbours neighbours) {
+    Screen(
+            Ingest.Options options,
+            Dataset dataset,
+            Schemas schemas,
+            MessageDecoder.Neighbours neighbours,
+            Doubts doubts) {
+        this.doubts = doubts;
         this.options = options;
         this.schemas = schemas;
         orderBy = dataset.getSpec().getOrderBy();
@@ -240,6 +247,13 @@ final class Screen {
         }
     }
 
+    /** For an incident, whose confirmation says nothing of later messages. */
+    private void stopOnce(Check check, ConsumerRecord<byte[], byte[]> message, String doubt) {
+        doubts.stopAt(check, message.partition(), message.offset()).ifPresent(option -> {
+            throw refusal(message, new OptionNeeded(doubt), option);
+        });
+    }
+
     private List<Change> withoutUnknown(ConsumerRecord<byte[], byte[]> message, TarnException failure) {
         KnownFields known = decoder.knownFields(message);
         if (known == null || known.unknown().isEmpty()) {
@@ -335,19 +349,19 @@ final class Screen {
         OptionalLong run = badRuns.start(message);
         // That look at its neighbours may have proved the schema right.
         if (decoder.fault(message).orElse(failure) instanceof UnreadableAvro) {
-            stopUnless(
+            stopOnce(
                     Check.UNREADABLE_AVRO,
                     message,
                     failure.getMessage() + ". If the message is damaged, run once with --skip-bad ");
         }
-        run.ifPresent(start -> stopUnless(
+        run.ifPresent(start -> stopOnce(
                 Check.BAD_RUN,
                 message,
                 failure.getMessage() + ". At least " + BadRuns.LONG + " messages in a row don't fit, from offset "
                         + start
                         + " on, so their producer may have changed. Correct the options or the schema"
                         + (start < message.offset() ? ", and move the group back to those that were skipped" : "")
-                        + ". To drop them all, run once with --skip-bad "));
+                        + ". To drop all such runs that the topic has now, run once with --skip-bad "));
     }
 
     private static String show(KnownFields known) {

@@ -128,6 +128,11 @@ final class SourceTopic implements Compaction.Source, MessageDecoder.Neighbours,
                 .offset();
     }
 
+    /** The same for each partition. */
+    List<Long> ends() {
+        return offsets(first(currentPartitions()), OffsetSpec.latest());
+    }
+
     /** The groups that have offsets in the topic, of those with such names that this user may see. */
     List<String> groups(Pattern names) {
         return ask(admin.listGroups().valid()).stream()
@@ -253,6 +258,8 @@ final class SourceTopic implements Compaction.Source, MessageDecoder.Neighbours,
         Map<String, Object> alone = new HashMap<>(settings);
         alone.keySet().removeAll(List.of(ConsumerConfig.GROUP_ID_CONFIG, ConsumerConfig.GROUP_INSTANCE_ID_CONFIG));
         alone.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        // Closing waits for the last fetch.
+        alone.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
         try (Consumer<byte[], byte[]> consumer = newConsumer(alone)) {
             consumer.assign(sources);
             Map<TopicPartition, Long> beginnings = consumer.beginningOffsets(sources);

@@ -77,6 +77,9 @@ final class TopicFeed {
         /** See {@link Backlog.Reader#offsetsAt}. */
         List<Long> offsetsAt(long timeMs, int partitions);
 
+        /** See {@link Backlog.Reader#keysNameRows}. */
+        boolean keysNameRows();
+
         /** Waits until no more writes of an {@link OldBatch} can count, and tells which did. */
         Predicate<Change> counted(List<Change> changes, Intent batch);
 
@@ -490,6 +493,16 @@ final class TopicFeed {
         @Override
         public List<Long> read(List<Long> from, List<Long> to, Predicate<Backlog.Keyed> reader) {
             return sink.peek(from, to, (message, changes) -> changes.isEmpty() || reader.test(keyed(message, changes)));
+        }
+
+        @Override
+        public List<Long> saved(int partitions) {
+            return group.saved(partitions);
+        }
+
+        @Override
+        public boolean keysNameRows() {
+            return sink.keysNameRows();
         }
 
         @Override

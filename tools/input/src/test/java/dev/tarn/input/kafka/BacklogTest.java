@@ -23,6 +23,9 @@ class BacklogTest implements Backlog.Reader {
     private final ListMultimap<Integer, Keyed> topic = ArrayListMultimap.create();
     private long mostBytes = 1 << 20;
     private int passes;
+    private List<Long> saved = List.of();
+    private boolean keysNameRows = true;
+    private long nowMs;
 
     @ParameterizedTest
     @CsvSource({"1,2,10,true", "3,4,4,true", "3,4,9000,true", "3,4,9000,false", "4,4,9000,true"})
@@ -38,12 +41,10 @@ class BacklogTest implements Backlog.Reader {
     void findsKeysThatMoveWhileTheirOldPartitionIsRead() {
         send(0, KEYS, 1, true);
         Backlog check = backlog(2);
-        assertThat(topic.get(0))
-                .allMatch(keyed -> check.findMoved(keyed.message()).isEmpty());
+        assertThat(topic.get(0)).allMatch(keyed -> check.findMoved(keyed).isEmpty());
         send(0, 10, 2, true);
         check.endBatch();
-        assertThat(topic.get(0))
-                .anyMatch(keyed -> check.findMoved(keyed.message()).isPresent());
+        assertThat(topic.get(0)).anyMatch(keyed -> check.findMoved(keyed).isPresent());
     }
 
     @Test
@@ -77,11 +78,60 @@ class BacklogTest implements Backlog.Reader {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1048576,0,false", "20000,0,false", "1048576,660000,false", "1048576,0,true"})
+    void aRunningFeedNoticesEveryRowThatMovesBeforeItsOlderMessageIsSaved(long bytes, long laterMs, boolean hasKeys) {
+        mostBytes = bytes;
+        keysNameRows = !hasKeys;
+        for (int moved = 0; moved < 50; moved++) {
+            topic.clear();
+            saved = List.of(0L, 0L);
+            Backlog running = backlog(2);
+            IntStream.range(0, KEYS).forEach(key -> putUnplaced(0, key, hasKeys));
+            assertThat(topic.get(0)).allMatch(keyed -> running.findMoved(keyed).isEmpty());
+            saved = ends(2);
+            nowMs += laterMs;
+            running.endBatch();
+
+            putUnplaced(1, moved, hasKeys);
+            putUnplaced(0, moved, hasKeys);
+            assertThat(running.findMoved(topic.get(0).getLast()))
+                    .as("row %d", moved)
+                    .isPresent();
+        }
+    }
+
+    @Test
+    void aRunningFeedReadsNothingAgainForAdditionsWithoutKeys() {
+        Backlog running = backlog(2);
+        assertThat(running.findMoved(new Keyed(new ConsumerRecord<>("t", 0, 0, null, null), bytes(1), false)))
+                .isEmpty();
+        assertThat(passes).isZero();
+    }
+
+    /** Its Kafka key, if it has one, is not the row's, and is where Java's partitioner puts it. */
+    private void putUnplaced(int partition, int row, boolean hasKey) {
+        byte[] key = !hasKey
+                ? null
+                : IntStream.range(0, KEYS)
+                        .mapToObj(BacklogTest::bytes)
+                        .filter(other -> BuiltInPartitioner.partitionForKey(other, 2) == partition)
+                        .findFirst()
+                        .orElseThrow();
+        topic.put(
+                partition,
+                new Keyed(
+                        new ConsumerRecord<>(
+                                "t", partition, topic.get(partition).size(), key, null),
+                        bytes(row),
+                        true));
+    }
+
     private boolean findsAMovedKey(int count) {
         return IntStream.range(0, count).anyMatch(partition -> {
             Backlog check = backlog(count);
             return topic.get(partition).stream()
-                    .anyMatch(keyed -> check.findMoved(keyed.message()).isPresent());
+                    .anyMatch(keyed -> check.findMoved(keyed).isPresent());
         });
     }
 
@@ -122,7 +172,7 @@ class BacklogTest implements Backlog.Reader {
 
     @Override
     public List<Long> offsetsAt(long timeMs, int partitions) {
-        return Collections.nCopies(partitions, 0L);
+        return saved.isEmpty() ? Collections.nCopies(partitions, 0L) : ends(partitions);
     }
 
     @Override
@@ -136,7 +186,17 @@ class BacklogTest implements Backlog.Reader {
     }
 
     @Override
+    public List<Long> saved(int partitions) {
+        return saved;
+    }
+
+    @Override
+    public boolean keysNameRows() {
+        return keysNameRows;
+    }
+
+    @Override
     public long nowMs() {
-        return 0;
+        return nowMs;
     }
 }

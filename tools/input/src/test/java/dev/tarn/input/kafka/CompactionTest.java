@@ -36,6 +36,7 @@ class CompactionTest implements Compaction.Source {
             Dataset.newBuilder().addVersions(Version.getDefaultInstance()).setStreamed(true);
     private Compaction.Keeps keeps = new Compaction.Keeps(true, 1_000, false);
     private final Feed.Builder feed = Feed.newBuilder();
+    private final FeedInMemory doubts = new FeedInMemory();
     private long end;
     private boolean onlyMarkers;
     private WriteRules rules = WriteRules.WHOLE_ROWS;
@@ -61,6 +62,8 @@ class CompactionTest implements Compaction.Source {
         assertHole(start(true, OLD)).hasMessageContaining("Deletes may have been missed");
         confirmed = Confirmed.of(Check.MISSED_DELETES);
         assertHole(start(true, OLD)).doesNotThrowAnyException();
+        doubts.era++;
+        assertHole(start(true, OLD)).hasMessageContainingAll("Deletes may have been missed", "Take it out");
     }
 
     @Test
@@ -139,7 +142,7 @@ class CompactionTest implements Compaction.Source {
     }
 
     private AbstractThrowableAssert<?, ?> assertHole(Group.Start start) {
-        Compaction compaction = new Compaction(this, dataset::build, () -> NOW, rules, confirmed);
+        Compaction compaction = new Compaction(this, dataset::build, () -> NOW, rules, new Doubts(confirmed, doubts));
         compaction.note(feed, Map.of(new TopicPartition("t", 0), end));
         compaction.recall(feed.build());
         PartitionProgress progress = new PartitionProgress(start, compaction.coveredUntilMs(start.committed()));

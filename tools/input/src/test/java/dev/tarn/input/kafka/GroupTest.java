@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.SavedWrites;
-import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.write.Restore;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +75,7 @@ class GroupTest {
                             consumer,
                             "t",
                             new Note.Ends("d", 2, "id"),
-                            new Growth("t", List.of(), Confirmed.NONE),
+                            new Growth("t", List.of(), FeedInMemory.unconfirmed()),
                             new Rounds(new TopicFeedTest.World(0, true, true), false),
                             checks)
                     .starts(Set.of(SOURCE))

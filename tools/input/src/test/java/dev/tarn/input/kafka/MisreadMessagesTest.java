@@ -3,10 +3,8 @@ package dev.tarn.input.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tarn.input.kafka.Ingest.KeyFormat;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.Confirmed;
@@ -36,6 +34,7 @@ class MisreadMessagesTest implements Screen.Schemas {
 
     private final List<ConsumerRecord<byte[], byte[]>> topic = new ArrayList<>();
     private Dataset dataset = dataset("", ID + N);
+    private final FeedInMemory doubts = new FeedInMemory();
     private Mode mode = Mode.REPLACE;
     private List<Schema> avro = List.of();
     private KeyFormat keys;
@@ -88,15 +87,16 @@ class MisreadMessagesTest implements Screen.Schemas {
     }
 
     @Test
-    @KnownBug(value = "S55", failsWith = "the stop at the second run")
-    void aConfirmationCoversOneRunOfBadMessages() {
-        for (int i = 0; i < 100; i++) {
-            send("a", i / 25 % 2 == 0 ? "junk" : "{'n':1}");
+    void aConfirmationCoversNoLaterRunOfBadMessages() {
+        for (int incident = 0; incident < 2; incident++) {
+            for (int i = 0; i < 50; i++) {
+                send("a", i < 25 ? "junk" : "{'n':1}");
+            }
+            assertThatThrownBy(() -> feed("bad-run"))
+                    .hasMessageContainingAll("offset " + 50 * incident + ":", "Take it out");
+            assertThatThrownBy(this::feed).hasMessageEndingWith("--confirm=bad-run");
+            assertThat(feed("bad-run")).hasSize(25 * (incident + 1));
         }
-
-        assertThat(catchThrowable(() -> feed("bad-run")))
-                .as("the stop at the second run")
-                .isNotNull();
     }
 
     @Test
@@ -255,7 +255,9 @@ class MisreadMessagesTest implements Screen.Schemas {
                 false,
                 false,
                 Confirmed.parse(confirmed));
-        Screen screen = new Screen(options, dataset, this, (_, action) -> topic.forEach(action));
+        doubts.ends = List.of((long) topic.size());
+        Screen screen = new Screen(
+                options, dataset, this, (_, action) -> topic.forEach(action), new Doubts(options.confirmed(), doubts));
         return topic.stream()
                 .flatMap(message -> screen.decode(message).stream())
                 .map(change -> new String(change.key(), UTF_8))

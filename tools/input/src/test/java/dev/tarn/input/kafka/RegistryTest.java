@@ -286,7 +286,8 @@ class RegistryTest implements Screen.Schemas {
                 false,
                 false,
                 Confirmed.NONE);
-        return new Screen(options, dataset, this, (_, action) -> neighbours.forEach(action));
+        return new Screen(
+                options, dataset, this, (_, action) -> neighbours.forEach(action), FeedInMemory.unconfirmed());
     }
 
     @Override

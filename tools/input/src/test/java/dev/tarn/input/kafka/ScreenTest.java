@@ -46,7 +46,7 @@ class ScreenTest implements Screen.Schemas {
             false,
             Confirmed.NONE);
 
-    private final Screen screen = new Screen(SKIP_BAD, OLD, this, (_, _) -> {});
+    private final Screen screen = new Screen(SKIP_BAD, OLD, this, (_, _) -> {}, FeedInMemory.unconfirmed());
     private int catchUps;
 
     @Test
@@ -263,7 +263,8 @@ class ScreenTest implements Screen.Schemas {
         var merging = new Ingest.Options(
                 "t", Map.of(), List.of(), null, null, merge, List.of(), null, true, true, false, false, Confirmed.NONE);
         var tombstone = new ConsumerRecord<byte[], byte[]>("t", 0, 0, "ann".getBytes(UTF_8), null);
-        assertThatThrownBy(() -> new Screen(merging, ordered, this, (_, _) -> {}).decode(tombstone))
+        assertThatThrownBy(() ->
+                        new Screen(merging, ordered, this, (_, _) -> {}, FeedInMemory.unconfirmed()).decode(tombstone))
                 .hasMessageContaining("merged after it");
     }
 
@@ -349,7 +350,8 @@ class ScreenTest implements Screen.Schemas {
                         return 10;
                     }
                 },
-                (_, _) -> {});
+                (_, _) -> {},
+                FeedInMemory.unconfirmed());
     }
 
     @Override

@@ -582,6 +582,7 @@ class TopicFeedTest {
         int stepsBack;
         WriteRules rules = WriteRules.WHOLE_ROWS;
         boolean ordered;
+        final FeedInMemory doubts = new FeedInMemory();
         boolean confirmed;
         int partitions = PARTITIONS.size();
         List<Ingest.Switch> grownAt = List.of();
@@ -613,7 +614,10 @@ class TopicFeedTest {
 
         Group group(Member member) {
             growth = new Growth(
-                    "t", grownAt, confirmed ? Confirmed.of(Check.MOVED_KEYS, Check.PASSED_GROWTH) : Confirmed.NONE);
+                    "t",
+                    grownAt,
+                    new Doubts(
+                            confirmed ? Confirmed.of(Check.MOVED_KEYS, Check.PASSED_GROWTH) : Confirmed.NONE, doubts));
             growth.requireWithin(ENDS);
             Restore none = new Restore(SavedWrites.getDefaultInstance(), false);
             return new Group(
@@ -693,6 +697,11 @@ class TopicFeedTest {
         @Override
         public List<Long> offsetsAt(long timeMs, int count) {
             return Collections.nCopies(count, 0L);
+        }
+
+        @Override
+        public boolean keysNameRows() {
+            return true;
         }
 
         ConsumerRecord<byte[], byte[]> message(TopicPartition source, long offset) {
