@@ -12,11 +12,22 @@ For 10 minutes after a deletion, a `PUT` of that name needs a revision or a dead
 
 **Cost.** A program that deletes a dataset and at once creates it again over plain HTTP must send `If-Match` or a deadline.
 
-**What remains.** A late write without a deadline, which includes every Redis write, is byte for byte a new request on an open connection. No gateway can refuse the one and take the other. HTTP could demand a deadline for every change, which would break every plain caller of 0.4.0. Tarn's own callers all send one: both of Python's transports, and the shell example. The status page changes nothing. Python's first change at a gateway goes by its own clock.
+**Python's unanswered changes.** A cancelled call returned at once, and so did one whose connection broke or whose proxy answered with a 5xx. The write could then land until its deadline, on top of the caller's next one.
+Now each attempt is a `Flight`, which ends only with a gateway's own answer or at its deadline, and the call doesn't end before it. A cancelled call keeps its connection and waits for the answer, which usually takes one save.
+Making only the client's later writes wait would have been cheaper, but would not cover a write that the caller then has another process make.
 
-**The attempt.** `trials/S617-writes-need-a-deadline.patch` refuses an HTTP write without a deadline. 25 cases of `HttpTest` then failed, as would every program of 0.4.0 that writes over HTTP, including its Python client during a rolling upgrade. So it was undone.
-A redirect to an address with a deadline would prove that the caller still waits. It was not tried, since `curl` follows none by default and still exits with 0, which would lose writes silently.
+That costs time. `asyncio.wait_for` around a write returns late if the gateway is frozen, and a write whose gateway is killed raises only at its timeout, which is 40 s by default. A deadline is now at most 40 s away, plus time for a large request, so that a long timeout doesn't prolong that wait.
+`test_unanswered_changes.py` shows it. Thirteen of its cases failed before, and so did the former expected failure `test_a_cancelled_write_that_a_proxy_holds_can_no_longer_land`.
 
-After a cancelled Python call, a write that a proxy holds can land until its deadline. Only a cancellation that waited for that could prevent it. `test_a_cancelled_write_that_a_proxy_holds_can_no_longer_land` is expected to fail.
+**What remains.** A write without a deadline, which includes every Redis write, can still be delivered late. `LateChangesTest` has the expected failure.
+
+**Why no gateway that takes such writes can close that.** Compare two runs. In one, caller B saves a key, and then caller A sends a write of it and waits. In the other, A sends first and gives up, a proxy holds A's bytes and its close, B saves the key, and the proxy then delivers the bytes.
+The gateway receives the same bytes at the same times in both. It must save A's write in the first run, and so it does in the second.
+
+Asking the caller something first doesn't help. A redirect or a `100 Continue` proves only that the caller waited when it answered. It may give up just after that, and the proxy may hold the answer, which gives the same two runs.
+A deadline that the gateway chose is no better, since the caller never agreed to wait for it. So only a caller's own promise to wait can tell the runs apart, and the only exact rule is to refuse every write that lacks one.
+
+**The attempt.** `trials/S617-writes-need-a-deadline.patch` is that rule for HTTP. It is exact, so for HTTP a fix exists, at the price of the plain interface: 25 cases of `HttpTest` failed, as would every `curl` command and every program of 0.4.0 that writes over HTTP, including its Python client during a rolling upgrade.
+For Redis the same rule would refuse all writes. It was undone, since it breaks every correct caller that has no proxy. A setting for it was not built: it would leave the default as it is, and a caller gets the same guarantee by sending the header.
 
 **Test.** `LateChangesTest`, and `test_a_write_has_a_deadline_by_the_gateways_clock`.

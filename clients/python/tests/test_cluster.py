@@ -16,6 +16,7 @@ import pandas as pd
 import pytest
 
 import tarn
+from tarn._flight import Flight
 from tarn._http import Address, Connections, Message, NoAnswerError, Response
 
 Create = Callable[..., str]
@@ -170,9 +171,9 @@ def test_late_copies_of_definitions_and_deletions_change_nothing(gateway: str, m
     held: list[tuple[Address, Message]] = []
     send = Connections.send
 
-    def hold(connections: Connections, address: Address, message: Message) -> Response:
+    def hold(connections: Connections, address: Address, message: Message, flight: Flight) -> Response:
         if message.method == "GET":
-            return send(connections, address, message)
+            return send(connections, address, message, flight)
         held.append((address, message))
         raise NoAnswerError(TimeoutError(), maybe_sent=True)
 
@@ -187,7 +188,7 @@ def test_late_copies_of_definitions_and_deletions_change_nothing(gateway: str, m
 
     def late() -> list[int]:
         with closing(Connections(None, 40)) as connections:
-            return [connections.send(*request).status for request in held]
+            return [connections.send(*request, Flight(lambda: None)).status for request in held]
 
     with tarn.Client(gateway) as client:
         rows = client.records("python-late")

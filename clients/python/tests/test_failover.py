@@ -67,10 +67,9 @@ def test_a_write_moves_on_from_a_connection_that_ends_before_it_is_used(
     asyncio.run(write())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S617")
 def test_a_cancelled_write_that_a_proxy_holds_can_no_longer_land(healthy: Server) -> None:
     async def write() -> None:
-        async with tarn.AsyncClient(healthy.url) as client:
+        async with tarn.AsyncClient(healthy.url, timeout=3) as client:
             await client.records("d").get(1)
             held = asyncio.ensure_future(client.records("d").delete(1))
             while len(healthy.heads) < 2 and not held.done():

@@ -12,6 +12,7 @@ import pandas as pd
 import pytest
 
 import tarn
+from tarn._flight import Flight
 from tarn._http import Address, AsyncConnections, Connections, Message, Response
 
 feast = pytest.importorskip("feast")
@@ -52,7 +53,7 @@ def test_a_blocking_request_starts_no_loop_and_no_thread(tmp_path: Path, monkeyp
     """Under gevent all callers share a thread, so each would meet the loops of the others."""
     requests: list[tuple[str, object, object]] = []
 
-    def answer(connections: Connections, address: Address, message: Message) -> Response:
+    def answer(connections: Connections, address: Address, message: Message, flight: Flight) -> Response:
         requests.append((message.path, asyncio._get_running_loop(), threading.current_thread()))
         absent = {"version": 1, "lag_ms": 7, "session": "", "values": [None]}
         return Response(200, json.dumps({"results": [absent, absent]}).encode())
@@ -124,13 +125,15 @@ def test_apply_materialize_read_and_tear_down(
     paths = []
     send, send_async = Connections.send, AsyncConnections.send
 
-    def counted(connections: Connections, address: Address, message: Message) -> Response:
+    def counted(connections: Connections, address: Address, message: Message, flight: Flight) -> Response:
         paths.append(message.path)
-        return send(connections, address, message)
+        return send(connections, address, message, flight)
 
-    async def counted_async(connections: AsyncConnections, address: Address, message: Message) -> Response:
+    async def counted_async(
+        connections: AsyncConnections, address: Address, message: Message, flight: Flight
+    ) -> Response:
         paths.append(message.path)
-        return await send_async(connections, address, message)
+        return await send_async(connections, address, message, flight)
 
     async def both_ways_in_a_running_loop() -> list[Any]:
         awaited = await store.get_online_features_async(features, entities)

@@ -12,6 +12,7 @@ import httpx
 from ._calls import Calls, Document, raw_calls, record_calls
 from ._credentials import Credentials
 from ._datasets import AsyncDataset, Dataset, Exchange, Read, change_group, gets, list_datasets
+from ._flight import Flight
 from ._gateways import Gateways
 from ._http import Address, AsyncConnections, Connections, Message, Response
 from ._httpx import AsyncHttpxConnections, HttpxConnections, source
@@ -98,8 +99,8 @@ class Client:
                 turns.enter_context(session._turn.get())
             for attempt in self._gateways.attempts(exchange.request()):
                 _check_open(self._closed)
-                with attempt:
-                    response = self._http.get().send(attempt.gateway.address, attempt.request.message())
+                with attempt.flight() as flight, attempt:
+                    response = self._http.get().send(attempt.gateway.address, attempt.request.message(), flight)
                     return exchange.finish(attempt.read(response))
         raise AssertionError("The last attempt raises")
 
@@ -175,9 +176,11 @@ class AsyncClient:
                 await turns.enter_async_context(session._turn())
             for attempt in self._gateways.attempts(exchange.request()):
                 _check_open(self._closed)
-                with attempt:
-                    response = await self._http.get().send(attempt.gateway.address, attempt.request.message())
-                    return exchange.finish(attempt.read(response))
+                async with attempt.flight() as flight:
+                    with attempt:
+                        message = attempt.request.message()
+                        response = await self._http.get().send(attempt.gateway.address, message, flight)
+                        return exchange.finish(attempt.read(response))
         raise AssertionError("The last attempt raises")
 
 
@@ -189,11 +192,11 @@ class _InLoop:
         self._closer = _close_at_the_end(connections) if ends_with_loop else None
         self._armed = False
 
-    async def send(self, address: Address, message: Message) -> Response:
+    async def send(self, address: Address, message: Message, flight: Flight) -> Response:
         if self._closer and not self._armed:
             self._armed = True
             await anext(self._closer)
-        return await self.connections.send(address, message)
+        return await self.connections.send(address, message, flight)
 
 
 async def _close_at_the_end(connections: AsyncConnections | AsyncHttpxConnections) -> AsyncGenerator[None, None]:

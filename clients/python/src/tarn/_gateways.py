@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from ._calls import Document, Request
 from ._errors import OutcomeUnknownError, TarnError
+from ._flight import Flight
 from ._http import Address, NoAnswerError, Response
 
 # These say nothing against the gateway's next answer.
@@ -39,6 +40,9 @@ class Attempt:
     failures: list[TarnError]
     started: float = field(default_factory=lambda: time.monotonic())
     answered: bool = False
+
+    def flight(self) -> Flight:
+        return Flight(on_interruption=self._count_silence)
 
     def read(self, response: Response) -> list[Document]:
         self.answered = True

@@ -19,10 +19,13 @@ import httptools
 import httpx
 
 from ._credentials import Credentials
+from ._flight import Flight
 
 CONNECT_S = 2.0
 _KEEP_S = 5.0
-_LONGEST_DEADLINE_S = 86_400.0
+# A change whose connection breaks is waited for until its deadline, so a long timeout must not put that off.
+_LONGEST_DEADLINE_S = 40.0
+_SLOWEST_BYTES_PER_S = 64 << 10
 # A time daemon may slew either machine's clock by a tenth.
 _SLOWEST_CLOCK = 0.8
 _READ_BYTES = 256 << 10
@@ -58,13 +61,17 @@ class Address:
         with suppress(ValueError):
             self._heard = int(time_ms), setting, time.monotonic()
 
-    def deadline_headers(self, timeout_s: float) -> dict[str, str]:
+    def deadline_headers(self, timeout_s: float, message: Message, flight: Flight) -> dict[str, str]:
         """Without a recent time of the gateway the deadline has passed already, and the refusal tells the time."""
-        heard, timeout_s = self._heard, min(timeout_s, _LONGEST_DEADLINE_S)
+        heard, timeout_s = (
+            self._heard,
+            min(timeout_s, _LONGEST_DEADLINE_S + len(message.content) / _SLOWEST_BYTES_PER_S),
+        )
         if heard is None and self.has_refused_a_deadline:
             heard = int(time.time() * 1000), "", time.monotonic()
         if heard is None or (age_s := time.monotonic() - heard[2]) > timeout_s:
             return {"tarn-deadline": "0"}
+        flight.deadline = time.monotonic() + timeout_s
         deadline = {"tarn-deadline": str(heard[0] + int(_SLOWEST_CLOCK * (age_s + timeout_s) * 1000))}
         return deadline | {"tarn-clock": heard[1]} if heard[1] else deadline
 
@@ -153,6 +160,17 @@ class _Socket:
         # A gateway may refuse a request before it has read it all, and says why.
         with suppress(ConnectionError):
             self._socket.sendall(request)
+        return self._receive(answer)
+
+    def resume(self, answer: _Answer, timeout_s: float) -> Response:
+        """After an interruption. The connection is of no more use."""
+        self._socket.settimeout(timeout_s)
+        try:
+            return self._receive(answer)
+        finally:
+            answer.keep_alive = False
+
+    def _receive(self, answer: _Answer) -> Response:
         while not (response := answer.feed(self._buffer[: self._socket.recv_into(self._buffer)])):
             pass
         return response
@@ -175,15 +193,23 @@ class _Stream(asyncio.Protocol):
     _transport: asyncio.Transport
     _awaited: tuple[_Answer, asyncio.Future[Response]] | None = None
 
-    async def exchange(self, request: bytes, answer: _Answer, timeout_s: float) -> Response:
+    async def exchange(self, request: bytes, answer: _Answer, timeout_s: float, flight: Flight) -> Response:
         loop = asyncio.get_running_loop()
         response: asyncio.Future[Response] = loop.create_future()
         self._awaited = answer, response
         timer = loop.call_later(timeout_s, self._fail, TimeoutError("timed out"))
         try:
+            flight.depart()
             self._transport.write(request)
-            return await response
+            return await (asyncio.shield(response) if flight.left_s() else response)
+        except asyncio.CancelledError:
+            if flight.left_s():
+                flight.on_interruption()
+                await flight.wait_for(response)
+            raise
         finally:
+            if response.done() and not response.cancelled() and not response.exception():
+                flight.hear(*response.result())
             timer.cancel()
             self._awaited = None
 
@@ -233,11 +259,11 @@ class _Pool(Generic[C]):
         # Each with the time of its last answer, oldest first.
         self._idle: dict[Address, deque[tuple[float, C]]] = defaultdict(deque)
 
-    def _encode(self, address: Address, message: Message) -> bytes:
+    def _encode(self, address: Address, message: Message, flight: Flight) -> bytes:
         authorization = self._credentials.authorization(address.url) if self._credentials else address.authorization
         login = f"authorization: {authorization}\r\n" if authorization else ""
         condition = f"if-match: {message.if_match}\r\n" if message.if_match else ""
-        timing = address.deadline_headers(self._timeout_s) if message.changes else None
+        timing = address.deadline_headers(self._timeout_s, message, flight) if message.changes else None
         deadline = "".join(f"{name}: {value}\r\n" for name, value in timing.items()) if timing else ""
         head = (
             f"{message.method} {address.prefix}{message.path} HTTP/1.1\r\nhost: {address.authority}\r\n{login}"
@@ -280,13 +306,22 @@ class _Pool(Generic[C]):
 class Connections(_Pool[_Socket]):
     """One for each thread that is waiting for an answer."""
 
-    def send(self, address: Address, message: Message) -> Response:
-        request, answer = self._encode(address, message), _Answer(address)
+    def send(self, address: Address, message: Message, flight: Flight) -> Response:
+        request, answer = self._encode(address, message, flight), _Answer(address)
         connection = self._take(address) or self._connect(address)
         try:
-            return connection.exchange(request, answer)
+            flight.depart()
+            response = connection.exchange(request, answer)
+            flight.hear(*response)
+            return response
         except OSError as error:
             raise NoAnswerError(error, maybe_sent=True) from error
+        except BaseException:
+            if left_s := flight.left_s():
+                flight.on_interruption()
+                with suppress(OSError):
+                    flight.hear(*connection.resume(answer, left_s))
+            raise
         finally:
             self._give_back(address, connection, answer)
 
@@ -312,8 +347,8 @@ class AsyncConnections(_Pool[_Stream]):
         super().__init__(credentials, timeout_s)
         self._places: dict[Address, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_ASYNC_CONNECTIONS))
 
-    async def send(self, address: Address, message: Message) -> Response:
-        request, answer = self._encode(address, message), _Answer(address)
+    async def send(self, address: Address, message: Message, flight: Flight) -> Response:
+        request, answer = self._encode(address, message, flight), _Answer(address)
         deadline = time.monotonic() + self._timeout_s
         async with self._places[address]:
             if time.monotonic() >= deadline:
@@ -322,7 +357,7 @@ class AsyncConnections(_Pool[_Stream]):
             if not connection.is_open():
                 raise NoAnswerError(ConnectionError("The connection was turned away"), maybe_sent=False)
             try:
-                return await connection.exchange(request, answer, self._timeout_s)
+                return await connection.exchange(request, answer, self._timeout_s, flight)
             except OSError as error:
                 raise NoAnswerError(error, maybe_sent=True) from error
             finally:

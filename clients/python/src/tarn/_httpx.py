@@ -4,13 +4,14 @@ import asyncio
 import math
 import secrets
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
 import httpx
 
+from ._flight import Flight
 from ._http import Address, Message, NoAnswerError, Response
 from ._owners import Owner, this_process
 
@@ -44,10 +45,11 @@ def source(given: H | Callable[[], H], owner: Callable[[], Owner]) -> Callable[[
 class HttpxConnections:
     http: httpx.Client
 
-    def send(self, address: Address, message: Message) -> Response:
-        with _failures():
-            response = self.http.request(**_arguments(address, message, self.http.timeout))
-        return _own_answer(address, response)
+    def send(self, address: Address, message: Message, flight: Flight) -> Response:
+        arguments = _arguments(address, message, self.http.timeout, flight)
+        with _failures(flight):
+            flight.depart()
+            return _own_answer(address, self.http.request(**arguments), flight)
 
     def close(self) -> None:
         self.http.close()
@@ -59,20 +61,26 @@ class AsyncHttpxConnections:
     # An event loop keeps no task alive.
     _running: set[asyncio.Task[httpx.Response]] = field(default_factory=set)
 
-    async def send(self, address: Address, message: Message) -> Response:
-        progress = _Progress()
-        arguments = _arguments(address, message, self.http.timeout)
+    async def send(self, address: Address, message: Message, flight: Flight) -> Response:
+        progress = _Progress(flight)
+        arguments = _arguments(address, message, self.http.timeout, flight)
+        flight.depart()
         request = asyncio.create_task(self.http.request(**arguments, extensions={"trace": progress.note}))
         self._running.add(request)
         request.add_done_callback(self._forget)
         try:
-            with _failures():
-                return _own_answer(address, await asyncio.shield(request))
+            with _failures(flight):
+                return _own_answer(address, await asyncio.shield(request), flight)
         except asyncio.CancelledError:
             progress.abandoned = True
-            if progress.exchanging:
+            if flight.left_s():
+                flight.on_interruption()
+                await flight.wait_for(request)
+            if request.done() and not request.cancelled():
+                with suppress(Exception), _failures(flight):
+                    _own_answer(address, request.result(), flight)
+            elif progress.exchanging:
                 request.cancel()
-                # The gateway must see the connection close before the caller writes anything newer.
                 await asyncio.wait([request])
             raise
 
@@ -85,47 +93,53 @@ class AsyncHttpxConnections:
             request.exception()
 
 
+@dataclass
 class _Progress:
     """httpx loses a place in its pool for good if it is cancelled while it connects or tidies up.
 
     So a request is cancelled only while it is sent or awaits its answer, and otherwise stops before it is sent.
     """
 
-    abandoned = False
-    exchanging = False
+    flight: Flight
+    abandoned: bool = False
+    exchanging: bool = False
 
     async def note(self, event: str, details: object) -> None:
         if event.endswith("send_request_headers.started"):
             if self.abandoned:
+                self.flight.end()
                 raise asyncio.CancelledError
             self.exchanging = True
         elif event.endswith(("receive_response_headers.complete", ".failed")):
             self.exchanging = False
 
 
-def _arguments(address: Address, message: Message, timeout: httpx.Timeout) -> dict[str, Any]:
+def _arguments(address: Address, message: Message, timeout: httpx.Timeout, flight: Flight) -> dict[str, Any]:
     headers = {"content-type": "application/json", "accept": message.accept, _ID: secrets.token_hex(8)}
     if message.if_match:
         headers["if-match"] = message.if_match
     if message.changes:
-        headers |= address.deadline_headers(timeout.read or math.inf)
+        headers |= address.deadline_headers(timeout.read or math.inf, message, flight)
     return {"method": message.method, "url": address.url + message.path, "content": message.content, "headers": headers}
 
 
-def _own_answer(address: Address, response: httpx.Response) -> Response:
+def _own_answer(address: Address, response: httpx.Response, flight: Flight) -> Response:
     """A gateway that tells its time also repeats the request's id, unless it has refused the request unread."""
     address.hear_time(response.headers.get("tarn-time", ""), response.headers.get("tarn-clock", ""))
     repeats_id = _ID in response.headers or ("tarn-time" in response.headers and response.is_success)
     if repeats_id and response.headers.get(_ID) != response.request.headers[_ID]:
         mixed = ConnectionError("The answer is to another request. Was the httpx client used before a fork?")
         raise NoAnswerError(mixed, maybe_sent=True)
+    flight.hear(response.status_code, response.content)
     return Response(response.status_code, response.content)
 
 
 @contextmanager
-def _failures() -> Iterator[None]:
+def _failures(flight: Flight) -> Iterator[None]:
     try:
         yield
     except httpx.RequestError as error:
         never_sent = isinstance(error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout)
+        if never_sent:
+            flight.end()
         raise NoAnswerError(error, maybe_sent=not never_sent) from error
