@@ -84,6 +84,17 @@ public final class RowEditor {
                 schemas, highestId, schemas.value(highestId).getFields(), cells, hasBase || outlivesItsStart());
     }
 
+    /** Whether a field of that schema is set or has a default, and is not null. */
+    boolean hasValue(int schemaId, Schema.Field field) {
+        Integer place = placeOf(Names.all(schemas.value(schemaId), field));
+        if (place == null && !Types.isOptional(field)) {
+            return false;
+        }
+        Part part = valueOf(schemaId, field).last();
+        Schema type = part.field().schema();
+        return (type.isUnion() ? part.open().readChoice(type.getTypes()) : type).getType() != Schema.Type.NULL;
+    }
+
     /** Whether the changes start a record, and then go on under a schema that may have other defaults. */
     private boolean outlivesItsStart() {
         return !hasBase && schemaIds.size() > 1;

@@ -157,6 +157,9 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
         if (open == null && !BEFORE_LOGIN.contains(command.name())) {
             handshake.requireLogin();
         }
+        if (open == null && command.verb() != null) {
+            return SplitCalls.refusal(command);
+        }
         return switch (command.name()) {
             case "QUIT" -> {
                 endAfterReply();
@@ -170,7 +173,6 @@ final class RedisConnection extends CallerConnection<RedisCommand> {
                 transaction = null;
                 yield open == null ? Inputs.invalid(command.name() + " without MULTI") : Resp.OK;
             }
-            case "MGET", "MSET" -> SplitCalls.refusal();
             case "TARN.SESSION" -> sessions.answer(command, this::requireRoomToKeep);
             case "TARN.UNSHARE" -> sessions.unshare(command);
             case "TARN.LAG" -> reads.takeLagMs(command);

@@ -7,19 +7,21 @@ import dev.tarn.records.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
 
-/** A Redis key, which is DATASET:KEY. As {DATASET}:KEY, all keys of a dataset have one slot, so no cluster client splits a call.
- * As {TAG}DATASET:KEY, so do the keys of several datasets. */
+/** A Redis key, which is DATASET:KEY. For cluster clients it may have a hash tag, as {TAG}DATASET:KEY or {DATASET}:KEY. */
 record RedisKey(String dataset, byte[] key) {
     static RedisKey parse(byte[] bytes) {
-        int colon = Bytes.indexOf(bytes, (byte) ':');
-        if (colon <= 0) {
+        int close = bytes.length > 0 && bytes[0] == '{' ? Bytes.indexOf(bytes, (byte) '}') : -1;
+        int start = close > 1 ? close + 1 : 0;
+        int colon = start;
+        while (colon < bytes.length && bytes[colon] != ':') {
+            colon++;
+        }
+        if (colon == 0 || colon == bytes.length) {
             throw Inputs.invalid("A key must be DATASET:KEY, unlike " + Inputs.quote(new String(bytes, UTF_8)));
         }
-        String name = new String(bytes, 0, colon, UTF_8);
-        int close = bytes[0] == '{' ? name.indexOf('}') : -1;
-        if (close > 1) {
-            name = close == name.length() - 1 ? name.substring(1, close) : name.substring(close + 1);
-        }
+        String name = colon == start
+                ? new String(bytes, 1, close - 1, UTF_8)
+                : new String(bytes, start, colon - start, UTF_8);
         return new RedisKey(name, Arrays.copyOfRange(bytes, colon + 1, bytes.length));
     }
 

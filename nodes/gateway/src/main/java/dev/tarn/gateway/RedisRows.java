@@ -19,6 +19,7 @@ import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Names;
+import dev.tarn.records.UnfinishedRows;
 import dev.tarn.records.ValueReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which of some keys exist, and which of some fields they have, for the counts that Redis's writes return. It is read at
  * the log's end, and then follows the log's order through the writes of one run, and the rival writes that came in between.
+ * A row that lacks a required field counts like any other, though reads don't show it.
  */
 final class RedisRows {
     /**
@@ -76,7 +78,7 @@ final class RedisRows {
             if (keys.isEmpty()) {
                 return completedFuture(null);
             }
-            View view = rows.value == null ? null : new View.Fields(fields);
+            View view = rows.value == null ? null : new View.Fields(fields, true);
             return room.run(0, () -> {
                         Limits.check("The number of keys", keys.size(), Limits.KEYS_PER_REQUEST);
                         return metered.read(dataset, codec -> keys, view, ReadOptions.in(session));
@@ -126,12 +128,9 @@ final class RedisRows {
     /** By encoded key: the fields that may or may not be null, and {@link #ROW} if the row may or may not exist. */
     private final SetMultimap<ByteBuffer, String> doubts = HashMultimap.create();
 
-    /** By encoded key: what has been set in a row that lacks a required field, and so isn't shown. */
-    private final Map<ByteBuffer, Map<String, Boolean>> unfinished = new HashMap<>();
     /** By encoded key: the row that was read has the writes below this position. */
     private final Map<ByteBuffer, Long> readUpTo = new HashMap<>();
 
-    private final List<String> required;
     private final StreamEnd end;
     private final List<StreamEnd.OwnWrite> own = new ArrayList<>();
     private @Nullable Throwable rivalsUnread;
@@ -141,11 +140,6 @@ final class RedisRows {
         Dataset dataset = end.dataset();
         codec = DatasetCodec.of(dataset);
         value = PushSchemas.newestShown(dataset) == 0 ? null : codec.schemas().newestValue();
-        required = value == null
-                ? List.of()
-                : namesOf(
-                        value,
-                        field -> !field.hasDefaultValue() && !field.schema().isNullable());
     }
 
     private void watch(RedisKey key, Collection<String> names) {
@@ -192,15 +186,8 @@ final class RedisRows {
         return values.size() - before;
     }
 
-    private void update(ByteBuffer id, Map<String, Boolean> written) {
-        Map<String, Boolean> fields = new HashMap<>(unfinished.getOrDefault(id, Map.of()));
-        fields.putAll(written);
+    private void update(ByteBuffer id, Map<String, Boolean> fields) {
         if (!present.containsKey(id) && value != null) {
-            if (!fields.keySet().containsAll(required)) {
-                unfinished.put(id, fields);
-                return;
-            }
-            unfinished.remove(id);
             add(
                     id,
                     namesOf(
@@ -209,9 +196,7 @@ final class RedisRows {
                                     && !Accessor.defaultValue(field).isNull()));
         }
         add(id, fields.keySet()).removeIf(field -> !fields.getOrDefault(field, true));
-        doubts.get(id)
-                .removeIf(name ->
-                        (name.equals(ROW) && written.keySet().containsAll(required)) || written.containsKey(name));
+        doubts.get(id).removeIf(name -> name.equals(ROW) || fields.containsKey(name));
     }
 
     void noteSaved(RedisKey key, long position) {
@@ -274,27 +259,16 @@ final class RedisRows {
                 add(id, rival.fields().keySet());
             }
             case DELETE -> remove(id);
-            case UPDATE -> {
-                update(id, rival.fields());
-                if (unfinished.containsKey(id)
-                        && !Collections.disjoint(rival.fields().keySet(), required)) {
-                    // Writes from before the read may have set the rest.
-                    doubtAll(id);
-                }
-            }
+            case UPDATE -> update(id, rival.fields());
             case UPDATE_IF_PRESENT -> {
                 if (doubts.containsEntry(id, ROW)) {
                     doubts.putAll(id, rival.fields().keySet());
-                } else if (present.containsKey(id) || unfinished.containsKey(id)) {
+                } else if (present.containsKey(id)) {
                     update(id, rival.fields());
                 }
             }
-            case UNREADABLE -> doubtAll(id);
+            case UNREADABLE -> doubts.putAll(id, Sets.union(counted.get(id), Set.of(ROW)));
         }
-    }
-
-    private void doubtAll(ByteBuffer id) {
-        doubts.putAll(id, Sets.union(counted.get(id), Set.of(ROW)));
     }
 
     private Set<String> shape(ByteBuffer id) {
@@ -340,7 +314,6 @@ final class RedisRows {
 
     private boolean remove(ByteBuffer id) {
         doubts.removeAll(id);
-        unfinished.remove(id);
         return present.remove(id) != null;
     }
 
@@ -365,7 +338,11 @@ final class RedisRows {
                 readUpTo.put(ByteBuffer.wrap(keys.get(i)), end.seenBy(session, keys.get(i)));
                 add(
                         ByteBuffer.wrap(keys.get(i)),
-                        fields.isEmpty() ? fields : filled(GetDocument.reader(result, fields), found));
+                        fields.isEmpty()
+                                ? fields
+                                : codec.updates().isUnfinished(found, 0, found.length)
+                                        ? UnfinishedRows.filled(found, fields)
+                                        : filled(GetDocument.reader(result, fields), found));
             }
         }
     }

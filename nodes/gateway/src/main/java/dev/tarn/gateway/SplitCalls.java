@@ -1,5 +1,7 @@
 package dev.tarn.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Bytes;
 import dev.tarn.protocol.TarnException;
@@ -19,6 +21,11 @@ final class SplitCalls {
     private static final int CLIENTS_KEPT = 50_000;
     private static final int SLOTS = 1 << 14;
     private static final int CRC_POLYNOMIAL = 0x1021;
+    private static final Set<String> SPLIT = Set.of("MGET", "MSET", "DEL", "UNLINK", "EXISTS", "TOUCH");
+    /** The parts of a call with two tags would each look whole, so only one tag can be taken. */
+    private static final String TAG = "{tarn}";
+
+    private static final int TAGS_SLOT = slot(TAG.getBytes(UTF_8));
 
     record Client(InetAddress address, String user) {}
 
@@ -27,15 +34,15 @@ final class SplitCalls {
             .<Client, Boolean>build()
             .asMap());
 
-    /** Jedis and redis-py refuse such a call themselves. */
+    /** Jedis refuses such a call itself, and so does redis-py for MGET and MSET. */
     static boolean areMadeBy(String library) {
         return library.startsWith("Lettuce");
     }
 
-    static TarnException refusal() {
+    static TarnException refusal(RedisCommand command) {
         return Inputs.invalid(
-                "Lettuce's cluster client splits an MGET or MSET of such keys, so that it could mix versions or"
-                        + " be saved in part. Write the keys as {DATASET}:KEY, which names the same rows");
+                "Lettuce's cluster client splits " + command.name() + " by hash slot, so that it could mix versions or"
+                        + " be saved in part. Write all keys as " + TAG + "DATASET:KEY, which names the same rows");
     }
 
     void askedForLayout(Client client) {
@@ -44,12 +51,12 @@ final class SplitCalls {
 
     boolean mayBePart(RedisCommand command, Client client) {
         int step = command.name().equals("MSET") ? 2 : 1;
-        if ((step == 1 && !command.name().equals("MGET")) || command.size() == 0 || !clusterClients.contains(client)) {
+        if (!SPLIT.contains(command.name()) || command.size() == 0 || !clusterClients.contains(client)) {
             return false;
         }
         List<byte[]> words = command.arguments();
         int slot = slot(words.getFirst());
-        return Bytes.indexOf(words.getFirst(), (byte) '{') != 0
+        return slot != TAGS_SLOT
                 && IntStream.range(0, words.size() / step).allMatch(i -> slot(words.get(i * step)) == slot);
     }
 

@@ -104,7 +104,7 @@ class RedisCountsTest {
     @ParameterizedTest
     @CsvSource({
         "HDEL d:1 a, HDEL d:1 a;HMSET d:1 must 1, :1",
-        "DEL d:1, HMSET d:1 a 1, :0",
+        "DEL d:1, HMSET d:1 a 1, :1",
         "DEL d:1, HMSET d:1 a 1;HMSET d:1 must 1, :1"
     })
     void aCountHasTheWritesThatCameJustBeforeItsRead(String command, String before, String count) throws IOException {

@@ -42,12 +42,19 @@ class RedisTest {
 
         // The last two keys share a slot.
         for (String part : List.of("MSET blobs:a 2", "MGET blobs:a", "MGET blobs:{x}a blobs:{x}b")) {
-            assertThat(gateway.redis(lettuce + part + "\n")).contains("-ERR", "{DATASET}:KEY");
+            assertThat(gateway.redis(lettuce + part + "\n")).contains("-ERR", "{tarn}DATASET:KEY");
+        }
+        for (String verb : List.of("MGET", "DEL", "UNLINK", "EXISTS", "TOUCH")) {
+            for (String key : List.of("blobs:a", "{blobs}:a", "{other}blobs:a")) {
+                assertThat(gateway.redis(lettuce + verb + " " + key + "\n")).contains("-ERR", "{tarn}DATASET:KEY");
+            }
+            assertThat(gateway.redis(lettuce + verb + " {tarn}blobs:c\n")).doesNotContain("-ERR");
         }
         assertThat(gateway.redis(lettuce + "GET blobs:a\nMGET blobs:a\nGET blobs:a\n"))
                 .startsWith("+OK $1 1 -ERR")
                 .endsWith("$1 1");
-        assertThat(gateway.redis(lettuce + "SET blobs:b 1\nDEL blobs:b\nMGET {blobs}:a\nMGET blobs:a blobs:b\n"))
+        assertThat(gateway.redis(
+                        lettuce + "SET blobs:b 1\nDEL blobs:b blobs:c\nMGET {tarn}blobs:a\nMGET blobs:a blobs:b\n"))
                 .doesNotContain("-ERR");
         assertThat(gateway.redis("MGET blobs:a\n")).isEqualTo("*1 $1 1");
     }
@@ -65,10 +72,16 @@ class RedisTest {
     }
 
     @Test
+    void aHashTagMayHaveAColon() throws IOException {
+        assertThat(gateway.redis("SET {user:1}blobs:a:} 1\nGET blobs:a:}\n")).isEqualTo("+OK $1 1");
+        assertThat(gateway.redis("GET {user:1}blobs\n")).startsWith("-ERR A key must be");
+    }
+
+    @Test
     void aRestartedGatewayKnowsAClusterClientAsItReconnects() throws IOException {
         String lettuce = "CLIENT SETINFO lib-name Lettuce\n";
         gateway.redis(lettuce + "CLUSTER MYID\n");
-        assertThat(gateway.redis(lettuce + "MGET blobs:a\n")).contains("-ERR", "{DATASET}:KEY");
+        assertThat(gateway.redis(lettuce + "MGET blobs:a\n")).contains("-ERR", "{tarn}DATASET:KEY");
     }
 
     @Test

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * The wire form of a {@link GetRequest}, big-endian:
  *
  * <pre>
- * request = dataset:8 version:8 waitMs:4 asStored:1 count:4 viewLength:4 view key* timeoutMs:4 schemas:4 [rank] held*
+ * request = dataset:8 version:8 waitMs:4 flags:1 count:4 viewLength:4 view key* timeoutMs:4 schemas:4 [rank] held*
  * key     = length:2 [minPosition:8] bytes     the length's top bit says whether a position follows
  * rank    = zero:2 flags:4 priority:2          the flags' top bit is set, and the lowest asks for a trace
  * held    = key:2 position:6                   the key by its index
  * </pre>
  *
- * The top bit of {@code schemas} is {@link GetRequest#abroad}. The next means nothing, but clients of 0.4.0 set it.
+ * The request's lowest flag is {@link GetRequest#asStored}, and the next is {@link View.Fields#unfinishedToo}. A server of 0.4.0
+ * takes either for the first, which means nothing beside a view.
+ *
+ * <p>The top bit of {@code schemas} is {@link GetRequest#abroad}. The next means nothing, but clients of 0.4.0 set it.
  *
  * <p>An instance reads requests one after another, without allocating for their keys.
  */
@@ -35,6 +38,8 @@ public final class RequestCodec {
     private static final long RANK = 1L << (HELD_POSITION_BITS - 1);
     private static final long TRACED = 1L << Short.SIZE;
     private static final int RETAINED_BYTES = 1 << 20;
+    private static final int AS_STORED = 1;
+    private static final int UNFINISHED_TOO = 2;
     private static final byte FIELDS = 0;
     private static final byte SCORE = 1;
 
@@ -64,7 +69,9 @@ public final class RequestCodec {
         // Put together on the heap, since each write to a pooled buffer has checks that cost more than a key.
         ByteBuffer bytes = ByteBuffer.allocate(maxBytes);
         bytes.putLong(request.datasetId()).putLong(request.version()).putInt(request.waitMs());
-        bytes.put((byte) (request.asStored() ? 1 : 0)).putInt(keys.length).putInt(view.readableBytes());
+        boolean unfinishedToo = request.view() instanceof View.Fields fields && fields.unfinishedToo();
+        bytes.put((byte) ((request.asStored() ? AS_STORED : 0) | (unfinishedToo ? UNFINISHED_TOO : 0)));
+        bytes.putInt(keys.length).putInt(view.readableBytes());
         if (view.isReadable()) {
             bytes.put(view.nioBuffer());
         }
@@ -135,12 +142,13 @@ public final class RequestCodec {
         datasetId = body.getLong();
         version = body.getLong();
         waitMs = body.getInt();
-        asStored = body.get() != 0;
+        byte flags = body.get();
+        asStored = (flags & AS_STORED) != 0;
         int keys = body.getInt();
         Limits.check("The number of keys", Integer.toUnsignedLong(keys), Limits.KEYS_PER_REQUEST);
         count = keys;
         int viewLength = body.getInt();
-        view = viewLength == 0 ? null : decodeView(in.slice().slice(HEADER_BYTES, viewLength));
+        view = viewLength == 0 ? null : decodeView(in.slice().slice(HEADER_BYTES, viewLength), flags);
         body.position(HEADER_BYTES + viewLength);
     }
 
@@ -248,13 +256,13 @@ public final class RequestCodec {
         return out;
     }
 
-    private static View decodeView(ByteBuf in) {
+    private static View decodeView(ByteBuf in, byte flags) {
         if (in.readByte() == FIELDS) {
             List<String> names = new ArrayList<>();
             while (in.isReadable()) {
                 names.add(readText(in));
             }
-            return new View.Fields(names);
+            return new View.Fields(names, (flags & UNFINISHED_TOO) != 0);
         }
         View.Metric metric = in.readBoolean() ? View.Metric.COSINE : View.Metric.DOT;
         String field = readText(in);

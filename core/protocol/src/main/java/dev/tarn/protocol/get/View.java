@@ -4,8 +4,16 @@ import java.util.List;
 
 /** A part of each record, or a figure computed from it, that the server returns in place of the record. */
 public sealed interface View {
-    /** Each value is its schema id and the named fields alone, in that schema's order. */
-    record Fields(List<String> names) implements View {}
+    /**
+     * Each value is its schema id and the named fields alone, in that schema's order.
+     *
+     * @param unfinishedToo whether a row that lacks a required field is described, where it would read as absent
+     */
+    record Fields(List<String> names, boolean unfinishedToo) implements View {
+        public Fields(List<String> names) {
+            this(names, false);
+        }
+    }
 
     /** Each value is a big-endian float, or empty when the record's vector is null. */
     record Score(String field, Metric metric, float[] query) implements View {}

@@ -33,12 +33,22 @@ import org.jspecify.annotations.Nullable;
 final class FieldChanges {
     private FieldChanges() {}
 
-    /** Null for a key that is absent, as it is while it lacks a required field. */
+    /**
+     * Null for a key that is absent.
+     *
+     * @param ifUnfinished gives the result for a row that lacks a required field, which is otherwise absent too
+     */
     static byte @Nullable [] apply(
-            byte @Nullable [] row, Delta delta, Function<Part, ByteString> load, DatasetCodec codec) {
+            byte @Nullable [] row,
+            Delta delta,
+            Function<Part, ByteString> load,
+            DatasetCodec codec,
+            @Nullable Function<RowEditor, byte[]> ifUnfinished) {
         List<FieldChange> changes = delta.getChangesList();
         if (row != null && codec.updates().isUnfinished(row, 0, row.length)) {
-            return changes.isEmpty() ? null : apply(null, afterUnfinished(row, delta), load, codec);
+            return changes.isEmpty() && ifUnfinished == null
+                    ? null
+                    : apply(null, afterUnfinished(row, delta), load, codec, ifUnfinished);
         }
         if (changes.isEmpty()) {
             return row;
@@ -64,7 +74,8 @@ final class FieldChanges {
                         runs.stream().map(run -> ItemRuns.array(run, load)).toList(), change.getKeep());
             }
         }
-        return editor.build();
+        byte[] built = editor.build();
+        return built != null || ifUnfinished == null ? built : ifUnfinished.apply(editor);
     }
 
     /** The delta with its large changes to other fields replaced by sets of their types' smallest values. */

@@ -13,6 +13,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.RowEditor;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Lookup;
@@ -25,6 +26,7 @@ import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class RowReader {
     private final DatasetCodec codec;
     private final Lookup lookup;
     private final StreamErasures erasures;
+    private final @Nullable Function<RowEditor, byte[]> ifUnfinished;
 
     /** The steps for one key all ask for its owner. */
     private byte @Nullable [] lastKey;
@@ -70,6 +73,16 @@ public final class RowReader {
     }
 
     public RowReader(Layers layers, DatasetCodec codec, ColdPagePolicy coldPages) {
+        this(layers, codec, coldPages, null);
+    }
+
+    /** @param ifUnfinished gives what a row that lacks a required field reads as, in place of absent */
+    public RowReader(
+            Layers layers,
+            DatasetCodec codec,
+            ColdPagePolicy coldPages,
+            @Nullable Function<RowEditor, byte[]> ifUnfinished) {
+        this.ifUnfinished = ifUnfinished;
         version = layers;
         lastOwner = layers;
         this.codec = codec;
@@ -173,7 +186,8 @@ public final class RowReader {
             beforeReading.accept(PackedValues.unpackedBytes(row));
             row = PackedValues.unpack(row);
         }
-        return Resolved.of(FieldChanges.apply(row, delta, part -> load(key, part), codec), position, lastsUntilMs);
+        return Resolved.of(
+                FieldChanges.apply(row, delta, part -> load(key, part), codec, ifUnfinished), position, lastsUntilMs);
     }
 
     static long size(Delta delta) {
@@ -287,7 +301,7 @@ public final class RowReader {
     }
 
     byte @Nullable [] pushedRow(byte[] key) {
-        return FieldChanges.apply(inBase(key), Delta.getDefaultInstance(), Part::getInline, codec);
+        return FieldChanges.apply(inBase(key), Delta.getDefaultInstance(), Part::getInline, codec, ifUnfinished);
     }
 
     /** An unfinished row counts. */

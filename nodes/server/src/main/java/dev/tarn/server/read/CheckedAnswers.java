@@ -95,7 +95,11 @@ final class CheckedAnswers {
         int length = lookups.valueLength();
         long position = lookups.streamOffset() + 1;
         if (codec.updates().isUnfinished(bytes, start, length)) {
-            writeAbsent(position);
+            if (view == null || view.ifUnfinished == null) {
+                writeAbsent(position);
+            } else {
+                writeResolved(lookup, held, reader -> reader.read(lookups.key(lookup)));
+            }
         } else if (view != null && position == 0 && Coding.mayBeCompressed(bytes, start, length)) {
             // A view needs the record itself. A whole value is sent as it is stored, and the client decodes it.
             keepAndWrite(
@@ -120,7 +124,8 @@ final class CheckedAnswers {
 
     private void writeResolved(int lookup, Held held, Function<RowReader, RowReader.Resolved> resolving) {
         examine(lookups.valueLength());
-        RowReader reader = new RowReader(held.version().layers(), codec, lane.coldPages);
+        RowReader reader =
+                new RowReader(held.version().layers(), codec, lane.coldPages, view == null ? null : view.ifUnfinished);
         RowReader.Resolved resolved;
         try {
             resolved = resolving.apply(reader);
@@ -137,6 +142,11 @@ final class CheckedAnswers {
         byte[] stored = resolved.stored();
         if (stored == null) {
             writeAbsent(resolved.position());
+            return;
+        }
+        if (view != null && codec.updates().isUnfinished(stored, 0, stored.length)) {
+            // It isn't kept, since other views of these fields would find it.
+            writeFound(resolved.position(), stored, 0, stored.length);
             return;
         }
         byte[] value = view == null ? stored : PackedValues.unpack(stored);

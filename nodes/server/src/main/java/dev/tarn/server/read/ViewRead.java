@@ -4,14 +4,21 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.RowEditor;
+import dev.tarn.records.UnfinishedRows;
 import dev.tarn.records.ViewFunction;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.ExcerptReader;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One request's projection or scores. A large record that has been seen before is read only in part. */
 final class ViewRead {
+    /** Null unless the caller asks about rows that lack a required field. */
+    final @Nullable Function<RowEditor, byte[]> ifUnfinished;
+
     private final ViewFunction function;
     private final ExcerptReader excerpts;
     private final List<String> fields;
@@ -28,6 +35,9 @@ final class ViewRead {
             case View.Score score -> List.of(score.field());
             case View.Fields named -> named.names();
         };
+        ifUnfinished = view instanceof View.Fields named && named.unfinishedToo()
+                ? row -> UnfinishedRows.describe(row, codec, named.names())
+                : null;
         // A name may hold any character, and a new schema may give it to another field.
         HashStream64 subject = Hashing.xxh3_64().hashStream();
         subject.putLong(dataset.dataset().getId()).putInt(codec.schemas().currentId());

@@ -213,7 +213,7 @@ class RedisClientsIT {
 
     @Test
     void aClusterClientKeepsACallOfTaggedKeysWhole() {
-        assertThat(savedByARefusedMset("{redis}:701", "{redis}:702")).isFalse();
+        assertThat(savedByARefusedMset("{tarn}redis:701", "{tarn}redis:702")).isFalse();
     }
 
     @Test
@@ -224,7 +224,6 @@ class RedisClientsIT {
     }
 
     @Test
-    @KnownBug(value = "W1125", failsWith = "the other dataset's part of the refused call")
     void andOneOfTwoDatasets() {
         assertThat(savedByARefusedMset("{redis}:705", "{redis-bytes}:706"))
                 .as("the other dataset's part of the refused call")
@@ -233,12 +232,11 @@ class RedisClientsIT {
 
     @Test
     void andOneOfTwoDatasetsUnderOneTag() {
-        assertThat(savedByARefusedMset("{all}redis:707", "{all}redis-bytes:708"))
+        assertThat(savedByARefusedMset("{tarn}redis:707", "{tarn}redis-bytes:708"))
                 .isFalse();
     }
 
     @Test
-    @KnownBug(value = "W675", failsWith = "the sound key of a refused del")
     void andADelOfPlainKeys() {
         try (RedisClusterClient client = RedisClusterClient.create("redis://" + HOST + ":" + port);
                 StatefulRedisClusterConnection<String, String> lettuce = client.connect()) {
@@ -249,6 +247,39 @@ class RedisClientsIT {
                     .as("the sound key of a refused del")
                     .isEqualTo(MEMBER);
         }
+    }
+
+    @Test
+    void aClusterClientsCallsWorkUnderTarnsTag() {
+        String[] keys = {"{tarn}redis:710", "{tarn}redis:711"};
+        try (RedisClusterClient client = RedisClusterClient.create("redis://" + HOST + ":" + port);
+                StatefulRedisClusterConnection<String, String> lettuce = client.connect()) {
+            assertThat(lettuce.sync().mset(Map.of(keys[0], MEMBER, keys[1], MEMBER)))
+                    .isEqualTo("OK");
+            assertThat(lettuce.sync().mget(keys[0], "{tarn}redis-bytes:none"))
+                    .extracting(found -> found.hasValue())
+                    .containsExactly(true, false);
+            assertThat(lettuce.sync().exists(keys)).isEqualTo(2);
+            assertThat(lettuce.sync().del(keys)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "W675", failsWith = "the sound key of redis-py's refused delete")
+    void andADeleteOfRedisPysClusterClient() {
+        assumeInstalled("python3", "-c", "import redis");
+        String script = """
+                import redis, sys
+                cluster = redis.RedisCluster(sys.argv[1], int(sys.argv[2]))
+                cluster.set("redis:712", sys.argv[3])
+                try:
+                    cluster.delete("redis:712", "redis:no-number")
+                except redis.ResponseError:
+                    print("kept" if cluster.get("redis:712") else "deleted")
+                """;
+        String outcome = run("python3", "-c", script, HOST, "" + port, MEMBER).strip();
+        assertThat(outcome).isIn("kept", "deleted");
+        assertThat(outcome).as("the sound key of redis-py's refused delete").isEqualTo("kept");
     }
 
     @Test
@@ -279,13 +310,34 @@ class RedisClientsIT {
     }
 
     @Test
-    @KnownBug(value = "W1217", failsWith = "a field that was set before")
     void aRowThatLacksARequiredFieldCountsEachChangeOnce() {
         try (Jedis redis = connect(RedisProtocol.RESP2)) {
             assertThat(redis.hset("redis:800", "connections", "1")).isOne();
             assertThat(redis.hset("redis:800", "connections", "1"))
                     .as("a field that was set before")
                     .isZero();
+        }
+    }
+
+    @Test
+    void andHasItsDefaultsThoughNoReadShowsIt() {
+        tarn.cluster.tarn("dataset", "create", "unfinished", "--key", "id", "--partitions", "1", "--schema", """
+                {"type": "record", "name": "r", "fields": [{"name": "id", "type": "int"}, {"name": "must", "type": "int"},
+                  {"name": "x", "type": ["null", "int"]}, {"name": "y", "type": ["int", "null"], "default": 7}]}""");
+        try (Jedis redis = connect(RedisProtocol.RESP2)) {
+            String key = "unfinished:1";
+            assertThat(redis.hset(key, "x", "1")).isOne();
+            assertThat(redis.hset(key, Map.of("x", "2", "y", "2"))).isZero();
+            assertThat(redis.hget(key, "x")).isNull();
+            assertThat(redis.hdel(key, "x", "y")).isEqualTo(2);
+            assertThat(redis.hdel(key, "x", "y")).isZero();
+            assertThat(redis.hset(key, "y", "3")).isOne();
+            assertThat(redis.exists(key)).isFalse();
+            assertThat(redis.del(key)).isOne();
+            assertThat(redis.del(key)).isZero();
+            assertThat(redis.hset(key, "x", "1")).isOne();
+            assertThat(redis.hset(key, Map.of("x", "2", "must", "2"))).isOne();
+            assertThat(redis.hgetAll(key)).isEqualTo(Map.of("must", "2", "x", "2", "y", "7"));
         }
     }
 
