@@ -53,8 +53,18 @@ final class GroupRead {
                         .mapToLong(member -> member.options.timeout().toMillis())
                         .min()
                         .orElseThrow();
-        var unused = agree().thenRun(() -> members.forEach(Member::accept))
+        var unused = agree().thenRun(this::accept)
                 .whenComplete((done, failure) -> members.forEach(member -> member.end(failure)));
+    }
+
+    /** One member's token may have led all of them to a canary, which the sessions that they share must not be led to. */
+    private void accept() {
+        long version = versions().getMax();
+        List<TentativeSession> sessions = members.stream().map(Member::session).toList();
+        if (sessions.stream().anyMatch(session -> session.tokensVersion() >= version)) {
+            sessions.forEach(session -> session.followToken(version));
+        }
+        sessions.forEach(TentativeSession::accept);
     }
 
     private CompletableFuture<Void> agree() {
@@ -154,11 +164,11 @@ final class GroupRead {
         }
 
         long version() {
-            return requireNonNull(latest).session().versionRead();
+            return session().versionRead();
         }
 
-        void accept() {
-            requireNonNull(latest).session().accept();
+        TentativeSession session() {
+            return requireNonNull(latest).session();
         }
 
         void end(@Nullable Throwable failure) {

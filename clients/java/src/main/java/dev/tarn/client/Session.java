@@ -20,8 +20,8 @@ public sealed class Session permits TentativeSession {
     /** The session has seen writes that it no longer names, all below the {@link Horizon} with this offset. Or 0. */
     private final long horizonFloor;
 
-    private final long tokensVersion;
     private final boolean awaitsHandover;
+    private long tokensVersion;
     private long datasetId;
     private long versionFloor;
     private final Positions positions;
@@ -207,6 +207,15 @@ public sealed class Session permits TentativeSession {
     /** Its reads wait for this position. That isn't shared, since the log may stop before any replica has it. */
     synchronized void demand(int partition, long position) {
         positions.raise(partition, position);
+    }
+
+    /** The newest version that a token has led it to, be that the token of another member of its group. */
+    synchronized long tokensVersion() {
+        return tokensVersion;
+    }
+
+    synchronized void followToken(long version) {
+        tokensVersion = Math.max(tokensVersion, version);
     }
 
     /** The only version that its reads may take, or 0 for the newest. */

@@ -83,6 +83,16 @@ final class TentativeSession extends Session {
     }
 
     @Override
+    synchronized long tokensVersion() {
+        return real.tokensVersion();
+    }
+
+    @Override
+    synchronized void followToken(long version) {
+        real.followToken(version);
+    }
+
+    @Override
     public boolean awaitsHandover() {
         return real.awaitsHandover();
     }

@@ -3,6 +3,7 @@ package dev.tarn.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.client.session.SessionToken;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Version;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each member stands for servers that hold some versions, and fail a read of any other when its time is up. */
@@ -62,6 +64,22 @@ class TogetherTest {
     @Test
     void equalNumbersFromBeforeTheGroupDoNotCount() {
         assertThatThrownBy(() -> read(List.of(2L), List.of(2L))).hasMessageContaining("no version in common");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 0", "5, 7"})
+    void aVersionThatOneMembersTokenLedToIsSharedForNone(long tokensVersion, long shared) {
+        Session users = new Session();
+        session.shareWith(users);
+        Session given = Session.fromToken(new SessionToken(7, tokensVersion, new long[0]).encode());
+        var one = call.add("one", ReadOptions.in(given), holding(List.of(7L)));
+        var other = call.add("other", ReadOptions.in(session), holding(List.of(7L)));
+        TarnClient.await(call.send());
+        assertThat(List.of(one.join(), other.join())).containsOnly(7L);
+
+        assertThat(holding(List.of(7L)).apply(ReadOptions.in(session))).isCompletedWithValue(7L);
+
+        assertThat(users.floors(MEMBER, new int[0], new long[0])).isEqualTo(shared);
     }
 
     private List<Long> read(List<Long> first, List<Long> second) {

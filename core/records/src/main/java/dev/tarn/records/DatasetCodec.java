@@ -137,6 +137,9 @@ public final class DatasetCodec {
 
     /** Checks a view against the newest schema that has its fields, and prepares it for the values of one request. */
     public ViewFunction view(View view) {
+        if (isBytes() && view instanceof View.Fields fields && fields.hiddenToo()) {
+            return HiddenRows.PRESENCE;
+        }
         return view instanceof View.Score score
                 ? new Scorer(schemas, score)
                 : new Projection(schemas, ((View.Fields) view).names());

@@ -2,33 +2,47 @@ package dev.tarn.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.config.SecurityConfig;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OldGatewayTest {
-    @Test
-    void aGatewaysUnmarkedCertificateHasNoNodesRights(@TempDir Path dir) throws Exception {
+    /** As release 0.2.0 named every node. */
+    private static final String SUBJECT = "CN=%s,OU=node,UID=0123456789abcdef";
+
+    private Access access;
+
+    @BeforeEach
+    void secureACluster(@TempDir Path dir) throws Exception {
         ClusterConfig plain =
                 new ClusterConfig("test", List.of(node("server", Role.SERVER), node("gateway", Role.GATEWAY)));
         ClusterConfig cluster = new ClusterConfig(
                 plain.id(), plain.nodes(), SecurityConfig.in(dir.toString()), plain.kafka(), plain.votersPerRegion());
         new Authority(cluster).init();
-        Access access = Keyring.of(cluster.asNode("server").security()).keys().access();
+        access = Keyring.of(cluster.asNode("server").security()).keys().access();
+    }
 
-        // As release 0.2.0 named every node.
-        String subject = "CN=%s,OU=node,UID=0123456789abcdef";
-        assertThat(access.withSubject(subject.formatted("server")).orElseThrow().isNode())
-                .isTrue();
-        assertThat(access.withSubject(subject.formatted("gateway"))
-                        .orElseThrow()
-                        .isNode())
-                .isFalse();
+    @Test
+    void aGatewaysUnmarkedCertificateHasNoNodesRights() {
+        assertThat(hasANodesRights("server")).isTrue();
+        assertThat(hasANodesRights("gateway")).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "O9", failsWith = "a node's rights")
+    void norHasThatOfAGatewayWhichTheFileLeavesOut() {
+        assertThat(hasANodesRights("unlisted-gateway")).as("a node's rights").isFalse();
+    }
+
+    private boolean hasANodesRights(String name) {
+        return access.withSubject(SUBJECT.formatted(name)).filter(Caller::isNode).isPresent();
     }
 
     private static NodeConfig node(String name, Role role) {

@@ -19,7 +19,7 @@ import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Names;
-import dev.tarn.records.UnfinishedRows;
+import dev.tarn.records.HiddenRows;
 import dev.tarn.records.ValueReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -78,7 +78,7 @@ final class RedisRows {
             if (keys.isEmpty()) {
                 return completedFuture(null);
             }
-            View view = rows.value == null ? null : new View.Fields(fields, true);
+            View view = rows.viewed ? new View.Fields(fields, true) : null;
             return room.run(0, () -> {
                         Limits.check("The number of keys", keys.size(), Limits.KEYS_PER_REQUEST);
                         return metered.read(dataset, codec -> keys, view, ReadOptions.in(session));
@@ -86,7 +86,13 @@ final class RedisRows {
                     .thenAcceptAsync(result -> rows.take(keys, fields, result, session), room.encoder())
                     .exceptionallyComposeAsync(
                             failure -> {
-                                if (TarnException.from(failure).code() != ErrorCode.TOO_LARGE) {
+                                ErrorCode code = TarnException.from(failure).code();
+                                if (code == ErrorCode.INVALID && view != null && rows.codec.isBytes()) {
+                                    // A server of 0.4.0 has no view of bytes.
+                                    rows.viewed = false;
+                                    return fill(dataset, rows, keys, fields, session);
+                                }
+                                if (code != ErrorCode.TOO_LARGE) {
                                     return failedFuture(failure);
                                 }
                                 if (keys.size() == 1 && fields.size() <= 1) {
@@ -131,6 +137,11 @@ final class RedisRows {
     /** By encoded key: the row that was read has the writes below this position. */
     private final Map<ByteBuffer, Long> readUpTo = new HashMap<>();
 
+    /** Writes leave these keys absent. */
+    private final Set<ByteBuffer> erased = new HashSet<>();
+    /** Whether the rows are read through a view. Opaque bytes need one only to tell erased keys from absent ones. */
+    private boolean viewed;
+
     private final StreamEnd end;
     private final List<StreamEnd.OwnWrite> own = new ArrayList<>();
     private @Nullable Throwable rivalsUnread;
@@ -140,6 +151,7 @@ final class RedisRows {
         Dataset dataset = end.dataset();
         codec = DatasetCodec.of(dataset);
         value = PushSchemas.newestShown(dataset) == 0 ? null : codec.schemas().newestValue();
+        viewed = value != null || (codec.isBytes() && dataset.hasLedger());
     }
 
     private void watch(RedisKey key, Collection<String> names) {
@@ -157,6 +169,18 @@ final class RedisRows {
                 : names.stream()
                         .map(name -> Names.find(schema, name))
                         .filter(Objects::nonNull)
+                        .map(Schema.Field::name)
+                        .distinct()
+                        .toList();
+    }
+
+    /** Those of the names that only earlier schemas have as fields. Writes of them are still kept. */
+    List<String> removedFields(Collection<String> names) {
+        return value == null
+                ? List.of()
+                : names.stream()
+                        .filter(name -> Names.find(codec.schemas().newestRow(), name) == null)
+                        .flatMap(name -> codec.schemas().newestField(name).stream())
                         .map(Schema.Field::name)
                         .distinct()
                         .toList();
@@ -334,14 +358,16 @@ final class RedisRows {
     private void take(List<byte[]> keys, List<String> fields, ReadResult<byte[]> result, Session session) {
         for (int i = 0; i < keys.size(); i++) {
             byte[] found = result.values().get(i);
-            if (found != null) {
+            if (found != null && viewed && HiddenRows.isErased(found)) {
+                erased.add(ByteBuffer.wrap(keys.get(i)));
+            } else if (found != null) {
                 readUpTo.put(ByteBuffer.wrap(keys.get(i)), end.seenBy(session, keys.get(i)));
                 add(
                         ByteBuffer.wrap(keys.get(i)),
                         fields.isEmpty()
                                 ? fields
                                 : codec.updates().isUnfinished(found, 0, found.length)
-                                        ? UnfinishedRows.filled(found, fields)
+                                        ? HiddenRows.filled(found, fields)
                                         : filled(GetDocument.reader(result, fields), found));
             }
         }
@@ -353,7 +379,7 @@ final class RedisRows {
 
     /** Starts the row if there is none, and returns it. */
     private Set<String> add(ByteBuffer id, Collection<String> fields) {
-        Set<String> row = present.computeIfAbsent(id, _ -> new HashSet<>());
+        Set<String> row = erased.contains(id) ? new HashSet<>() : present.computeIfAbsent(id, _ -> new HashSet<>());
         fields.stream().filter(counted.get(id)::contains).forEach(row::add);
         return row;
     }

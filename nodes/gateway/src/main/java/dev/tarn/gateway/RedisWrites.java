@@ -34,7 +34,7 @@ record RedisWrites(
     /**
      * A command that only writes.
      *
-     * @param keys of each of its writes
+     * @param keys of each of its writes, but for any last ones that are not counted
      * @param counts false if it replies OK
      * @param fields those that its count is of, or none if that is of rows
      * @param follow applies the write of an index to the rows once it is saved, and gives its count
@@ -104,8 +104,9 @@ record RedisWrites(
         for (CompletableFuture<Object> save : saves) {
             if (save.join() instanceof Saved(Change change, Map<Integer, Long> positions)
                     && before.get(change.dataset()) instanceof RedisRows known) {
-                positions.forEach(
-                        (index, position) -> known.noteSaved(change.keys().get(index), position));
+                for (int i = 0; i < change.keys().size(); i++) {
+ known.noteSaved(change.keys().get(i), requireNonNull(positions.get(i)));
+}
             }
         }
         return CompletableFuture.allOf(before.values().stream()
@@ -251,18 +252,24 @@ record RedisWrites(
                         ? datasets.catchUp(ageMs).thenCompose(_ -> rows.read(key.dataset(), Map.of(key, names)))
                         : completedFuture(known))
                 .thenCompose(known -> {
-                    Map<String, ?> nulls = Maps.toMap(known.fields(names), name -> NullNode.getInstance());
-                    if (nulls.isEmpty()) {
+                    List<String> shown = known.fields(names);
+                    // A write has one schema, and none may have all the removed fields.
+                    List<List<String>> sets = Stream.concat(Stream.of(shown), known.removedFields(names).stream().map(List::of))
+                            .filter(fields -> !fields.isEmpty())
+                            .toList();
+                    if (sets.isEmpty()) {
                         return completedFuture(known.holdsBytes(key) ? Resp.WRONG_TYPE : 0);
                     }
-                    Function<DatasetCodec, List<Write>> writes = codec -> List.of(Write.setIfPresent(
-                            key.encode(codec.keys()), codec.updates().fromJava(nulls)));
+                    Function<DatasetCodec, List<Write>> writes = codec -> sets.stream()
+                            .map(fields -> Write.setIfPresent(
+                                    key.encode(codec.keys()), codec.updates().fromJava(Maps.toMap(fields, _ -> NullNode.getInstance()))))
+                            .toList();
                     Change change = new Change(
                             key.dataset(),
                             (codec, _) -> writes.apply(codec),
                             List.of(key),
                             true,
-                            nulls.keySet(),
+                            Set.copyOf(shown),
                             (after, _) -> after.count(key, names));
                     return sendAll(List.of(new Encoded(change, writes)), Map.of(key.dataset(), known), parser)
                             .thenApply(List::getFirst);

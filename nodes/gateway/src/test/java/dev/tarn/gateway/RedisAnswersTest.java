@@ -125,6 +125,20 @@ class RedisAnswersTest {
                 .isEqualTo(":2 *2 $1 1 $-1 :0 :0");
     }
 
+    @ParameterizedTest
+    @CsvSource({"gone other, :0", "gone n other id, :1"})
+    void butHdelClearsItForWhenItComesBack(String names, String count) throws IOException {
+        String kept = "{'name':'n','type':['null','int'],'default':null}";
+        String gone = kept + ",{'name':'gone','type':['null','int'],'default':null}";
+        String other = kept + ",{'name':'other','type':['null','int'],'default':null}";
+        gateway.datasets.putDataset("d", gone, other, kept);
+        assertThat(gateway.redis("HMSET d:1 n 1 gone 2\nHMSET d:1 other 3\nHDEL d:1 " + names + "\n"))
+                .isEqualTo("+OK +OK " + count);
+
+        gateway.datasets.putDataset("d", gone, other, kept, gone + other.substring(kept.length()));
+        assertThat(gateway.redis("HMGET d:1 gone other\n")).isEqualTo("*2 $-1 $-1");
+    }
+
     @Test
     void aTransactionWithAScoreReadsOneVersion() throws IOException {
         assertThat(gateway.redis("HSET members:1 connections 4 embedding [1,2]\n"))

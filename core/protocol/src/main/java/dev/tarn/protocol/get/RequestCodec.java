@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * held    = key:2 position:6                   the key by its index
  * </pre>
  *
- * The request's lowest flag is {@link GetRequest#asStored}, and the next is {@link View.Fields#unfinishedToo}. A server of 0.4.0
+ * The request's lowest flag is {@link GetRequest#asStored}, and the next is {@link View.Fields#hiddenToo}. A server of 0.4.0
  * takes either for the first, which means nothing beside a view.
  *
  * <p>The top bit of {@code schemas} is {@link GetRequest#abroad}. The next means nothing, but clients of 0.4.0 set it.
@@ -39,7 +39,7 @@ public final class RequestCodec {
     private static final long TRACED = 1L << Short.SIZE;
     private static final int RETAINED_BYTES = 1 << 20;
     private static final int AS_STORED = 1;
-    private static final int UNFINISHED_TOO = 2;
+    private static final int HIDDEN_TOO = 2;
     private static final byte FIELDS = 0;
     private static final byte SCORE = 1;
 
@@ -69,8 +69,8 @@ public final class RequestCodec {
         // Put together on the heap, since each write to a pooled buffer has checks that cost more than a key.
         ByteBuffer bytes = ByteBuffer.allocate(maxBytes);
         bytes.putLong(request.datasetId()).putLong(request.version()).putInt(request.waitMs());
-        boolean unfinishedToo = request.view() instanceof View.Fields fields && fields.unfinishedToo();
-        bytes.put((byte) ((request.asStored() ? AS_STORED : 0) | (unfinishedToo ? UNFINISHED_TOO : 0)));
+        boolean hiddenToo = request.view() instanceof View.Fields fields && fields.hiddenToo();
+        bytes.put((byte) ((request.asStored() ? AS_STORED : 0) | (hiddenToo ? HIDDEN_TOO : 0)));
         bytes.putInt(keys.length).putInt(view.readableBytes());
         if (view.isReadable()) {
             bytes.put(view.nioBuffer());
@@ -262,7 +262,7 @@ public final class RequestCodec {
             while (in.isReadable()) {
                 names.add(readText(in));
             }
-            return new View.Fields(names, (flags & UNFINISHED_TOO) != 0);
+            return new View.Fields(names, (flags & HIDDEN_TOO) != 0);
         }
         View.Metric metric = in.readBoolean() ? View.Metric.COSINE : View.Metric.DOT;
         String field = readText(in);

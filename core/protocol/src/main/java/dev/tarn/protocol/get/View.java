@@ -7,9 +7,9 @@ public sealed interface View {
     /**
      * Each value is its schema id and the named fields alone, in that schema's order.
      *
-     * @param unfinishedToo whether a row that lacks a required field is described, where it would read as absent
+     * @param hiddenToo whether an erased key, or a row that lacks a required field, is described in place of being absent
      */
-    record Fields(List<String> names, boolean unfinishedToo) implements View {
+    record Fields(List<String> names, boolean hiddenToo) implements View {
         public Fields(List<String> names) {
             this(names, false);
         }

@@ -16,6 +16,7 @@ import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.migrate.DurationKeys;
+import dev.tarn.records.HiddenRows;
 import dev.tarn.records.UpdateCodec;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.read.PartitionReads.Held;
@@ -358,7 +359,11 @@ final class BatchRead {
         CheckedAnswers checked = new CheckedAnswers(group, source(), view, out, storedBytes);
         for (int key = 0; key < request.count(); key++) {
             int slot = slots[key];
-            if (slot < 0) {
+            if (slot < 0 && erased.containsKey(key) && request.view() instanceof View.Fields fields && fields.hiddenToo()) {
+                byte[] value = HiddenRows.erased();
+                ReplyCodec.writeAnswerHead(out, Outcome.FOUND, erased.getOrDefault(key, 0L), value.length);
+                out.writeBytes(value);
+            } else if (slot < 0) {
                 ReplyCodec.writeAnswerHead(out, OUTCOMES[~slot], erased.getOrDefault(key, 0L), 0);
             } else if (lookups.isUnchanged(slot)) {
                 ReplyCodec.writeUnchanged(out);

@@ -5,7 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.RowEditor;
-import dev.tarn.records.UnfinishedRows;
+import dev.tarn.records.HiddenRows;
 import dev.tarn.records.ViewFunction;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.ExcerptReader;
@@ -35,8 +35,8 @@ final class ViewRead {
             case View.Score score -> List.of(score.field());
             case View.Fields named -> named.names();
         };
-        ifUnfinished = view instanceof View.Fields named && named.unfinishedToo()
-                ? row -> UnfinishedRows.describe(row, codec, named.names())
+        ifUnfinished = view instanceof View.Fields named && named.hiddenToo()
+                ? row -> HiddenRows.unfinished(row, codec, named.names())
                 : null;
         // A name may hold any character, and a new schema may give it to another field.
         HashStream64 subject = Hashing.xxh3_64().hashStream();

@@ -341,6 +341,32 @@ class RedisClientsIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anErasedKeyCountsAsAbsentWhateverIsWritten(boolean bytes) {
+        String name = "redis-erased-" + bytes;
+        if (bytes) {
+            tarn.createBytes(name);
+        } else {
+            tarn.createMembers(name);
+        }
+        try (Jedis redis = connect(RedisProtocol.RESP2)) {
+            redis.mset(name + ":1", MEMBER, name + ":2", MEMBER);
+            tarn.cluster.tarn("erase", name, "1");
+            await().until(() -> !redis.exists(name + ":1"));
+
+            Pipeline pipeline = redis.pipelined();
+            List<Response<Long>> counts = new ArrayList<>();
+            for (String key : List.of(name + ":1", name + ":2", name + ":3")) {
+                counts.add(pipeline.del(key));
+                pipeline.set(key, MEMBER);
+                counts.add(pipeline.del(key));
+            }
+            pipeline.sync();
+            assertThat(counts).extracting(Response::get).containsExactly(0L, 0L, 1L, 1L, 0L, 1L);
+        }
+    }
+
     private static boolean savedByARefusedMset(String bad, String good) {
         try (RedisClusterClient client = RedisClusterClient.create("redis://" + HOST + ":" + port);
                 StatefulRedisClusterConnection<String, String> lettuce = client.connect()) {
