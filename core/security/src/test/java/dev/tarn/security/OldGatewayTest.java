@@ -42,7 +42,9 @@ class OldGatewayTest {
     }
 
     private boolean hasANodesRights(String name) {
-        return access.withSubject(SUBJECT.formatted(name)).filter(Caller::isNode).isPresent();
+        return access.withSubject(SUBJECT.formatted(name))
+                .filter(Caller::isNode)
+                .isPresent();
     }
 
     private static NodeConfig node(String name, Role role) {

@@ -105,8 +105,8 @@ record RedisWrites(
             if (save.join() instanceof Saved(Change change, Map<Integer, Long> positions)
                     && before.get(change.dataset()) instanceof RedisRows known) {
                 for (int i = 0; i < change.keys().size(); i++) {
- known.noteSaved(change.keys().get(i), requireNonNull(positions.get(i)));
-}
+                    known.noteSaved(change.keys().get(i), requireNonNull(positions.get(i)));
+                }
             }
         }
         return CompletableFuture.allOf(before.values().stream()
@@ -254,7 +254,9 @@ record RedisWrites(
                 .thenCompose(known -> {
                     List<String> shown = known.fields(names);
                     // A write has one schema, and none may have all the removed fields.
-                    List<List<String>> sets = Stream.concat(Stream.of(shown), known.removedFields(names).stream().map(List::of))
+                    List<List<String>> sets = Stream.concat(
+                                    Stream.of(shown),
+                                    known.removedFields(names).stream().map(List::of))
                             .filter(fields -> !fields.isEmpty())
                             .toList();
                     if (sets.isEmpty()) {
@@ -262,7 +264,8 @@ record RedisWrites(
                     }
                     Function<DatasetCodec, List<Write>> writes = codec -> sets.stream()
                             .map(fields -> Write.setIfPresent(
-                                    key.encode(codec.keys()), codec.updates().fromJava(Maps.toMap(fields, _ -> NullNode.getInstance()))))
+                                    key.encode(codec.keys()),
+                                    codec.updates().fromJava(Maps.toMap(fields, _ -> NullNode.getInstance()))))
                             .toList();
                     Change change = new Change(
                             key.dataset(),

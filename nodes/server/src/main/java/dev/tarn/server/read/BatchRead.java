@@ -359,7 +359,10 @@ final class BatchRead {
         CheckedAnswers checked = new CheckedAnswers(group, source(), view, out, storedBytes);
         for (int key = 0; key < request.count(); key++) {
             int slot = slots[key];
-            if (slot < 0 && erased.containsKey(key) && request.view() instanceof View.Fields fields && fields.hiddenToo()) {
+            if (slot < 0
+                    && erased.containsKey(key)
+                    && request.view() instanceof View.Fields fields
+                    && fields.hiddenToo()) {
                 byte[] value = HiddenRows.erased();
                 ReplyCodec.writeAnswerHead(out, Outcome.FOUND, erased.getOrDefault(key, 0L), value.length);
                 out.writeBytes(value);
