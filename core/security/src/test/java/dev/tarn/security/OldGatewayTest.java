@@ -14,9 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OldGatewayTest {
-    /** As release 0.2.0 named every node. */
-    private static final String SUBJECT = "CN=%s,OU=node,UID=0123456789abcdef";
-
     private Access access;
 
     @BeforeEach
@@ -41,8 +38,9 @@ class OldGatewayTest {
         assertThat(hasANodesRights("unlisted-gateway")).as("a node's rights").isFalse();
     }
 
+    /** The subject is as release 0.2.0 named every node. */
     private boolean hasANodesRights(String name) {
-        return access.withSubject(SUBJECT.formatted(name))
+        return access.withSubject("CN=" + name + ",OU=node,UID=0123456789abcdef")
                 .filter(Caller::isNode)
                 .isPresent();
     }
