@@ -28,8 +28,7 @@ give one, and the control log's own appends don't wait. Keeping the format on th
 | Replays of puts | No loader waits for ids to be forgotten any more, which is why the objection in W90's first fix no longer holds |
 | An application that uses an id again on purpose | Its write is dropped if the log has run for under 10 minutes between. The manual says so |
 
-**Limits.** As for any step, nothing is recorded before control format 4 or on an existing Kafka.
-Without Linux's boot id, every restart of the whole cluster is such an outage.
+**Limits.** Without Linux's boot id, every restart of the whole cluster is such an outage.
 
 **Tests.** `TimekeepingTest.norDoesAnOutageThatNothingMeasured` and `TimedAppendsTest.theFirstRecordAfterAStepWaitsUntilItsLeaderKnowsTheFormat` failed before.
 `anOutageThatAMachineMeasuredAgesIds` is the control.
@@ -47,5 +46,4 @@ A missing or damaged file looked like a new log's. The outage then aged ids, and
 
 **Test.** `LostClockIT`, which failed before.
 
-**The other two cases.** A log node of 0.3.0 can no longer run beside this release, so what is left of the first is a step in the seconds between a start on its data and the raising of the format.
-An existing Kafka's stamps are all that replicas have in common, and in them a step equals a pause. So nothing can fix that case.
+[W90](W90-clock-step-forgets-ids.md) has an upgrade from 0.3.0, and an existing Kafka. The wait for the format went with the first, and so did its test.

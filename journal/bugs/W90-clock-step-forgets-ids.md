@@ -24,14 +24,42 @@ takes that off what the record adds to each id's age. Nothing is refused or held
 **Cost.** For 10 minutes after a step, each append reads the header of the batch before it. That was not timed. A step of one suspended node can lengthen the ids' memory
 in a partition that had no record meanwhile, which is harmless.
 
-**Limits.** Steps are recorded from control format 4 on, so one during the upgrade from 0.3.0 shortens the window. So does one of under half a second.
-One that a log node met before it had any control state was lost too, until [W120](W120-unmeasured-outage-ages-ids.md). An existing Kafka records none.
+**Limits.** A step of under half a second shortens the window.
+One that a log node met before it had any control state was lost too, until [W120](W120-unmeasured-outage-ages-ids.md).
 
 **Test.** `StreamModelTest.stepsOfTheLogsTimeChangeNoAnswer` runs two replicas through steps, crashes and trims against a model that knows only the true time.
 `LogClockTest`, `TimedAppendsTest`, `ClockStepsTest` and three cases of `TimekeepingTest` cover the parts.
 
 **Rerun.** On a local cluster whose log nodes' clocks went forward an hour, 60 additions were each repeated after 16 s, across the step. Each counted once, and all replicas
 agreed. One request was refused for its [deadline](O18-admitted-limits.md), and saved at the next try. That is one run.
+
+## During an upgrade from 0.3.0
+
+Steps were recorded only from control format 4 on, for the sake of 0.3.0's servers. Those can't run beside this release, so a leader now records a step in any format, and no longer waits
+for a control state to do so. `TimedAppendsTest` had a case that demanded the omission, and one for that wait. Both went, since the class no longer sees the state. `StoredReleasesIT` starts old data after such a step.
+
+## On an existing Kafka
+
+An earlier verdict was that no fix is possible, since the stamps can't tell a step from a pause. A reviewer, a model, answered that an id may be kept too long, so both can count as no time.
+
+Leaders there append a heartbeat each second anyway, so a long gap is a step or an outage. From format 5 on those heartbeats say `steady`, and for a minute after one, `LogClock` skips any gap of over 20 s.
+
+| Question | Answer |
+|---|---|
+| Why not simply skip every gap? | A replica that is rebuilt after the upgrade would then judge old repeats otherwise than its peers did |
+| Why only for a minute? | A replica that begins at a trim mark can't know of an earlier heartbeat. It now differs only on ids of its first minute, which have expired by the cut |
+| Does a trim keep enough? | `StreamGaps` asks for the first record of each 10 s before the cut. A partition with under 680 s free of gaps is not trimmed by that push |
+| What if every record follows a gap? | Only the last 64 gaps are skipped, so memory is bounded |
+
+**Cost.** On an existing Kafka only: 3 bytes in each heartbeat, 16 in each chunk, and 72 searches by time at the start of a push of a dataset that takes ids. Those were not timed on a large dataset.
+A push within 12 minutes of an outage leaves the trim, and so a purge, to the next one.
+
+**Tests.** Three cases of `LogClockTest`, `CutsTest.onAnExistingKafkaTheIdsFromBeforeAGapAreKeptUntilItsRecordsHaveOutlastedThem`, and `ExistingKafkaIT`. The random one found that a first bound on the gaps revived ids.
+
+**Rerun.** `trials/stepped-kafka.py` puts a stock broker's clock forward an hour, and repeats 30 additions. All 30 counted twice before the fix, and none after it, in one run each.
+
+**Still open.** A step of up to 20 s shortens the window by its size. Any threshold leaves such a rest, since below it a step looks like the time between two heartbeats.
+A step is also missed if no server has led the partition for a minute of writes. `LogClockTest` has an expected failure for each.
 
 ## The first fix, in release 0.3.0
 

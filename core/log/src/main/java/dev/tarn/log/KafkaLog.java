@@ -100,6 +100,11 @@ public final class KafkaLog implements Log {
 
     /** An existing Kafka keeps no deadlines. */
     @Override
+    public boolean recordsSteps() {
+        return cluster.kafka() == null;
+    }
+
+    @Override
     public void tellTime(long logMs, long withinMs) {
         if (cluster.kafka() == null) {
             clock.told(logMs, withinMs);

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.KafkaFuture;
@@ -196,18 +197,29 @@ public final class KafkaLogAdmin implements LogAdmin {
     }
 
     private CompletableFuture<List<Long>> offsets(Topic topic, int count, OffsetSpec spec) {
-        return run(kafka -> StreamMarks.all(listOffsets(kafka, topic, count, spec, new ListOffsetsOptions())));
+        return run(kafka -> StreamMarks.all(
+                listOffsets(kafka, topic, count, spec, new ListOffsetsOptions(), ListOffsetsResultInfo::offset)));
     }
 
     private CompletableFuture<List<Long>> knownOffsets(Topic topic, int count, OffsetSpec spec) {
-        ListOffsetsOptions soon = new ListOffsetsOptions().timeoutMs(SOON_MS);
-        return run(kafka -> StreamMarks.all(listOffsets(kafka, topic, count, spec, soon).stream()
+        return known(topic, count, spec, SOON_MS, ListOffsetsResultInfo::offset);
+    }
+
+    private CompletableFuture<List<Long>> known(
+            Topic topic, int count, OffsetSpec spec, int patienceMs, Function<ListOffsetsResultInfo, Long> figure) {
+        ListOffsetsOptions soon = new ListOffsetsOptions().timeoutMs(patienceMs);
+        return run(kafka -> StreamMarks.all(listOffsets(kafka, topic, count, spec, soon, figure).stream()
                 .map(offset -> offset.exceptionally(failure -> -1L))
                 .toList()));
     }
 
     private List<CompletableFuture<Long>> listOffsets(
-            Admin kafka, Topic topic, int count, OffsetSpec spec, ListOffsetsOptions options) {
+            Admin kafka,
+            Topic topic,
+            int count,
+            OffsetSpec spec,
+            ListOffsetsOptions options,
+            Function<ListOffsetsResultInfo, Long> figure) {
         String name = layout.name(topic);
         List<TopicPartition> partitions = IntStream.range(0, count)
                 .mapToObj(partition -> new TopicPartition(name, partition))
@@ -215,8 +227,20 @@ public final class KafkaLogAdmin implements LogAdmin {
         ListOffsetsResult result = kafka.listOffsets(Maps.toMap(partitions, unused -> spec), options);
         return partitions.stream()
                 .map(partition ->
-                        KafkaTopics.future(result.partitionResult(partition)).thenApply(found -> found.offset()))
+                        KafkaTopics.future(result.partitionResult(partition)).thenApply(figure))
                 .toList();
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> timesFrom(Topic topic, int partitions, long timeMs) {
+        // Dozens are asked at once, and a broker answers them in turn.
+        int patienceMs = 2 * SOON_MS + 4 * partitions;
+        return known(
+                topic,
+                partitions,
+                OffsetSpec.forTimestamp(Math.max(0, timeMs)),
+                patienceMs,
+                ListOffsetsResultInfo::timestamp);
     }
 
     @Override

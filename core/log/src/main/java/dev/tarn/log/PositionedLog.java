@@ -149,6 +149,11 @@ public final class PositionedLog implements Log {
     }
 
     @Override
+    public boolean recordsSteps() {
+        return log.recordsSteps();
+    }
+
+    @Override
     public void tellTime(long logMs, long withinMs) {
         log.tellTime(logMs, withinMs);
     }

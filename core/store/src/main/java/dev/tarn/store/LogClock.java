@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +16,22 @@ import org.jspecify.annotations.Nullable;
  * @param held the clock by which values expire, while records' limits keep it behind this one
  * @param unlimited what a record without an {@link ExpiryLimit} does here
  * @param skips the recent steps forward that the log has recorded
+ * @param steadyMs for how much longer a long gap counts as a step. It runs out, so that a replica which began at a trim
+ *     mark differs only on ids that are too old to matter
  */
 public record LogClock(
-        long latestMs, ImmutableList<Peak> peaks, @Nullable LogClock held, Unlimited unlimited, Skips skips) {
+        long latestMs,
+        ImmutableList<Peak> peaks,
+        @Nullable LogClock held,
+        Unlimited unlimited,
+        Skips skips,
+        long steadyMs) {
     static final int TIME_BITS = 48;
     static final long MAX_MS = (1L << TIME_BITS) - 1;
     private static final long HELD = -1;
     private static final long UNKNOWN = -2;
     private static final long REQUIRED = -3;
+    private static final long STEADY = -4;
 
     public enum Unlimited {
         /** It expires values up to its append time, as in the logs of earlier releases. */
@@ -37,7 +46,7 @@ public record LogClock(
     public record Peak(long end, long ms) {}
 
     public LogClock(long latestMs, ImmutableList<Peak> peaks) {
-        this(latestMs, peaks, null, Unlimited.EXPIRES, Skips.NONE);
+        this(latestMs, peaks, null, Unlimited.EXPIRES, Skips.NONE, 0);
     }
 
     public static LogClock at(long latestMs) {
@@ -54,14 +63,19 @@ public record LogClock(
                 : stored.contains(new Peak(UNKNOWN, 0)) ? Unlimited.UNKNOWN : Unlimited.EXPIRES;
         ImmutableList<Peak> times = ImmutableList.copyOf(Iterables.filter(stored, peak -> peak.end() >= HELD));
         int split = Iterables.indexOf(times, peak -> peak.end() == HELD);
+        long steadyMs = stored.stream()
+                .filter(peak -> peak.end() == STEADY)
+                .mapToLong(Peak::ms)
+                .sum();
         return split < 0
-                ? new LogClock(latestMs, times, null, unlimited, Skips.stored(stored))
+                ? new LogClock(latestMs, times, null, unlimited, Skips.stored(stored), steadyMs)
                 : new LogClock(
                         latestMs,
                         times.subList(0, split),
                         new LogClock(times.get(split).ms(), times.subList(split + 1, times.size())),
                         unlimited,
-                        Skips.stored(stored));
+                        Skips.stored(stored),
+                        steadyMs);
     }
 
     /** The peaks, then the held clock's time and peaks, and then marks and skips, which earlier releases pass over. */
@@ -73,12 +87,17 @@ public record LogClock(
         if (unlimited != Unlimited.EXPIRES) {
             stored.add(new Peak(unlimited == Unlimited.HOLDS ? REQUIRED : UNKNOWN, 0));
         }
+        if (steadyMs > 0) {
+            stored.add(new Peak(STEADY, steadyMs));
+        }
         return stored.addAll(skips.toStored()).build();
     }
 
     /** For reading on from an offset whose last records this clock has not seen. */
     public LogClock afterGap() {
-        return unlimited == Unlimited.EXPIRES ? new LogClock(latestMs, peaks, held, Unlimited.UNKNOWN, skips) : this;
+        return unlimited == Unlimited.EXPIRES
+                ? new LogClock(latestMs, peaks, held, Unlimited.UNKNOWN, skips, steadyMs)
+                : this;
     }
 
     /** The clock by which values expire. */
@@ -94,7 +113,7 @@ public record LogClock(
             next = Unlimited.EXPIRES;
         }
         if (!record.hasExpiry() && next == Unlimited.EXPIRES) {
-            return then(offset, appendTimeMs, appendTimeMs, next, record.getSkippedMs());
+            return then(offset, appendTimeMs, appendTimeMs, next, record);
         }
         boolean counts = limit.getUntilMs() > 0 && (!limit.hasEpoch() || limit.getEpoch() == epoch);
         // Even a record that expires nothing takes the clock down to its own time, or it could be born expired.
@@ -103,23 +122,28 @@ public record LogClock(
                 appendTimeMs,
                 Math.min(appendTimeMs, counts ? limit.getUntilMs() : expiry().latestMs),
                 next,
-                record.getSkippedMs());
+                record);
     }
 
     /** This clock, followed by a record that expires values up to its own time. */
     public LogClock then(long offset, long appendTimeMs) {
-        return then(offset, appendTimeMs, appendTimeMs, unlimited, 0);
+        return then(offset, appendTimeMs, appendTimeMs, unlimited, StreamRecord.getDefaultInstance());
     }
 
-    private LogClock then(long offset, long appendTimeMs, long expiryMs, Unlimited next, long skippedMs) {
+    private LogClock then(long offset, long appendTimeMs, long expiryMs, Unlimited next, StreamRecord record) {
         LogClock log = step(offset, appendTimeMs);
         LogClock expiry = expiry().step(offset, expiryMs);
+        long gapMs = Math.max(0, log.latestMs - latestMs);
+        boolean mayBeStep = steadyMs > 0 && gapMs > Limits.STEADY_GAP_MS;
         return new LogClock(
                 log.latestMs,
                 log.peaks,
                 expiry.equals(log) ? null : expiry,
                 next,
-                skips.then(this, offset, log.latestMs, skippedMs));
+                mayBeStep
+                        ? skips.then(this, offset, log.latestMs, gapMs).latest()
+                        : skips.then(this, offset, log.latestMs, record.getSkippedMs()),
+                record.getSteady() ? Limits.STEADY_FOR_MS : Math.max(0, steadyMs - (mayBeStep ? 0 : gapMs)));
     }
 
     /** Of the time and the peaks alone. */

@@ -155,7 +155,7 @@ public final class BrokerNode implements RunningNode {
                 new Confirmations(disk),
                 acceptedLosses,
                 new LostOffsets(layout, state, acceptedLosses, transport.loop()::nowMs, this::isProvenToLead),
-                new TimedAppends(layout, state, timekeeper::time, timekeeper::steps),
+                new TimedAppends(layout, timekeeper::time, timekeeper::steps),
                 new LossFence(layout, state, disk.stamp().getPossibleLossMs()),
                 cluster.nodes(Role.CONTROLLER),
                 choice -> servers.hear(ownCopies(), choice));

@@ -5,10 +5,7 @@ import dev.tarn.log.ClockSteps;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
-import dev.tarn.proto.ClusterState;
 import dev.tarn.protocol.Limits;
-import dev.tarn.protocol.control.ControlFold;
-import dev.tarn.protocol.control.States;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
@@ -16,7 +13,6 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.KafkaStorageException;
-import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -37,15 +33,12 @@ final class TimedAppends {
     private static final long HALF_SPEED_EARLY_MS = 10_000;
 
     private final KafkaLayout layout;
-    private final Supplier<ClusterState> state;
     private final Supplier<SteeredTime> time;
     private final Supplier<ClockSteps> steps;
 
     /** @param steps has each of this node's steps before the time shows it */
-    TimedAppends(
-            KafkaLayout layout, Supplier<ClusterState> state, Supplier<SteeredTime> time, Supplier<ClockSteps> steps) {
+    TimedAppends(KafkaLayout layout, Supplier<SteeredTime> time, Supplier<ClockSteps> steps) {
         this.layout = layout;
-        this.state = state;
         this.time = time;
         this.steps = steps;
     }
@@ -68,22 +61,13 @@ final class TimedAppends {
                     throw late;
                 });
                 long skippedMs = skippedMs(log);
-                if (skippedMs >= Timekeeping.TOLERANCE_MS && streamsRecordSteps()) {
+                if (skippedMs >= Timekeeping.TOLERANCE_MS) {
                     var _ = append.apply(
                             MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(StreamMarks.step(skippedMs))));
                 }
                 return append.apply(records);
             });
         }
-    }
-
-    /** A node that has just started can't tell yet. The step would be lost behind the record, so its writer must retry. */
-    private boolean streamsRecordSteps() {
-        ClusterState known = state.get();
-        if (known.equals(ControlFold.EMPTY)) {
-            throw new NotLeaderOrFollowerException("This log node has yet to hear from a controller or a server");
-        }
-        return States.inFormat(known, StreamMarks.STEP_FORMAT);
     }
 
     /** Since the partition's last record, whichever leader stamped that. */

@@ -91,7 +91,7 @@ final class UserAppends {
     private static boolean claimsAStep(MemoryRecords records) {
         for (Record record : records.records()) {
             if (AcceptedLosses.heartbeat(record)
-                    .filter(mark -> mark.getSkippedMs() != 0)
+                    .filter(mark -> mark.getSkippedMs() != 0 || mark.getSteady())
                     .isPresent()) {
                 return true;
             }

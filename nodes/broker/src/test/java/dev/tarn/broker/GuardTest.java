@@ -274,11 +274,7 @@ class GuardTest {
                 new Confirmations(disk),
                 losses,
                 new LostOffsets(layout, ClusterState::getDefaultInstance, losses, () -> 0, (_, _) -> false),
-                new TimedAppends(
-                        layout,
-                        ClusterState::getDefaultInstance,
-                        () -> new SteeredTime(() -> 0, 0),
-                        () -> ClockSteps.NONE),
+                new TimedAppends(layout, () -> new SteeredTime(() -> 0, 0), () -> ClockSteps.NONE),
                 new LossFence(layout, ClusterState::getDefaultInstance, 0),
                 List.of(),
                 _ -> testimony);

@@ -4,9 +4,7 @@ import com.google.common.collect.ImmutableList;
 import dev.tarn.log.ClockSteps;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
-import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.StreamRecord;
-import dev.tarn.protocol.control.ControlFold;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -31,8 +29,6 @@ final class StampedStream implements AutoCloseable {
     private final UnifiedLog log;
     private long stampMs;
     final SteeredTime time = new SteeredTime(() -> stampMs, 0);
-    int format = 4;
-    boolean hasState = true;
 
     StampedStream(Path dir) throws IOException {
         log = UnifiedLog.create(
@@ -58,11 +54,8 @@ final class StampedStream implements AutoCloseable {
 
     long append(long nowMs, ClockSteps steps, long timestamp) {
         stampMs = nowMs;
-        ClusterState state = hasState
-                ? ClusterState.newBuilder().setLogId(1).setRaisedFormat(format).build()
-                : ControlFold.EMPTY;
         MemoryRecords records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, new byte[0]));
-        return new TimedAppends(layout, () -> state, () -> time, () -> steps).append(log, records, batch -> {
+        return new TimedAppends(layout, () -> time, () -> steps).append(log, records, batch -> {
             try {
                 return log.appendAsLeader(batch, 0).firstOffset();
             } catch (IOException e) {

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.common.errors.RetriableException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,26 +71,6 @@ class TimedAppendsTest {
         for (long minute : new long[] {99, 101, 105}) {
             stream.append(minute * MINUTE, STEPPED);
         }
-        assertThat(stream.skips()).containsOnly(0L);
-    }
-
-    @Test
-    void theFirstRecordAfterAStepWaitsUntilItsLeaderKnowsTheFormat() {
-        stream.hasState = false;
-        stream.append(99 * MINUTE, STEPPED);
-        assertThatThrownBy(() -> stream.append(161 * MINUTE, STEPPED)).isInstanceOf(RetriableException.class);
-        stream.hasState = true;
-        stream.append(161 * MINUTE, STEPPED);
-        stream.hasState = false;
-        stream.append(162 * MINUTE, STEPPED);
-        assertThat(stream.skips()).containsExactly(0L, 60 * MINUTE, 0L, 0L);
-    }
-
-    @Test
-    void nothingIsRecordedWhileServersOfAnEarlierReleaseMayRead() {
-        stream.format = 3;
-        stream.append(99 * MINUTE, STEPPED);
-        stream.append(161 * MINUTE, STEPPED);
         assertThat(stream.skips()).containsOnly(0L);
     }
 }

@@ -54,6 +54,12 @@ class UserAppendsTest {
     void noRecordOfAUserClaimsAStepOfTheTime() {
         assertThat(objection(STREAM, WRITE.toByteArray(), StreamMarks.step(Long.MAX_VALUE)))
                 .isPresent();
+        StreamRecord steady = StreamRecord.newBuilder()
+                .setFormat(5)
+                .setHeartbeat(true)
+                .setSteady(true)
+                .build();
+        assertThat(objection(STREAM, WRITE.toByteArray(), steady.toByteArray())).isPresent();
     }
 
     @Test

@@ -171,6 +171,9 @@ final class Cuts {
                         .before(cutMs, keptMs))
                 .thenCompose(
                         fromMs -> world.admin().offsetsAt(Topic.stream(dataset.getId()), begin.getCutList(), fromMs))
+                .thenCompose(offsets -> world.log().recordsSteps()
+                        ? CompletableFuture.completedFuture(offsets)
+                        : StreamGaps.keepFrom(world.admin(), dataset, offsets, cutMs - keptMs, cutMs))
                 .exceptionally(_ -> dataset.getTrimList())
                 .thenApply(offsets -> resolved.addAllKeepFrom(offsets).build());
     }

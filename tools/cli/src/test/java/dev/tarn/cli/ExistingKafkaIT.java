@@ -7,8 +7,13 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.ImmutableMap;
 import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
+import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.log.Log;
+import dev.tarn.log.LogRecord;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ExistingKafka;
 import dev.tarn.protocol.config.NodeConfig;
@@ -27,6 +32,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -75,6 +81,7 @@ class ExistingKafkaIT {
                                     .at("/values/0/n")
                                     .asInt()
                             == 7);
+            assertThatLeadersMarkTheStreamSteady(tarn);
             String pushed = "{\"id\":2,\"n\":8}\n";
             assertThat(tarn.runWithInput(pushed, "push", "rows", "-", "--as-of", "1h")
                             .toString())
@@ -110,6 +117,30 @@ class ExistingKafkaIT {
                             .value()
                             .equals("1"));
         }
+    }
+
+    /** A step of a broker's clock would otherwise age write ids. */
+    private static void assertThatLeadersMarkTheStreamSteady(TestCluster tarn) throws Exception {
+        try (KafkaLog log = new KafkaLog(tarn.config(), "western");
+                KafkaLogAdmin admin = new KafkaLogAdmin(tarn.config())) {
+            Topic stream = admin.topics().get().stream()
+                    .filter(topic -> topic.kind() == Topic.Kind.STREAM)
+                    .findAny()
+                    .orElseThrow();
+            try (Log.Cursor cursor = log.open(stream, 0, 0, LogRecord.NO_EPOCH)) {
+                LogRecord last = await().atMost(Duration.ofMinutes(1))
+                        .until(
+                                () -> cursor.next().get().getLast(),
+                                record -> StreamMarks.isTrulySteady(parse(record), record.value()));
+                assertThat(admin.timesFrom(stream, 1, last.appendTimeMs()).get())
+                        .containsExactly(last.appendTimeMs());
+                assertThat(admin.timesFrom(stream, 1, Long.MAX_VALUE).get()).containsExactly(-1L);
+            }
+        }
+    }
+
+    private static StreamRecord parse(LogRecord record) {
+        return Assertions.assertDoesNotThrow(() -> StreamRecord.parseFrom(record.value()));
     }
 
     @Test

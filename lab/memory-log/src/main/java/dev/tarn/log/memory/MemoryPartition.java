@@ -49,6 +49,14 @@ final class MemoryPartition {
                 .orElse(end());
     }
 
+    long timeFrom(long timeMs) {
+        return records.stream()
+                .mapToLong(LogRecord::appendTimeMs)
+                .filter(appendedMs -> appendedMs >= timeMs)
+                .findFirst()
+                .orElse(-1);
+    }
+
     void trim(long offset) {
         if (offset > end()) {
             throw new TarnException(ErrorCode.INVALID, "Offset " + offset + " is past the log's end");

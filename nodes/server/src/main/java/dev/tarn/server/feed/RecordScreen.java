@@ -76,6 +76,7 @@ public final class RecordScreen {
         require(record.getFormat() == StreamRecords.formatOf(record), "is in a format that the cluster doesn't use");
         require(record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET, "has no change");
         require(StreamMarks.isTrueStep(record, bytes) || record.getSkippedMs() == 0, "is no log node's step");
+        require(StreamMarks.isTrulySteady(record, bytes) || !record.getSteady(), "is no leader's heartbeat");
         MarkTable.validate(record);
         require(
                 record.hasHeartbeat() || record.getLostMarksCount() + record.getCarriedIdsCount() == 0,
