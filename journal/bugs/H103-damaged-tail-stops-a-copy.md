@@ -19,12 +19,14 @@ A header with a wrong length would have been worse: Kafka then finds no batch, c
 | Cut at the damage, wherever it is | Records below the cut may be saved though this copy doesn't know it yet, and Kafka may still elect it |
 | **Read the segment before Kafka truncates it** | Chosen |
 
-Damage at the cut is dropped through Kafka's own open file, on the thread that appends to it. Damage in saved records before the cut is patched from another copy. If that fails, or the
-damage is in the few records between the known saved end and the cut, the node ends. Its next start takes that end from another holder.
+Damage at the cut is dropped through Kafka's own open file, on the thread that appends to it. Damage in saved records before the cut is patched from another copy. That can fail, as when the
+damage is in the few records between the known saved end and the cut. The node then used to end, which took its other partitions away.
+
+Now only that copy stops following, before Kafka has changed anything. Once Kafka no longer counts on it, two others have all saved records. It then drops its records from the damage on, and fetches them again.
+If Kafka still counts on it after 15 s, as when the third region is away, the node [starts again in place](H1181-full-disk-ends-a-log-node.md), and that start replaces the copy.
 
 **Cost.** A truncation reads its segment up to the cut, with checksums. Kafka reads the same batches' headers just afterwards. The time was not measured.
 
 **Tests.** `DamagedTailIT` zeroes the unsaved batch of a leader that is then deposed, and failed in 4 runs of 4 before. Its second case zeroes saved batches before that too. `InspectorTest` has the wrong length.
 
-**Still open.** The node's end loses nothing, and its next start repairs the copy. But it takes the node's other partitions away meanwhile. Replacing one open log under Kafka was not tried.
-`DamagedTailIT.damageThatNoCopyCanPatchDoesNotEndIt` is expected to fail.
+`DamagedTailIT.damageThatNoCopyCanPatchDoesNotEndIt` failed while the node ended. No test has the start after 15 s.

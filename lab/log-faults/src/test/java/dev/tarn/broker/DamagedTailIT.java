@@ -37,7 +37,6 @@ class DamagedTailIT {
     }
 
     @Test
-    @KnownBug(value = "H103", failsWith = "the deposed leader still runs")
     void damageThatNoCopyCanPatchDoesNotEndIt(@TempDir Path root) throws Exception {
         deposeDamagedLeader(root, 25_000, true);
     }
@@ -96,6 +95,7 @@ class DamagedTailIT {
                                     cluster.describe(sample.topic).getFirst().isr())
                             .as("the copies in sync after the truncation")
                             .hasSize(3));
+            assertThat(cluster.output(0)).doesNotContain("The node starts again");
         }
     }
 

@@ -1,5 +1,12 @@
 package dev.tarn.broker;
 
+import java.util.concurrent.TimeUnit;
+import dev.tarn.log.LogRecord;
+import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.LogAdmin;
+import dev.tarn.log.Log;
+import dev.tarn.log.Topic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -18,9 +25,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** One log node on a small file system of its own, which only this test's processes see. */
 class FullDiskIT {
     private static final String MOUNT = "mount -t tmpfs -o size=32m none \"$0\" && exec \"$@\"";
+    private static final String FILLER = "another program's file";
     private static final String FILLED = "The disk is full";
     private static final String STARTED = "The node has started again";
     private static final String RUNS = "The node still runs";
+    private static final String RESUMED = "With room, it serves its records again";
 
     private enum Fill {
         WHILE_DOWN,
@@ -42,11 +51,10 @@ class FullDiskIT {
     }
 
     @Test
-    @KnownBug(value = "H1181", failsWith = "a node on a disk that stays full")
     void norDoesItEndIfThatProgramTakesEveryBlockThatIsFreed() throws Exception {
         assertThat(run(Fill.AGAIN_AND_AGAIN))
                 .as("a node on a disk that stays full")
-                .contains(RUNS);
+                .contains(RUNS, RESUMED);
     }
 
     private String run(Fill fill) throws Exception {
@@ -75,11 +83,15 @@ class FullDiskIT {
         return builder.start();
     }
 
-    public static void main(String[] args) throws IOException {
+    public static void main(String[] args) throws Exception {
         try (LogCluster cluster = new LogCluster(Path.of(args[0]), 1)) {
             cluster.start(0);
             cluster.awaitReady(0);
             Fill fill = Fill.valueOf(args[1]);
+            if (fill == Fill.AGAIN_AND_AGAIN) {
+                keepFull(cluster);
+                return;
+            }
             if (fill == Fill.WHILE_DOWN) {
                 cluster.kill(0);
             }
@@ -93,19 +105,40 @@ class FullDiskIT {
                 return;
             }
             long laterTick = cluster.stamp(0).getTick() + 20;
-            LogCluster.eventually("it has ticked on or ended", () -> {
-                if (fill == Fill.AGAIN_AND_AGAIN) {
-                    fill(cluster.dir(0));
-                }
-                return cluster.stamp(0).getTick() > laterTick || !cluster.isAlive(0);
-            });
+            LogCluster.eventually("it has ticked on or ended", () -> cluster.stamp(0).getTick() > laterTick || !cluster.isAlive(0));
             System.out.println(cluster.isAlive(0) ? RUNS : cluster.output(0));
+        }
+    }
+
+    /** No node can write on such a disk, so it must wait, and go on by itself once there is room. */
+    private static void keepFull(LogCluster cluster) throws Exception {
+        Topic topic = Topic.stream(1);
+        byte[] value = "saved before the disk was full".getBytes(UTF_8);
+        try (LogAdmin admin = new KafkaLogAdmin(cluster.config);
+                Log log = new KafkaLog(cluster.config, "east")) {
+            LogCluster.create(admin, topic, 1);
+            long offset = log.append(topic, 0, value).get();
+            LogCluster.eventually("it waits or has ended", () -> {
+                fill(cluster.dir(0));
+                return cluster.output(0).contains("so the node waits") || !cluster.isAlive(0);
+            });
+            System.out.println(FILLED);
+            System.out.println(cluster.isAlive(0) ? RUNS : cluster.output(0));
+
+            Files.delete(cluster.dir(0).resolve(FILLER));
+            LogCluster.eventually("it is ready or has ended", () -> !cluster.isAlive(0) || cluster.report(0).getReady());
+            if (cluster.isAlive(0)) {
+                try (Log.Cursor cursor = log.open(topic, 0, offset, LogRecord.NO_EPOCH)) {
+                    assertThat(cursor.next().get(1, TimeUnit.MINUTES).getFirst().value()).isEqualTo(value);
+                }
+                System.out.println(RESUMED);
+            }
         }
     }
 
     private static void fill(Path dir) throws IOException {
         try {
-            Files.write(dir.resolve("another program's file"), new byte[32 << 20], CREATE, APPEND);
+            Files.write(dir.resolve(FILLER), new byte[32 << 20], CREATE, APPEND);
         } catch (IOException full) {
             if (!String.valueOf(full.getMessage()).contains("No space left")) {
                 throw full;

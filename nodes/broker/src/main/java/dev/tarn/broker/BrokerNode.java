@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.kafka.Restart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -116,7 +117,8 @@ public final class BrokerNode implements RunningNode {
         Files.createDirectories(Path.of(node.dir()));
         disk = Disk.open(cluster.id(), node, files);
         NodeDir dir = new NodeDir(Path.of(node.dir()));
-        dir.spare().makeRoomToStart();
+        dir.spare().awaitRoomToStart();
+        Restart.watchDisk(() -> !closed && dir.spare().diskIsNearlyFull());
         roster = new Roster(cluster, node, this::kafka);
         timekeeper = new Timekeeper(roster, node, disk.stamp().getMetadataEnd() > 0, this::unfencedBrokers);
         standIn = new StandIn(cluster, node, roster, timekeeper::awaitTime);
@@ -203,7 +205,7 @@ public final class BrokerNode implements RunningNode {
         return follower::state;
     }
 
-    /** Returns at once. A failure to start Kafka ends the process, as Kafka's own fatal errors do. */
+    /** Returns as soon as its disk has room. A failure to start Kafka ends the process, as Kafka's own fatal errors do. */
     public static BrokerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
         ThreadFactory threads =
                 Thread.ofPlatform().name("tarn-log-sync").daemon().factory();
@@ -254,7 +256,7 @@ public final class BrokerNode implements RunningNode {
         } catch (Exception failure) {
             if (!closed) {
                 LOG.error("{} could not start Kafka in {}", node.name(), node.dir(), failure);
-                Runtime.getRuntime().halt(1);
+                Restart.ifDiskIsFull(1);
             }
         }
     }

@@ -192,12 +192,7 @@ final class Refusals implements BrokerRules {
                                     .map(KafkaSegment::file)
                                     .toList());
             long end = kafka.truncateAnyway(partition, offset);
-            node.disk()
-                    .updateInventory(inventory -> inventory.with(
-                            partition,
-                            inventory
-                                    .get(partition)
-                                    .map(held -> new Held(held.topicId(), Math.min(held.start(), end), end))));
+            node.disk().updateInventory(inventory -> inventory.cutAt(partition, end));
             refusals.remove(partition);
             kafka.followAgain(partition);
         }

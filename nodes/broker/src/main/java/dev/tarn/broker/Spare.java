@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
@@ -16,13 +17,28 @@ record Spare(Path dir) {
     private static final int LEAST_TO_START_BYTES = 1 << 20;
 
     /** Call it before the node's first write. Kafka maps its indexes, and on a full disk would crash as it filled them. */
-    void makeRoomToStart() throws IOException {
+    void awaitRoomToStart() throws IOException {
         giveUpIfFull();
-        if (Files.getFileStore(dir).getUsableSpace() < LEAST_TO_START_BYTES) {
-            throw new TarnException(
-                    ErrorCode.UNAVAILABLE,
-                    "The disk of " + dir + " is full. Free " + (MOST_BYTES >> 20)
-                            + " MiB or grow the disk, and start the node again. Delete nothing in that folder");
+        FileStore disk = Files.getFileStore(dir);
+        if (disk.getUsableSpace() < LEAST_TO_START_BYTES) {
+            LoggerFactory.getLogger(Spare.class)
+                    .error(
+                            "The disk of {} is full, so the node waits. Free {} MiB or grow the disk. Delete nothing in that folder",
+                            dir,
+                            MOST_BYTES >> 20);
+        }
+        while (disk.getUsableSpace() < LEAST_TO_START_BYTES) {
+            Uninterruptibles.sleepUninterruptibly(Guard.POLL);
+        }
+    }
+
+    /** Also if the file has just been given up. */
+    boolean diskIsNearlyFull() {
+        try {
+            FileStore disk = Files.getFileStore(dir);
+            return disk.getUsableSpace() < LEAST_TO_START_BYTES + 2L * bytes(disk);
+        } catch (IOException broken) {
+            return false;
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.kafka.Restart;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.tarn.proto.DiskStamp;
 import java.io.IOException;
@@ -57,9 +58,9 @@ final class Ticker implements AutoCloseable {
             // A trim or a deletion can get in the way of one.
             if (++failures == MAX_FAILURES && !closing) {
                 LOG.error(
-                        "Can't write the disk's stamp. The node ends, since a loss on this disk would go unseen",
+                        "Can't write the disk's stamp. The node stops, since a loss on this disk would go unseen",
                         failure);
-                Runtime.getRuntime().halt(1);
+                Restart.ifDiskIsFull(1);
             } else if (!closing) {
                 LOG.warn("Can't write the disk's stamp now: {}", failure.toString());
             }

@@ -29,7 +29,7 @@ public interface BrokerRules {
     /** If this throws, Kafka leaves the log as it is, and follows nobody until the partition's leader changes. */
     void checkTruncation(UnifiedLog log, long offset);
 
-    /** Called just before a truncation that has passed that check. */
+    /** Called just before a truncation that has passed that check. If this throws, the same happens. */
     void willTruncate(UnifiedLog log, long offset);
 
     EpochProofs confirmations();

@@ -1,5 +1,6 @@
 package dev.tarn.broker.kafka;
 
+import kafka.server.ReplicaManager;
 import dev.tarn.broker.supervisor.BenchingController;
 import dev.tarn.broker.supervisor.Supervised;
 import dev.tarn.proto.BrokerMetadata;
@@ -361,6 +362,22 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
     public long truncateAnyway(TopicPartition partition, long offset) {
         loadedBroker().orElseThrow().truncateAnyway(partition, offset);
         return hosted(partition).orElseThrow().localLogOrException().logEndOffset();
+    }
+
+    /**
+     * Runs the repair of a copy that has stopped following in that epoch, while no leader can change, and has it follow again.
+     * Returns false, and does nothing, unless it is stopped.
+     */
+    public boolean followAgainAfter(TopicPartition partition, int epoch, Runnable repair) {
+        ReplicaManager replicas = loadedBroker().orElseThrow().replicaManager();
+        synchronized (Fields.get(ReplicaManager.class, replicas, "replicaStateChangeLock")) {
+            if (leaderEpoch(partition) != epoch || replicas.replicaFetcherManager().getFetcher(partition).isDefined()) {
+                return false;
+            }
+            repair.run();
+            followAgain(partition);
+            return true;
+        }
     }
 
     /** Kafka would leave a partition that failed alone until its leader changed. */

@@ -10,8 +10,13 @@ public final class Fields {
     private Fields() {}
 
     public static Object get(Object owner, String name) {
+        return get(owner.getClass(), owner, name);
+    }
+
+    /** Of a field that this superclass declares. */
+    static Object get(Class<?> declaring, Object owner, String name) {
         try {
-            return open(owner, name).get(owner);
+            return open(declaring, name).get(owner);
         } catch (ReflectiveOperationException e) {
             throw changed(owner, name, e);
         }
@@ -19,7 +24,7 @@ public final class Fields {
 
     public static void set(Object owner, String name, Object value) {
         try {
-            open(owner, name).set(owner, value);
+            open(owner.getClass(), name).set(owner, value);
         } catch (ReflectiveOperationException e) {
             throw changed(owner, name, e);
         }
@@ -41,8 +46,8 @@ public final class Fields {
         }
     }
 
-    private static Field open(Object owner, String name) throws NoSuchFieldException {
-        Field field = owner.getClass().getDeclaredField(name);
+    private static Field open(Class<?> declaring, String name) throws NoSuchFieldException {
+        Field field = declaring.getDeclaredField(name);
         field.setAccessible(true);
         return field;
     }

@@ -126,7 +126,7 @@ public final class Syncer {
             } catch (IOException failure) {
                 // The kernel has dropped the pages, so a second try would succeed without them.
                 LoggerFactory.getLogger(Syncer.class).error("Can't sync {}", log.topicPartition(), failure);
-                Runtime.getRuntime().halt(1);
+                Restart.ifDiskIsFull(1);
             }
         }
     }
