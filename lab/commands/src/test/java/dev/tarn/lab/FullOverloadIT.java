@@ -26,13 +26,20 @@ class FullOverloadIT {
     @Test
     @KnownBug(value = "H1150", failsWith = SPEED, racy = true)
     void besideAHotPrefix() throws Exception {
-        judge(run("hot-prefix"));
+        judge(run("hot-prefix"),
+"No wrong answer from placed", "No failed write to placed", "No wrong answer from quiet", "No failed write to quiet",
+"Other prefixes, through the same clients: no failed read", "Other prefixes, through the same clients: read p99 under 5 ms",
+"Another dataset: no failed read", "Another dataset: read p99 under 5 ms");
     }
 
     @Test
     @KnownBug(value = "H1150", failsWith = SPEED, racy = true)
     void inAnOverload() throws Exception {
-        judge(run("overload"));
+        judge(run("overload"),
+"No wrong answer from loud", "No failed write to loud", "No wrong answer from quiet", "No failed write to quiet",
+"Goodput stays above 85% of its peak", "The servers' memory stays flat", "Under overload: under 0.1% of reads go abroad",
+"From 5 s after the overload: no failed read", "From 5 s after the overload: read p99 under 5 ms",
+"Another dataset: no failed read", "Another dataset: read p99 under 5 ms");
     }
 
     /** As a process, since the generator may have 200,000 reads under way, which is too many for a test's heap. */
@@ -47,7 +54,7 @@ class FullOverloadIT {
         return new ObjectMapper().readTree(output).at("/scenarios/0");
     }
 
-    private static void judge(JsonNode outcome) {
+    private static void judge(JsonNode outcome, String... demands) {
         List<JsonNode> missed = outcome.path("demands")
                 .valueStream()
                 .filter(finding -> !finding.get("status").asText().equals("MET"))
@@ -56,6 +63,7 @@ class FullOverloadIT {
         assertThat(outcome.path("promises"))
                 .isNotEmpty()
                 .allMatch(verdict -> verdict.get("status").asText().equals("KEPT"));
+        assertThat(outcome.path("demands").findValuesAsText("demand")).contains(demands);
         assertThat(missed).allMatch(finding -> isOnSpeed(finding.get("demand").asText()));
         assertThat(missed).as(SPEED).isEmpty();
     }
