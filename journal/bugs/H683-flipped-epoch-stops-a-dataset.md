@@ -14,4 +14,11 @@ The first fix only sent a reader to another copy. That can't help a follower, si
 
 **Tests.** `DamageIT.aFlippedEpochInTheLastBatchReachesNoReader` and `DamagedTailIT.aFlippedEpochReachesNoFollowerAndCostsNoFailover`. Both failed before their fixes, the second with a write that was not confirmed in 15 s.
 
-**Still open on an existing Kafka,** whose brokers pass such an epoch on. The expected failure in `ReadPositionTest` shows that a reader then believes it.
+## On an existing Kafka
+
+Its brokers pass such an epoch on. So there a reader believes a lone batch's new epoch only once a second copy has named it. If no other copy answers, it believes the first.
+
+**Cost.** On an existing Kafka only: one more fetch, often from another region, when a cursor's first batch or a new leader's first batch comes alone. That was not timed.
+
+**Tests.** `ReadPositionTest.aLoneBatchsFlippedEpochSpoilsNoLaterOne`, which was an expected failure, and two more cases there. `StockBrokersIT` flips the bit under a stock broker. Its control, a reader
+that trusts the broker as all did before, gets the wrong epoch.

@@ -121,7 +121,8 @@ final class CopyChoice {
         return nowNanos - restUntilNanos < 0;
     }
 
-    private void reset() {
+    /** It asks the leader next. */
+    void reset() {
         named = NONE;
         avoided.clear();
     }

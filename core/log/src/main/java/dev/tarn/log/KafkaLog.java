@@ -188,7 +188,7 @@ public final class KafkaLog implements Log {
                 return cursor.get();
             }
         }
-        SharedFetcher reader = new SharedFetcher(lane, () -> clients.fetcher(lane, region));
+        SharedFetcher reader = new SharedFetcher(lane, cluster.kafka() != null, () -> clients.fetcher(lane, region));
         candidates.add(reader);
         return reader.open(target, from, lastEpoch).orElseThrow();
     }

@@ -1,5 +1,8 @@
 package dev.tarn.log;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashMultimap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,7 +34,9 @@ final class ReadPosition {
         /** The bytes are wrong. */
         DAMAGE,
         /** They are a sound batch, but not the next. */
-        GAP
+        GAP,
+        /** They are a lone batch with a new epoch, which another copy should confirm. */
+        DOUBT
     }
 
     /** The fault is only told when there are no records, since the next fetch will meet it first. */
@@ -48,12 +53,19 @@ final class ReadPosition {
 
     private final boolean recycles;
 
+    /** Null if the brokers check the epochs themselves. Otherwise who has named which epoch for the next batch. */
+    private final @Nullable SetMultimap<Integer, Integer> brokersByEpoch;
+
     ReadPosition(long offset, int lastEpoch) {
-        this(offset, lastEpoch, false);
+        this(offset, lastEpoch, false, false);
     }
 
-    /** @param recycles whether its records are {@linkplain LogRecord#recyclable recyclable} */
-    ReadPosition(long offset, int lastEpoch, boolean recycles) {
+    /**
+     * @param recycles whether its records are {@linkplain LogRecord#recyclable recyclable}
+     * @param doubtsEpochs whether the brokers may pass on a damaged epoch, as those of an existing Kafka do
+     */
+    ReadPosition(long offset, int lastEpoch, boolean recycles, boolean doubtsEpochs) {
+        brokersByEpoch = doubtsEpochs ? HashMultimap.create() : null;
         this.recycles = recycles;
         this.offset = offset;
         this.lastEpoch = lastEpoch;
@@ -88,10 +100,14 @@ final class ReadPosition {
         return first;
     }
 
+    boolean isInDoubt() {
+        return brokersByEpoch != null && !brokersByEpoch.isEmpty();
+    }
+
     /** Moves past what it returns. It starts on no compressed batch once it has unpacked {@code room} bytes. */
-    Decoded advance(MemoryRecords fetched, long room) {
+    Decoded advance(MemoryRecords fetched, int brokerId, long room) {
         List<RecordBatch> batches = new ArrayList<>();
-        Fault fault = check(fetched, batches);
+        Fault fault = check(fetched, brokerId, batches);
         List<LogRecord> records = new ArrayList<>();
         long unpacked = 0;
         for (RecordBatch batch : batches) {
@@ -99,6 +115,9 @@ final class ReadPosition {
                 return new Decoded(records, unpacked, Fault.NONE);
             }
             brokersWithGap.clear();
+            if (brokersByEpoch != null) {
+                brokersByEpoch.clear();
+            }
             long size = batch.isCompressed() ? unpackedSize(batch) : 0;
             unpacked += size;
             if (batch.isControlBatch() || size > KafkaLayout.MAX_BATCH_BYTES) {
@@ -113,7 +132,7 @@ final class ReadPosition {
     }
 
     /** Collects the batches that can be trusted. */
-    private Fault check(MemoryRecords fetched, List<RecordBatch> sound) {
+    private Fault check(MemoryRecords fetched, int brokerId, List<RecordBatch> sound) {
         long next = offset;
         int epoch = lastEpoch;
         // The last batch has something that only the next can confirm: a new epoch, or its place in the log.
@@ -135,9 +154,21 @@ final class ReadPosition {
         }
         if (unconfirmed && (fault == Fault.GAP || sound.size() > 1)) {
             sound.remove(sound.size() - 1);
+        } else if (unconfirmed && epoch != lastEpoch && !isConfirmed(epoch, brokerId)) {
+            sound.clear();
+            return Fault.DOUBT;
         }
         // A broker sends at least one whole batch, or nothing.
         return fault == Fault.NONE && sound.isEmpty() && fetched.sizeInBytes() > 0 ? Fault.DAMAGE : fault;
+    }
+
+    /** By a second copy. If the first is asked again, no other could answer, and it is believed unless one has differed. */
+    private boolean isConfirmed(int epoch, int brokerId) {
+        if (brokersByEpoch == null) {
+            return true;
+        }
+        boolean askedAgain = !brokersByEpoch.put(epoch, brokerId);
+        return brokersByEpoch.get(epoch).size() > 1 || (askedAgain && brokersByEpoch.size() == 1);
     }
 
     private static Fault check(RecordBatch batch, long next, int epoch, boolean mayBeginEarlier) {
