@@ -2,7 +2,6 @@ package dev.tarn.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,10 +60,14 @@ class ReadPositionTest {
     @Test
     void recordsThatAreMissingAreAGap() {
         ReadPosition position = new ReadPosition(0, LogRecord.NO_EPOCH);
-        assertThat(position.advance(records(join(batch(0, 4))), 1, ROOM).records()).hasSize(3);
-        assertThat(position.advance(records(join(batch(4, 4))), 1, ROOM).fault()).isEqualTo(ReadPosition.Fault.GAP);
-        assertThat(position.advance(records(join(batch(2, 4))), 1, ROOM).fault()).isEqualTo(ReadPosition.Fault.GAP);
-        assertThat(position.advance(records(join(batch(3, 3))), 1, ROOM).fault()).isEqualTo(ReadPosition.Fault.GAP);
+        assertThat(position.advance(records(join(batch(0, 4))), 1, ROOM).records())
+                .hasSize(3);
+        assertThat(position.advance(records(join(batch(4, 4))), 1, ROOM).fault())
+                .isEqualTo(ReadPosition.Fault.GAP);
+        assertThat(position.advance(records(join(batch(2, 4))), 1, ROOM).fault())
+                .isEqualTo(ReadPosition.Fault.GAP);
+        assertThat(position.advance(records(join(batch(3, 3))), 1, ROOM).fault())
+                .isEqualTo(ReadPosition.Fault.GAP);
         assertThat(position.offset()).isEqualTo(3);
     }
 

@@ -26,20 +26,34 @@ class FullOverloadIT {
     @Test
     @KnownBug(value = "H1150", failsWith = SPEED, racy = true)
     void besideAHotPrefix() throws Exception {
-        judge(run("hot-prefix"),
-"No wrong answer from placed", "No failed write to placed", "No wrong answer from quiet", "No failed write to quiet",
-"Other prefixes, through the same clients: no failed read", "Other prefixes, through the same clients: read p99 under 5 ms",
-"Another dataset: no failed read", "Another dataset: read p99 under 5 ms");
+        judge(
+                run("hot-prefix"),
+                "No wrong answer from placed",
+                "No failed write to placed",
+                "No wrong answer from quiet",
+                "No failed write to quiet",
+                "Other prefixes, through the same clients: no failed read",
+                "Other prefixes, through the same clients: read p99 under 5 ms",
+                "Another dataset: no failed read",
+                "Another dataset: read p99 under 5 ms");
     }
 
     @Test
     @KnownBug(value = "H1150", failsWith = SPEED, racy = true)
     void inAnOverload() throws Exception {
-        judge(run("overload"),
-"No wrong answer from loud", "No failed write to loud", "No wrong answer from quiet", "No failed write to quiet",
-"Goodput stays above 85% of its peak", "The servers' memory stays flat", "Under overload: under 0.1% of reads go abroad",
-"From 5 s after the overload: no failed read", "From 5 s after the overload: read p99 under 5 ms",
-"Another dataset: no failed read", "Another dataset: read p99 under 5 ms");
+        judge(
+                run("overload"),
+                "No wrong answer from loud",
+                "No failed write to loud",
+                "No wrong answer from quiet",
+                "No failed write to quiet",
+                "Goodput stays above 85% of its peak",
+                "The servers' memory stays flat",
+                "Under overload: under 0.1% of reads go abroad",
+                "From 5 s after the overload: no failed read",
+                "From 5 s after the overload: read p99 under 5 ms",
+                "Another dataset: no failed read",
+                "Another dataset: read p99 under 5 ms");
     }
 
     /** As a process, since the generator may have 200,000 reads under way, which is too many for a test's heap. */

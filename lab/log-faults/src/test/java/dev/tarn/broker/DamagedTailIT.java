@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tarn.broker.copy.BatchReader;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.Log;
 import java.nio.ByteBuffer;

@@ -1,24 +1,23 @@
 package dev.tarn.broker;
 
-import java.util.concurrent.TimeUnit;
-import dev.tarn.log.LogRecord;
-import dev.tarn.log.KafkaLogAdmin;
-import dev.tarn.log.KafkaLog;
-import dev.tarn.log.LogAdmin;
-import dev.tarn.log.Log;
-import dev.tarn.log.Topic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tarn.known.KnownBug;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.log.Log;
+import dev.tarn.log.LogAdmin;
+import dev.tarn.log.LogRecord;
+import dev.tarn.log.Topic;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,7 +104,8 @@ class FullDiskIT {
                 return;
             }
             long laterTick = cluster.stamp(0).getTick() + 20;
-            LogCluster.eventually("it has ticked on or ended", () -> cluster.stamp(0).getTick() > laterTick || !cluster.isAlive(0));
+            LogCluster.eventually(
+                    "it has ticked on or ended", () -> cluster.stamp(0).getTick() > laterTick || !cluster.isAlive(0));
             System.out.println(cluster.isAlive(0) ? RUNS : cluster.output(0));
         }
     }
@@ -126,10 +126,13 @@ class FullDiskIT {
             System.out.println(cluster.isAlive(0) ? RUNS : cluster.output(0));
 
             Files.delete(cluster.dir(0).resolve(FILLER));
-            LogCluster.eventually("it is ready or has ended", () -> !cluster.isAlive(0) || cluster.report(0).getReady());
+            LogCluster.eventually(
+                    "it is ready or has ended",
+                    () -> !cluster.isAlive(0) || cluster.report(0).getReady());
             if (cluster.isAlive(0)) {
                 try (Log.Cursor cursor = log.open(topic, 0, offset, LogRecord.NO_EPOCH)) {
-                    assertThat(cursor.next().get(1, TimeUnit.MINUTES).getFirst().value()).isEqualTo(value);
+                    assertThat(cursor.next().get(1, TimeUnit.MINUTES).getFirst().value())
+                            .isEqualTo(value);
                 }
                 System.out.println(RESUMED);
             }

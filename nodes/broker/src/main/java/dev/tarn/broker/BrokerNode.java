@@ -1,6 +1,5 @@
 package dev.tarn.broker;
 
-import dev.tarn.broker.kafka.Restart;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -10,6 +9,7 @@ import dev.tarn.broker.kafka.BrokerSettings;
 import dev.tarn.broker.kafka.EmbeddedKafka;
 import dev.tarn.broker.kafka.KafkaQuorum;
 import dev.tarn.broker.kafka.Placement;
+import dev.tarn.broker.kafka.Restart;
 import dev.tarn.broker.kafka.Syncer;
 import dev.tarn.broker.supervisor.Supervisor;
 import dev.tarn.log.KafkaLayout;

@@ -1,8 +1,6 @@
 package dev.tarn.broker;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;

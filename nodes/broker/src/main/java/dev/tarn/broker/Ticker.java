@@ -1,7 +1,7 @@
 package dev.tarn.broker;
 
-import dev.tarn.broker.kafka.Restart;
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.tarn.broker.kafka.Restart;
 import dev.tarn.proto.DiskStamp;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,15 +1,14 @@
 package dev.tarn.broker;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.UncheckedIOException;
-import java.time.Duration;
-import dev.tarn.broker.kafka.Restart;
 import dev.tarn.broker.copy.Damage;
 import dev.tarn.broker.copy.SegmentTruncation;
 import dev.tarn.broker.kafka.EmbeddedKafka;
 import dev.tarn.broker.kafka.Placement;
+import dev.tarn.broker.kafka.Restart;
 import java.io.IOException;
-import java.util.List;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.apache.kafka.common.TopicPartition;
@@ -87,12 +86,16 @@ record Truncations(NodeParts node, EmbeddedKafka kafka) {
     }
 
     private static Optional<LogSegment> segmentAt(UnifiedLog log, long offset) {
-        return log.logSegments(offset, offset + 1).stream().findFirst().filter(segment -> offset >= segment.baseOffset());
+        return log.logSegments(offset, offset + 1).stream()
+                .findFirst()
+                .filter(segment -> offset >= segment.baseOffset());
     }
 
     private static Optional<Damage> find(UnifiedLog log, long offset) throws IOException {
         Optional<LogSegment> segment = segmentAt(log, offset);
-        return segment.isEmpty() ? Optional.empty() : SegmentTruncation.prepare(segment.get(), log.logStartOffset(), offset);
+        return segment.isEmpty()
+                ? Optional.empty()
+                : SegmentTruncation.prepare(segment.get(), log.logStartOffset(), offset);
     }
 
     private Optional<Damage> mend(UnifiedLog log, long offset) throws IOException, InterruptedException {
@@ -108,7 +111,13 @@ record Truncations(NodeParts node, EmbeddedKafka kafka) {
             node.health().damaged(partition, found.get().toString());
             Optional<Placement.Copy> copy = kafka.placement().flatMap(placement -> placement.copy(partition));
             boolean patched = copy.isPresent()
-                    && Repairs.patch(node, copy.get(), found.get(), savedEnd, OptionalInt.of(segmentAt(log, offset).map(LogSegment::size).orElse(0)));
+                    && Repairs.patch(
+                            node,
+                            copy.get(),
+                            found.get(),
+                            savedEnd,
+                            OptionalInt.of(
+                                    segmentAt(log, offset).map(LogSegment::size).orElse(0)));
             unpatched = patched ? Optional.empty() : found;
         }
     }

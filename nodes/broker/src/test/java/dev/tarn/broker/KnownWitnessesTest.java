@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Maps;
 import dev.tarn.broker.kafka.NoteWaiter;
 import dev.tarn.broker.kafka.Placement;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNote;
@@ -88,6 +89,17 @@ class KnownWitnessesTest implements NoteWaiter, Transport {
         assertThat(objection(1)).get().asString().contains("may have a note");
         setDown(0, 7);
         assertThat(objection(1)).get().asString().contains("-7 has a note");
+    }
+
+    @Test
+    @KnownBug(value = "H1401", failsWith = "a save while 1,492 of east's servers are up")
+    void savesGoOnWithARegionLostAndEightWitnessesOfAnotherDown() {
+        IntStream.range(0, 1500).forEach(n -> down.add("west-" + n));
+        IntStream.range(0, 8).forEach(n -> down.add("east-" + n));
+        trySaving();
+        await().atMost(PATIENCE)
+                .until(() -> saved.isDone() || !health.report().getWaiting().isEmpty());
+        assertThat(saved).as("a save while 1,492 of east's servers are up").isCompleted();
     }
 
     @Test

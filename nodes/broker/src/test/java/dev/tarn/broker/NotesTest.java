@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tarn.broker.kafka.NoteWaiter;
 import dev.tarn.broker.kafka.Placement;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Reply;
@@ -80,6 +81,16 @@ class NotesTest implements NoteWaiter, Transport {
         down.remove("east");
         assertThat(saved).succeedsWithin(PATIENCE);
         await().atMost(PATIENCE).until(() -> health.report().getWaiting().isEmpty());
+    }
+
+    @Test
+    @KnownBug(value = "H52", failsWith = "a save while two regions' log nodes are up")
+    void savesGoOnWithARegionLostAndTheServersOfAnotherDown() {
+        down.addAll(List.of("east", "west"));
+        trySaving();
+        await().atMost(PATIENCE)
+                .until(() -> saved.isDone() || !health.report().getWaiting().isEmpty());
+        assertThat(saved).as("a save while two regions' log nodes are up").isCompleted();
     }
 
     @Test

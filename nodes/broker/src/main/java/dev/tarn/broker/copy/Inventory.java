@@ -115,6 +115,9 @@ public record Inventory(Map<TopicPartition, Held> copies) {
 
     /** For a copy that has given up its records from that offset on. */
     public Inventory cutAt(TopicPartition partition, long end) {
-        return with(partition, get(partition).map(held -> new Held(held.topicId(), Math.min(held.start(), end), Math.min(held.end(), end))));
+        return with(
+                partition,
+                get(partition)
+                        .map(held -> new Held(held.topicId(), Math.min(held.start(), end), Math.min(held.end(), end))));
     }
 }

@@ -1,6 +1,5 @@
 package dev.tarn.broker.kafka;
 
-import kafka.server.ReplicaManager;
 import dev.tarn.broker.supervisor.BenchingController;
 import dev.tarn.broker.supervisor.Supervised;
 import dev.tarn.proto.BrokerMetadata;
@@ -21,6 +20,7 @@ import kafka.server.ControllerServer;
 import kafka.server.InitialFetchState;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
+import kafka.server.ReplicaManager;
 import kafka.server.SharedServer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -371,7 +371,8 @@ public final class EmbeddedKafka implements Supervised, AutoCloseable {
     public boolean followAgainAfter(TopicPartition partition, int epoch, Runnable repair) {
         ReplicaManager replicas = loadedBroker().orElseThrow().replicaManager();
         synchronized (Fields.get(ReplicaManager.class, replicas, "replicaStateChangeLock")) {
-            if (leaderEpoch(partition) != epoch || replicas.replicaFetcherManager().getFetcher(partition).isDefined()) {
+            if (leaderEpoch(partition) != epoch
+                    || replicas.replicaFetcherManager().getFetcher(partition).isDefined()) {
                 return false;
             }
             repair.run();
