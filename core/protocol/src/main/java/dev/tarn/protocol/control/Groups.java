@@ -93,6 +93,10 @@ public final class Groups {
         for (Dataset member : members) {
             requireAlone(member, "A dataset can be in only one. See `tarn group delete GROUP`");
             requireSettled(member);
+            if (member.getPushesList().stream().anyMatch(push -> push.getOfRestore() && States.running(push))) {
+                throw Rejections.conflict("Dataset " + name(member)
+                        + " is being restored. Wait for that, or end a restore that has stopped with `tarn abort`");
+            }
         }
         requireOneLabel(Maps.toMap(
                 names,
@@ -262,8 +266,7 @@ public final class Groups {
 
     private static void rollBack(ClusterState.Builder state, long offset, List<Dataset> members, Command command) {
         if (command.hasRollBackTo()
-                && members.stream()
-                        .allMatch(member -> RollbackRules.readsAs(member.toBuilder(), command.getRollBackTo()))) {
+                && members.stream().allMatch(member -> RollbackRules.changesNothing(member.toBuilder(), command))) {
             throw Rejections.conflict(
                     "Group " + command.getDataset() + " already reads as version " + command.getRollBackTo());
         }

@@ -50,7 +50,7 @@ final class RollbackRules {
 
         // First, since trying again would not help.
         Version target = upgraded && command.hasRollBackTo()
-                ? kept(dataset, command.getRollBackTo())
+                ? kept(dataset, command)
                 : (command.getKeepsPatches() ? previousPush(dataset) : previous(dataset, current))
                         .orElseThrow(() ->
                                 command.getKeepsPatches() ? noEarlierPush(dataset) : noEarlierBase(dataset, current));
@@ -180,16 +180,29 @@ final class RollbackRules {
                                 .equals(cut));
     }
 
-    private static Version kept(Dataset.Builder dataset, long number) {
+    private static Version kept(Dataset.Builder dataset, Command command) {
+        long number = command.getRollBackTo();
         Version target = States.version(dataset, number)
                 .orElseThrow(() -> Rejections.notFound("Dataset " + name(dataset) + " keeps the versions "
                         + dataset.getVersionsList().stream()
                                 .map(Version::getNumber)
                                 .toList() + ", not " + number));
-        if (dataset.getGroup().isEmpty() && readsAs(dataset, number)) {
-            throw Rejections.conflict("Dataset " + name(dataset) + " already reads as version " + number);
+        if (dataset.getGroup().isEmpty() && changesNothing(dataset, command)) {
+            throw Rejections.conflict("Dataset " + name(dataset) + " already reads as version " + number
+                    + (command.getKeepsPatches() ? " with its patches kept" : ""));
         }
         return target;
+    }
+
+    /** For a rollback that names its target. Each new version would push an older one out. */
+    static boolean changesNothing(Dataset.Builder dataset, Command command) {
+        Version current = States.currentVersion(dataset);
+        return readsAs(dataset, command.getRollBackTo())
+                || (command.getKeepsPatches()
+                        && States.version(dataset, command.getRollBackTo())
+                                .filter(target -> target.getPushId() == current.getPushId()
+                                        && current.getPatchesList().containsAll(target.getPatchesList()))
+                                .isPresent());
     }
 
     static boolean readsAs(Dataset.Builder dataset, long number) {

@@ -162,6 +162,17 @@ class KeptVersionsTest {
     }
 
     @Test
+    void aRepeatOfSuchARollbackByNumberIsRefusedAndCostsNoWayBack() {
+        pushGoodAndBad();
+        patch(1);
+        Runnable rollBack =
+                () -> tarn.rollBack("a", command -> command.setRollBackTo(1).setKeepsPatches(true));
+        rollBack.run();
+        assertThatThrownBy(rollBack::run).hasMessageContaining("already reads as version 1");
+        assertThat(tarn.rollBack("a")).isEqualTo("good");
+    }
+
+    @Test
     void aRollbackThatCannotKeepAPatchSaysHowToGoOn() {
         pushGoodAndBad();
         patch(1);
