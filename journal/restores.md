@@ -26,6 +26,9 @@ Marks belong to the stream and not to a version, so they can't go back in the sa
 3. The push takes its cut. Had that come first, a write between the cut and the record would count, and then be sent again.
 4. Once it is served, the earlier versions are retired, and the feeds resume.
 
+Reading the backup comes before all of that, so the command also takes a cut at its start. If other writes came since, and none of them would count twice, the push begins again at that cut.
+A replica passes the record of step 2, and a message that is sent again, only once its control state shows the step before.
+
 A crash leaves the feeds paused, and the command can be repeated. No message ever counts twice in a version that is kept.
 
 Partitions of a grown dataset that share a stream are scanned at different positions, and so have different marks, while the stream has one set. Such a backup is exact only if its feeds were idle. Holding the siblings at one position would cure that.

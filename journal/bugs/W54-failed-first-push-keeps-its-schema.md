@@ -32,7 +32,7 @@ The log refuses a write under a hidden schema, and no longer excepts the restore
 The columns still stayed if a write, an erasure or another push had come during the trial. A put stores every column of its schema, so nothing can tell afterwards which ones the writer meant, and hiding any could hide saved values.
 
 **Fix.** `FirstCanary` prevents that state. While a canary shows a dataset's first schema, the dataset refuses to open its stream, to erase, to begin another push and to take another schema.
-The trial is refused if the stream is open already, or another push runs. The ways on are to end the trial, or to register a schema first. A schema that a user had registered before the trial now stays, even if the push brought the same text.
+It still takes over other ledgers, whose keys are spelled already. The trial is refused if the stream is open already, or another push runs. The ways on are to end the trial, or to register a schema first. A schema that a user had registered before the trial now stays, even if the push brought the same text.
 
 **Tests.** `CanaryColumnsTest` has each user before the trial, during it and after both ends. `ReleasesIT.aFirstCanaryHasTheDatasetToItselfAndLeavesNoColumn` uses the real commands. They replace two cases that contradicted each other.
 

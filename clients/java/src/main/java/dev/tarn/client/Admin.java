@@ -174,12 +174,22 @@ public final class Admin {
 
     /** This very dataset, and not a newer one of its name. */
     public CompletableFuture<Void> deleteDataset(Dataset dataset) {
-        return deleteDataset(dataset, List.of());
+        return deleteDataset(dataset, false, List.of());
     }
 
-    /** After a loss of the log, it gives up the erasures that only these servers or regions know, if they don't answer. */
-    public CompletableFuture<Void> deleteDataset(Dataset dataset, List<String> without) {
-        return definitions.delete(dataset, without);
+    /**
+     * The same, with conditions.
+     *
+     * @param ifUnused whether to fail with CONFLICT if it has been pushed or written to by then
+     * @param without after a loss of the log, the servers or regions whose erasures are given up if they don't answer
+     */
+    public CompletableFuture<Void> deleteDataset(Dataset dataset, boolean ifUnused, List<String> without) {
+        return definitions.delete(
+                dataset,
+                Command.newBuilder()
+                        .setIfUnused(ifUnused)
+                        .addAllWithout(without)
+                        .build());
     }
 
     /** Fails with an {@link OutdatedRevisionException} unless the dataset has this {@link Revisions revision}. */

@@ -109,13 +109,16 @@ public final class ErasureAdmin {
         return admin.describe(name)
                 .thenCompose(dataset -> {
                     States.requireFormat(admin.state(), 5, "Taking over another dataset's erasures");
-                    return call(Call.newBuilder()
-                            .setTakeOverLedger(TakeOverLedger.newBuilder()
-                                    .setDatasetId(dataset.getId())
-                                    .setSourceId(ledger)
-                                    .setNamesake(OtherLedgers.named(admin.state(), name)
-                                            .contains(ledger))));
+                    TakeOverLedger.Builder takeover = TakeOverLedger.newBuilder()
+                            .setDatasetId(dataset.getId())
+                            .setSourceId(ledger)
+                            .setNamesake(OtherLedgers.named(admin.state(), name).contains(ledger));
+                    // A deleted dataset erases no more, and the caller may have no right on it.
+                    return takeover.getNamesake()
+                            ? CompletableFuture.completedFuture(takeover)
+                            : ledgerEnd(ledger).thenApply(takeover::setThrough);
                 })
+                .thenCompose(takeover -> call(Call.newBuilder().setTakeOverLedger(takeover)))
                 .thenApply(ErasureReport::getKeys);
     }
 

@@ -97,17 +97,23 @@ public final class AsOf {
 
     /** For a restore, which discards all streamed writes that the backup isn't known to have. */
     public static AsOf restoring(Exported backup) {
-        return new AsOf((client, dataset) -> discardingAllBut(backup)
-                .request(client, dataset)
-                .thenApply(begin -> begin.toBuilder().setOfRestore(true).build()));
+        return restoring(backup, NOW);
     }
 
-    private static AsOf discardingAllBut(Exported backup) {
+    /** The same, but the writes after that cut count on top. */
+    public static AsOf restoring(Exported backup, AsOf cut) {
+        return new AsOf((client, dataset) -> discardingAllBut(backup, cut)
+                .request(client, dataset)
+                .thenApply(begin ->
+                        begin.toBuilder().clearRowCuts().setOfRestore(true).build()));
+    }
+
+    private static AsOf discardingAllBut(Exported backup, AsOf cut) {
         return new AsOf((client, dataset) -> {
             if (!dataset.getStreamed()) {
                 return exported(backup).request(client, dataset);
             }
-            return NOW.withEventsOf(backup)
+            return cut.withEventsOf(backup)
                     .request(client, dataset)
                     .thenApply(begin -> hasEnds(backup, dataset)
                             ? begin

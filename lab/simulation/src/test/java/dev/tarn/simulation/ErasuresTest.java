@@ -129,6 +129,32 @@ class ErasuresTest {
     }
 
     @Test
+    void aLateCopyOfATakeOverErasesNoMoreThanTheFirst() {
+        Quiet.play(quiet -> {
+            Dataset source = quiet.await(quiet.admin()
+                    .createDataset(
+                            quiet.dataset().getSpec().toBuilder()
+                                    .setName("source")
+                                    .build(),
+                            Rows.schema(0)));
+            quiet.push(AsOf.NOW, 1_000);
+            var theirs = quiet.admin().erasures("source");
+            quiet.await(theirs.erase(List.of(1L), new Session()));
+            Faults faults = new Faults(quiet.world);
+            quiet.world.controllers.stream()
+                    .filter(controller -> controller.config.region().equals("east"))
+                    .forEach(controller -> faults.pause(controller, 30_000));
+
+            quiet.await(quiet.admin().erasures(Rows.DATASET).takeOver(source.getId()));
+            quiet.await(theirs.erase(List.of(2L), new Session()));
+            quiet.runFor(45_000);
+
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(Quiet.ABSENT);
+            assertThat(quiet.read(2, ReadOptions.DEFAULT)).isEqualTo(1_000);
+        });
+    }
+
+    @Test
     void manyKeptPushesDontHoldTheStreamPastAPurge() {
         Quiet.play(DatasetSpec.newBuilder().setPurgeMs(WITHIN_MS).setKeep(32), quiet -> {
             quiet.push(AsOf.NOW, 1_000);

@@ -108,7 +108,7 @@ class LostErasuresTest {
 
             assertThatThrownBy(() -> quiet.await(quiet.admin().deleteDataset(dataset)))
                     .hasStackTraceContaining("--without " + last.config.name() + ",");
-            quiet.await(quiet.admin().deleteDataset(dataset, List.of(last.config.name())));
+            quiet.await(quiet.admin().deleteDataset(dataset, false, List.of(last.config.name())));
             quiet.await(quiet.admin().createDataset(dataset.getSpec(), Rows.schema(0)));
             assertThat(quiet.dataset().getId()).isNotEqualTo(dataset.getId());
         });

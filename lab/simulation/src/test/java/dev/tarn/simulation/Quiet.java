@@ -115,9 +115,17 @@ final class Quiet {
     }
 
     Answer ask(SimServer server, long key, int priority) {
+        return ask(States.currentVersion(dataset()).getNumber(), server, key, priority);
+    }
+
+    Answer askOf(long version, SimServer server, long key) {
+        return ask(version, server, key, Priority.CLOSED - 1);
+    }
+
+    private Answer ask(long version, SimServer server, long key, int priority) {
         GetReply reply = await(server.get(new GetRequest(
                 dataset().getId(),
-                States.currentVersion(dataset()).getNumber(),
+                version,
                 new byte[][] {Keys.bytes(key)},
                 new long[] {0},
                 0,

@@ -45,22 +45,29 @@ record Erasures(Controller.Environment world, ControlLog control, Set<Topic> fin
         if (call.getPushId() != 0) {
             return withLedger(call.getDatasetId()).thenCompose(dataset -> propose(dataset, call));
         }
-        return withLastingSchema(call.getDatasetId())
-                .thenCompose(dataset -> save(dataset, call.getKeys())
-                        .thenCompose(number -> announce(dataset, call.getKeys().getPrintsList().stream())
-                                .thenApply(ends -> ErasureReport.newBuilder()
-                                        .setNumber(number)
-                                        .putAllPositions(ends)
-                                        .build())
-                                .exceptionally(failure -> {
-                                    throw new TarnException(
-                                            ErrorCode.OUTCOME_UNKNOWN,
-                                            "Erasure " + number
-                                                    + " is saved, but shows only once the dataset's stream takes records again: "
-                                                    + TarnException.from(failure)
-                                                            .getMessage(),
-                                            failure);
-                                })));
+        return erase(withLastingSchema(call.getDatasetId()), call.getKeys());
+    }
+
+    /** For keys from another ledger, whose spelling doesn't rest on this dataset's schema. */
+    CompletableFuture<ErasureReport> takeOver(long datasetId, KeyPrints keys) {
+        return erase(withLedger(datasetId), keys);
+    }
+
+    private CompletableFuture<ErasureReport> erase(CompletableFuture<Dataset> withLedger, KeyPrints keys) {
+        return withLedger.thenCompose(dataset -> save(dataset, keys)
+                .thenCompose(number -> announce(dataset, keys.getPrintsList().stream())
+                        .thenApply(ends -> ErasureReport.newBuilder()
+                                .setNumber(number)
+                                .putAllPositions(ends)
+                                .build())
+                        .exceptionally(failure -> {
+                            throw new TarnException(
+                                    ErrorCode.OUTCOME_UNKNOWN,
+                                    "Erasure " + number
+                                            + " is saved, but shows only once the dataset's stream takes records again: "
+                                            + TarnException.from(failure).getMessage(),
+                                    failure);
+                        })));
     }
 
     /** Keys are spelled by the schema. This controller may lag behind a first canary's start or end, unless it knows of served data. */

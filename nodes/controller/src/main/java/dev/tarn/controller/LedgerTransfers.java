@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.tarn.log.Ledger;
 import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.CarriedErasures;
@@ -14,11 +15,9 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Erase;
 import dev.tarn.proto.ErasureReport;
 import dev.tarn.proto.KeyPrint;
 import dev.tarn.proto.KeyPrints;
-import dev.tarn.proto.LedgerRecord;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.TakeOverLedger;
 import dev.tarn.protocol.ErasedKeys;
@@ -237,16 +236,19 @@ record LedgerTransfers(Erasures erasures) {
             }
             OtherLedgers.requireFit(from, dataset.getSpec());
             ErasureReport.Builder copied = ErasureReport.newBuilder();
-            return copy(dataset, call.getSourceId(), Long.MAX_VALUE, LedgerRecord::getErasure, copied)
+            Function<Ledger.Entry, KeyPrints> asked = entry -> call.hasThrough() && entry.number() > call.getThrough()
+                    ? KeyPrints.getDefaultInstance()
+                    : entry.record().getErasure();
+            return copy(dataset, call.getSourceId(), Long.MAX_VALUE, asked, copied)
                     .thenApply(_ -> copied.build());
         });
     }
 
     /** For a push whose {@linkplain Takeovers takeover} has begun. */
     CompletableFuture<CarriedErasures> takeOver(Dataset dataset, Push push) {
-        Function<LedgerRecord, KeyPrints> proposed =
-                record -> record.getProposed().getPushId() == push.getId()
-                        ? record.getProposed().getKeys()
+        Function<Ledger.Entry, KeyPrints> proposed =
+                entry -> entry.record().getProposed().getPushId() == push.getId()
+                        ? entry.record().getProposed().getKeys()
                         : KeyPrints.getDefaultInstance();
         ErasureReport.Builder copied = ErasureReport.newBuilder();
         CompletableFuture<Void> done = completedFuture(null);
@@ -255,7 +257,9 @@ record LedgerTransfers(Erasures erasures) {
                     dataset,
                     source,
                     push.getOmitsOfOrDefault(source, 0),
-                    source == dataset.getId() ? proposed : LedgerRecord::getErasure,
+                    source == dataset.getId()
+                            ? proposed
+                            : entry -> entry.record().getErasure(),
                     copied));
         }
         return done.thenApply(_ -> CarriedErasures.newBuilder()
@@ -270,23 +274,21 @@ record LedgerTransfers(Erasures erasures) {
             Dataset dataset,
             long source,
             long omitted,
-            Function<LedgerRecord, KeyPrints> keys,
+            Function<Ledger.Entry, KeyPrints> keys,
             ErasureReport.Builder copied) {
         return erasures.keys(dataset.getId())
                 .thenCompose(known -> erasures.read(source, entries -> {
                     List<KeyPrint> missing = entries.stream()
-                            .flatMap(entry -> keys.apply(entry.record()).getPrintsList().stream()
+                            .flatMap(entry -> keys.apply(entry).getPrintsList().stream()
                                     .filter(print -> entry.number() > omitted || !known.contains(print)))
                             .distinct()
                             .toList();
                     CompletableFuture<Void> done = completedFuture(null);
                     for (List<KeyPrint> some : Lists.partition(missing, Limits.KEYS_PER_REQUEST)) {
-                        Erase erase = Erase.newBuilder()
-                                .setDatasetId(dataset.getId())
-                                .setKeys(KeyPrints.newBuilder().addAllPrints(some))
-                                .build();
+                        KeyPrints prints =
+                                KeyPrints.newBuilder().addAllPrints(some).build();
                         done = done.thenComposeAsync(
-                                        _ -> erasures.erase(erase),
+                                        _ -> erasures.takeOver(dataset.getId(), prints),
                                         erasures.world().loop())
                                 .thenAccept(saved -> copied.setKeys(copied.getKeys() + some.size())
                                         .putAllPositions(saved.getPositionsMap()));

@@ -154,6 +154,17 @@ class InheritedErasuresIT {
     }
 
     @Test
+    void aCanaryThatBringsTheFirstSchemaTakesOverItsErasuresWhenItIsActivated() throws IOException {
+        String avro = export(load("first-origin"), "avro");
+        cluster.tarn("erase", "first-origin", "a");
+        cluster.tarn("dataset", "create", "first-tried", "--key", keyColumn, "--partitions=2");
+        cluster.tarn("push", "first-tried", avro, "--canary=east");
+        cluster.tarn("activate", "first-tried");
+        cluster.tarn("push", "first-tried", rows(KEYS));
+        assertThat(served("first-tried")).isEqualTo("bcd");
+    }
+
+    @Test
     void heldJsonLinesWaitForKeysThatTheirDatasetErasedMeanwhile() throws IOException {
         cluster.tarn("erase", load("model-lines"), "a");
         String lines = export("model-lines", "jsonl");

@@ -145,23 +145,24 @@ public record Definitions(
         });
     }
 
-    public CompletableFuture<Void> delete(Dataset dataset, List<String> without) {
+    public CompletableFuture<Void> delete(Dataset dataset, Command conditions) {
         String name = dataset.getSpec().getName();
         return synced().thenCompose(state -> {
             Dataset found = state.getDatasetsOrDefault(name, dataset);
-            return deleteAtAnyRevision(found.getId() == dataset.getId() ? found : dataset, without);
+            return deleteAtAnyRevision(found.getId() == dataset.getId() ? found : dataset, conditions);
         });
     }
 
-    private CompletableFuture<Void> deleteAtAnyRevision(Dataset dataset, List<String> without) {
-        return ifOutdated(deleteAsItIs(dataset, without), now -> deleteAtAnyRevision(same(dataset, now), without));
+    private CompletableFuture<Void> deleteAtAnyRevision(Dataset dataset, Command conditions) {
+        return ifOutdated(
+                deleteAsItIs(dataset, conditions), now -> deleteAtAnyRevision(same(dataset, now), conditions));
     }
 
     public CompletableFuture<Void> delete(String name, String revision) {
         return current().thenCompose(state -> {
             Dataset found = States.requireDataset(state, name, 0);
             requireHolds(state, name, revision);
-            return deleteAsItIs(found, List.of());
+            return deleteAsItIs(found, Command.getDefaultInstance());
         });
     }
 
@@ -173,11 +174,9 @@ public record Definitions(
         });
     }
 
-    private CompletableFuture<Void> deleteAsItIs(Dataset dataset, List<String> without) {
-        Command.Builder delete = Command.newBuilder()
-                .setDatasetId(dataset.getId())
-                .addAllWithout(without)
-                .setDeleteDataset(NOTHING);
+    private CompletableFuture<Void> deleteAsItIs(Dataset dataset, Command conditions) {
+        Command.Builder delete =
+                conditions.toBuilder().setDatasetId(dataset.getId()).setDeleteDataset(NOTHING);
         return submit(dataset.getSpec().getName(), Revisions.of(dataset), delete)
                 .thenAccept(after -> {});
     }

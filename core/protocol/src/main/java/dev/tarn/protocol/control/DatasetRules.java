@@ -136,6 +136,9 @@ final class DatasetRules {
                             .getId());
             Groups.requireAlone(state.getDatasetsOrThrow(command.getDataset()), "Run `tarn group delete GROUP` first");
             Dataset deleted = state.getDatasetsOrThrow(command.getDataset());
+            if (command.getIfUnused()) {
+                DatasetUses.requireNone(deleted);
+            }
             if (deleted.hasLedger()) {
                 state.putLeftLedgers(deleted.getId(), deleted.getSpec());
             }

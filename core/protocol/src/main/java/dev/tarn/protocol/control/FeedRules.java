@@ -7,9 +7,11 @@ import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Feed;
 import dev.tarn.proto.FeedOrBuilder;
 import dev.tarn.proto.LogFault;
+import dev.tarn.proto.Mark;
 import dev.tarn.proto.NoteMarks;
 import dev.tarn.proto.PutFeed;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.MarkTable;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -42,6 +44,17 @@ public final class FeedRules {
     /** Past the end of the list, it has no name and no epoch. */
     public static Feed at(DatasetOrBuilder dataset, int index) {
         return index < dataset.getFeedsCount() ? dataset.getFeeds(index) : Feed.getDefaultInstance();
+    }
+
+    /**
+     * Whether the record with this mark may belong to a step of a restore that the dataset doesn't show yet. A replica then waits for the control
+     * state, since it would lay the messages that are sent again over a version that has them.
+     */
+    public static boolean precedesRestore(DatasetOrBuilder dataset, Mark mark) {
+        Feed feed = at(dataset, mark.getFeed());
+        return mark.getSource() == MarkTable.NO_SOURCE
+                ? mark.getEpoch() > feed.getEpoch()
+                : feed.getPaused() && mark.getEpoch() >= feed.getEpoch();
     }
 
     /** The offset of the record that has the marks below the trim, or 0 if there are none. */
@@ -154,6 +167,9 @@ public final class FeedRules {
         }
         if (!now.equals(put.getBefore()) || (namesake >= 0 && namesake != index)) {
             throw Rejections.conflict("Another command has changed the dataset's feeds");
+        }
+        if (States.inFormat(state, 5) && (now.getPaused() || stored.getPaused())) {
+            dataset.setRestoreSteps(dataset.getRestoreSteps() + 1);
         }
         if (index == dataset.getFeedsCount()) {
             dataset.addFeeds(stored);

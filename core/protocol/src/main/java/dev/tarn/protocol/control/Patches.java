@@ -147,7 +147,7 @@ public final class Patches {
                 && reaches(patch.getCutList(), floor.getCutList());
     }
 
-    static boolean reaches(List<Long> cut, List<Long> other) {
+    public static boolean reaches(List<Long> cut, List<Long> other) {
         return IntStream.range(0, cut.size()).allMatch(partition -> cut.get(partition) >= other.get(partition));
     }
 

@@ -170,6 +170,7 @@ public final class FeedServer {
                 .setPosition(replica.position())
                 .setExact(replica.exact())
                 .setDoublings(replica.doublings())
+                .setRestoreSteps(replica.dataset().getRestoreSteps())
                 .setServing(replica.view().serving())
                 .setIncomplete(!replica.stream().state().complete());
         Freshness freshness = replica.view().freshness();

@@ -362,7 +362,10 @@ public final class LogReader {
         }
         awaitingSchemas = written.obstacle() == StreamWriter.Obstacle.UNKNOWN_SCHEMA;
         if (awaitingSchemas) {
-            replica.troubles().note("waits for the control state", "a record names a schema that it doesn't know");
+            replica.troubles()
+                    .note(
+                            "waits for the control state",
+                            "a record follows a schema, a loss or a restore that it doesn't know");
             host.refreshState().run();
         }
         if (written.obstacle() == StreamWriter.Obstacle.NONE) {

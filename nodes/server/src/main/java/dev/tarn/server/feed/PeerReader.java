@@ -153,6 +153,11 @@ public final class PeerReader {
         if (answer.feed().getChunk().isEmpty()) {
             return CompletableFuture.completedFuture(new Step(answer, true));
         }
+        if (answer.feed().getRestoreSteps() > replica.dataset().getRestoreSteps()) {
+            host.refreshState().run();
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE, "It knows of a restore that this replica has yet to hear of");
+        }
         int bytes = answer.feed().getChunk().size();
         Supplier<Step> job = () -> {
             host.room().takeForStream(replica.id().datasetId(), bytes);

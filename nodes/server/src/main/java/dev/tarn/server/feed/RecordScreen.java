@@ -12,6 +12,7 @@ import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.MarkTable;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Origin;
 import dev.tarn.records.StreamRecords;
@@ -78,6 +79,11 @@ public final class RecordScreen {
         require(StreamMarks.isTrueStep(record, bytes) || record.getSkippedMs() == 0, "is no log node's step");
         require(StreamMarks.isTrulySteady(record, bytes) || !record.getSteady(), "is no leader's heartbeat");
         MarkTable.validate(record);
+        for (int i = 0; i < record.getMarksCount() && !schemasCurrent; i++) {
+            if (FeedRules.precedesRestore(dataset, record.getMarks(i))) {
+                return Optional.empty();
+            }
+        }
         require(
                 record.hasHeartbeat() || record.getLostMarksCount() + record.getCarriedIdsCount() == 0,
                 "carries what only a heartbeat may");

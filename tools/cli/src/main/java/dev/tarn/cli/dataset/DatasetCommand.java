@@ -19,6 +19,7 @@ import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.DatasetSettings;
+import dev.tarn.protocol.control.DatasetUses;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.status.DatasetRows;
@@ -302,31 +303,12 @@ public final class DatasetCommand {
         @Override
         protected void run(Admin admin) {
             Dataset dataset = await(admin.describe(name));
-            List<String> uses = uses(dataset);
-            if (!confirmed && !uses.isEmpty()) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT,
-                        name + " is in use: it " + String.join(", and ", uses)
-                                + ". To delete it and all its data for good, add --confirm");
+            if (!confirmed) {
+                // The controller asks again, but one of release 0.4.0 doesn't.
+                DatasetUses.requireNone(dataset);
             }
-            await(admin.deleteDataset(dataset, without.names));
+            await(admin.deleteDataset(dataset, !confirmed, without.names));
             print(Output.object().put("deleted", name), "Deleted " + name + ".");
-        }
-
-        /** Traffic says too little, since a dataset may be read only at night. */
-        private static List<String> uses(Dataset dataset) {
-            List<String> uses = new ArrayList<>();
-            long version = States.currentVersion(dataset).getNumber();
-            if (version > 0) {
-                uses.add("serves version " + version);
-            }
-            if (dataset.getStreamed()) {
-                uses.add("takes streamed writes");
-            }
-            if (dataset.getPushesList().stream().anyMatch(States::running)) {
-                uses.add("has a push under way");
-            }
-            return uses;
         }
     }
 

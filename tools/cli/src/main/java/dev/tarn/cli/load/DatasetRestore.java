@@ -2,6 +2,7 @@ package dev.tarn.cli.load;
 
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
@@ -9,11 +10,13 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Feed;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.AbortReasons;
+import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.ExpectedRows;
@@ -24,6 +27,7 @@ import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.feed.FeedRewind;
 import dev.tarn.push.feed.PausedFeeds;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -36,11 +40,20 @@ final class DatasetRestore {
     private final BackupFile backup;
     private final Exported export;
     private final Optional<FeedRewind> feeds;
+    private final Cut start;
+    private final boolean confirmed;
     private Exported withIds;
     private PausedFeeds paused = PausedFeeds.NONE;
 
-    /** Changes nothing, and throws if the restore is to be refused. */
-    DatasetRestore(TarnClient client, Dataset dataset, InputFiles files, boolean confirmed, boolean leaveFeeds) {
+    /**
+     * Changes nothing, and throws if the restore is to be refused.
+     *
+     * @param start taken before any backup was read. Later writes are to count on top of it
+     */
+    DatasetRestore(
+            TarnClient client, Dataset dataset, Cut start, InputFiles files, boolean confirmed, boolean leaveFeeds) {
+        this.start = start;
+        this.confirmed = confirmed;
         this.client = client;
         this.dataset = dataset;
         this.files = files;
@@ -49,19 +62,9 @@ final class DatasetRestore {
         export = files.exported().orElse(Exported.getDefaultInstance());
         withIds = export;
         BackupRows.requireFit(backup, dataset);
-        if (!confirmed && !States.neverLoaded(dataset)) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "A restore replaces all rows and streamed writes of " + name + ". To go ahead, add --confirm");
-        }
+        requireConfirmedIf(!States.neverLoaded(dataset));
         feeds = leaveFeeds ? Optional.empty() : BackupFeeds.rewind(backup, export, dataset);
-        if (feeds.isEmpty() && dataset.getFeedsList().stream().anyMatch(Feed::getPaused)) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "An unfinished restore has set the feeds of " + name
-                            + " back, so they can't go on where they were. Run that restore again, or first give them up with `tarn feeds "
-                            + name + " --forget FEED`");
-        }
+        requireFeedsFree(dataset);
         if (feeds.isPresent()) {
             BackupFeeds.requireEventTimes(client.admin().state(), export, dataset);
         }
@@ -73,6 +76,24 @@ final class DatasetRestore {
         BackupRows.requireUnsuspected(backup, Inheritance.of(client, dataset, files.exports(), true, Confirmed.NONE));
         // This retires nothing, but finds a lack of the admin right while the feeds still run.
         retireBelow(0);
+    }
+
+    private void requireConfirmedIf(boolean discards) {
+        if (discards && !confirmed) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "A restore replaces all rows and streamed writes of " + name + ". To go ahead, add --confirm");
+        }
+    }
+
+    private void requireFeedsFree(Dataset now) {
+        if (feeds.isEmpty() && now.getFeedsList().stream().anyMatch(Feed::getPaused)) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "An unfinished restore has set the feeds of " + name
+                            + " back, so they can't go on where they were. Run that restore again, or first give them up with `tarn feeds "
+                            + name + " --forget FEED`");
+        }
     }
 
     static BackupFile backupIn(InputFiles files) {
@@ -96,19 +117,24 @@ final class DatasetRestore {
         withIds = BackupRows.carryIds(client, dataset, backup, export);
         if (feeds.isPresent() && dataset.getFeedsCount() > 0) {
             // Only the controllers know all that a push needs, such as room in the log.
-            await(beginPush().abort(AbortReasons.BEGUN_AGAIN));
+            await(beginPush(AsOf.NOW).abort(AbortReasons.BEGUN_AGAIN));
         }
     }
 
-    private PushJob beginPush() {
-        return await(PushJob.begin(client, name, AsOf.restoring(withIds), files.listedBytes()));
+    private PushJob beginPush(AsOf moment) {
+        return await(PushJob.begin(client, name, AsOf.restoring(withIds, moment), files.listedBytes()));
     }
 
     /** Stops the feeds, and takes the cut. */
-    PushJob begin() {
+    PushJob begin(Consumer<String> notes) {
+        Dataset now = FeedEpoch.current(client.admin(), dataset);
+        requireSameTarget(now);
+        requireConfirmedIf(feeds.isPresent() && now.getStreamed() && now.getFeedsCount() > 0);
         paused = feeds.map(rewind -> rewind.pause(client, dataset)).orElse(PausedFeeds.NONE);
-        PushJob job = beginPush();
+        PushJob job = beginPush(AsOf.NOW);
         try {
+            job = fromStart(job, notes);
+            requireSameTarget(job.dataset());
             if (feeds.isPresent()) {
                 paused.requireAllOf(job.dataset());
             }
@@ -117,6 +143,54 @@ final class DatasetRestore {
             await(job.abort(String.valueOf(e.getMessage())));
             throw e;
         }
+    }
+
+    /** Reading the backup takes time, in which others may change the dataset. */
+    private void requireSameTarget(Dataset now) {
+        if (now.getId() != dataset.getId() || !now.getGroup().equals(dataset.getGroup())) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    name + " was made anew, or joined or left a group, during the restore. Run the restore again");
+        }
+        requireFeedsFree(now);
+        requireConfirmedIf(States.hasPushedRows(now, States.currentVersion(now)));
+    }
+
+    /** Begins the push again at the restore's start, if writes have come since that can count on top of the backup. */
+    private PushJob fromStart(PushJob late, Consumer<String> notes) {
+        Dataset now = late.dataset();
+        if (!now.getStreamed() || now.getId() != start.datasetId()) {
+            return late;
+        }
+        if (now.getLossesAccepted() != start.lossesAccepted()) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT, "A loss of " + name + " was accepted during the restore. Run it again");
+        }
+        Push push = States.push(now, late.target().pushId()).orElseThrow();
+        String obstacle = "a push or a checkpoint has passed its start";
+        // Another restore that took its cut meanwhile would otherwise be served after this one.
+        if (Patches.reaches(start.offsets(), States.newestVersion(now).getCutList())
+                && now.getPushesList().stream()
+                        .filter(other -> other.getOfRestore() && States.running(other) && !other.equals(push))
+                        .allMatch(other -> Patches.reaches(start.offsets(), other.getCutList()))) {
+            var since = WritesSinceStart.read(client, now, start, push.getCutList(), hasRewoundFeeds(), backup);
+            if (since.shouldCount()) {
+                await(late.abort(AbortReasons.BEGUN_AGAIN));
+                return beginPush(AsOf.cut(start));
+            }
+            requireConfirmedIf(since.fed() + since.others() > 0);
+            if (since.others() == 0) {
+                return late;
+            }
+            obstacle = since.fed() > 0
+                    ? "a feed wrote while the backup was read"
+                    : "a write that the backup has was sent again while that was read";
+        }
+        requireConfirmedIf(true);
+        notes.accept("The restore of " + name + " also discards the writes from its start at " + start.time()
+                + " until " + Instant.ofEpochMilli(push.getAsOfMs()) + ", since " + obstacle
+                + ". Send those again that no feed has sent.");
+        return late;
     }
 
     /** The push of a group's member is held. */

@@ -9,8 +9,10 @@ import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
+import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -65,7 +68,8 @@ public final class RestoreCommand extends Subcommand {
                     members.isEmpty() ? List.of(prepareAlone(client, opened)) : prepareGroup(client, members, opened);
             restores.forEach(DatasetRestore::rehearse);
             // All cuts come first, so that writes during the loads count on top in every member.
-            List<PushJob> jobs = restores.stream().map(DatasetRestore::begin).toList();
+            List<PushJob> jobs =
+                    restores.stream().map(restore -> restore.begin(this::note)).toList();
             List<PushResult> pushes = new ArrayList<>();
             for (int i = 0; i < jobs.size(); i++) {
                 pushes.add(restores.get(i).push(jobs.get(i), this::note));
@@ -83,19 +87,25 @@ public final class RestoreCommand extends Subcommand {
         }
     }
 
-    private DatasetRestore prepare(TarnClient client, Dataset dataset, List<Path> backup, Closer opened) {
+    private DatasetRestore prepare(TarnClient client, Dataset dataset, Cut start, List<Path> backup, Closer opened) {
         InputFiles files = InputFiles.find(backup);
         opened.register(files::close);
-        return new DatasetRestore(client, dataset, files, confirm, leaveFeeds);
+        return new DatasetRestore(client, dataset, start, files, confirm, leaveFeeds);
     }
 
     private DatasetRestore prepareAlone(TarnClient client, Closer opened) {
         Dataset dataset = await(client.admin().describe(name));
         Groups.requireAlone(dataset, "Run `tarn restore GROUP` with a backup of each member");
-        return prepare(client, dataset, paths, opened);
+        return prepare(client, dataset, await(startOf(client, dataset)), paths, opened);
+    }
+
+    private static CompletableFuture<Cut> startOf(TarnClient client, Dataset dataset) {
+        return Cut.take(client, dataset.getSpec().getName(), Duration.ZERO);
     }
 
     private List<DatasetRestore> prepareGroup(TarnClient client, List<Dataset> members, Closer opened) {
+        List<Cut> starts = await(StreamMarks.all(
+                members.stream().map(member -> startOf(client, member)).toList()));
         Map<String, List<Path>> backups =
                 paths.stream().collect(groupingBy(RestoreCommand::savedName, TreeMap::new, toList()));
         if (!List.copyOf(backups.keySet()).equals(Groups.names(members))) {
@@ -109,6 +119,7 @@ public final class RestoreCommand extends Subcommand {
                 .map(member -> prepare(
                         client,
                         member,
+                        starts.get(members.indexOf(member)),
                         requireNonNull(backups.get(member.getSpec().getName())),
                         opened))
                 .toList();

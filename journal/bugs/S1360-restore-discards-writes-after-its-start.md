@@ -1,0 +1,18 @@
+# S1360: a restore discarded writes from after its start (partly open)
+
+**Found by** a tester, a model.
+
+**How it showed.** Writers that started just after `tarn restore` lost their first seconds of saved writes. A dataset that was empty at the start lost them without `--confirm`.
+
+**Cause.** The push took its cut only after the whole backup had been read, since the feeds' marks and the write ids must be in the stream by then. The need for `--confirm` was judged only before that.
+
+**Fix.** The command takes a cut before it reads the backup. `WritesSinceStart` then reads the stream between that cut and the push's. If it finds writes, and none would count twice on top of the backup, the push begins again at the first cut.
+Without `--confirm`, the restore stops if it would discard anything that came meanwhile.
+
+**What stays open.** If a feed that goes back wrote in that time, or a write that the backup has was retried, the late cut stays, and the other writes of that time are discarded. The command prints the period.
+One cut can't hide the feed's writes and keep the others, and sending the others again would put them after newer writes. Stopping the feeds at the start would cure it. But that replaces their marks before the backup is known to have usable ones, which was H426. It was not built.
+The late cut also stays if a push or a checkpoint has passed the start.
+
+**Tests.** `SlowRestoreIT`, whose `otherWritesCountThoughAFeedWroteToo` is expected to fail.
+
+**Cost.** A restore appends one more heartbeat to each partition, and reads the writes since its start. If some have ids, it reads the backup once more.
