@@ -7,8 +7,10 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockBuilder;
+import dev.tarn.protocol.batch.Coding;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -37,6 +39,16 @@ public final class RewrittenErasures {
                     .forEach(block -> block.forEach((key, value) -> parse(value).forEach(action)));
             return CompletableFuture.completedFuture(true);
         });
+    }
+
+    /** Whether the partition, which must have a record, starts with a compressed push's dictionary instead. */
+    public static CompletableFuture<Boolean> startsWithDictionary(Log log, Topic rewrite, int partition) {
+        AtomicBoolean found = new AtomicBoolean();
+        return Ledger.readRecords(log, rewrite, partition, 0, 1, records -> {
+                    found.set(!Coding.of(Block.parse(records.get(0).value())).equals(Coding.PLAIN));
+                    return CompletableFuture.completedFuture(false);
+                })
+                .thenApply(unused -> found.get());
     }
 
     private static List<KeyPrint> parse(byte[] value) {

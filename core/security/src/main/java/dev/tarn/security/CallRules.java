@@ -124,6 +124,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                     RETIRE_REPEATED,
                     ADVANCE_GROWTH,
                     RESEAL_PUSH,
+                    MEND_REWRITE,
                     LOSS_MARKED -> caller.requireNode();
             case HOLD_VERSION -> caller.require(Right.READ, command.getDataset());
             case CREATE_DATASET -> {

@@ -89,6 +89,7 @@ final class Rewriter {
         SealPush.Builder seal = SealPush.newBuilder().setPushId(pushId).setConfirmed(true);
         tasks.forEach(
                 task -> seal.getManifestBuilder().addAttempts(task.attempt()).addPartitions(task.saved()));
+        seal.getManifestBuilder().setCountsDictionary(States.inFormat(errands.state(), 5));
         return errands.send(dataset, Command.newBuilder().setSealPush(seal));
     }
 }

@@ -263,6 +263,7 @@ public final class ControlFold {
             case TOOK_OVER -> Takeovers.finish(dataset, command.getTookOver());
             case SETTLE_LEDGER -> Takeovers.settle(state, dataset, command.getSettleLedger());
             case BEGIN_REWRITE -> Rewrites.begin(state, dataset, offset, command);
+            case MEND_REWRITE -> Rewrites.mend(state, dataset, command.getMendRewrite());
             case PIN_CUT -> Pins.add(state, dataset, command.getPinCut());
             case HOLD_VERSION -> VersionHolds.put(state, dataset, command.getHoldVersion());
             case GROW_TO -> GrowthRules.begin(state, dataset, command.getGrowTo());

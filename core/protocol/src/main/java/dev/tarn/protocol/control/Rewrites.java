@@ -6,6 +6,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.SealPush;
 import dev.tarn.proto.Version;
 import java.util.List;
 import java.util.Optional;
@@ -139,6 +140,15 @@ public final class Rewrites {
         original(dataset, rewrite.getRewrites(), rewrite.getWritesBack())
                 .ifPresent(push -> PushRules.replace(dataset, push.toBuilder().setStoredAs(rewrite.getId())));
         PushRules.replace(dataset, rewrite.toBuilder().setStage(Push.Stage.ACTIVATED));
+    }
+
+    static void mend(ClusterState.Builder state, Dataset.Builder dataset, SealPush mended) {
+        States.requireFormat(state, 5, "Mending a rewrite");
+        Push rewrite = PushRules.notAborted(dataset, mended.getPushId());
+        if (rewrite.getRewrites() == 0 || !rewrite.hasManifest()) {
+            throw Rejections.conflict("The push is no stored rewrite");
+        }
+        PushRules.replace(dataset, rewrite.toBuilder().setManifest(mended.getManifest()));
     }
 
     private static Optional<Push> original(DatasetOrBuilder dataset, long id, boolean writesBack) {

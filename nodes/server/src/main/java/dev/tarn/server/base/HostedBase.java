@@ -186,9 +186,9 @@ public final class HostedBase {
         }
     }
 
-    /** Whether the push has been sealed anew, with other deletes in this partition. */
+    /** Whether the push has been sealed anew, with other deletes in this partition, or mended. */
     private boolean hasEarlierSeal() {
-        return push.getSealId() != 0
+        return (push.getSealId() != 0 || push.getManifest().getCountsDictionary())
                 && store().filter(base -> !base.sealedWith(Partitions.at(
                                 push.getManifest().getPartitionsList(),
                                 replica.id().partition())))

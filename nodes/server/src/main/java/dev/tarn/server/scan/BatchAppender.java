@@ -23,6 +23,12 @@ final class BatchAppender {
         builder.add(key, value);
     }
 
+    /** The manifest will end past the block, even if no row follows. Completes once it is saved. */
+    CompletableFuture<Long> addBlock(byte[] block) {
+        endOffset = endOffset.thenCombine(log.append(block), (highest, offset) -> Math.max(highest, offset + 1));
+        return endOffset;
+    }
+
     /** Completes once all that was added is saved. */
     CompletableFuture<PartitionManifest> flush() {
         if (!builder.isEmpty()) {
@@ -33,7 +39,6 @@ final class BatchAppender {
     }
 
     private void send() {
-        endOffset =
-                endOffset.thenCombine(log.append(builder.finish()), (highest, offset) -> Math.max(highest, offset + 1));
+        var _ = addBlock(builder.finish());
     }
 }

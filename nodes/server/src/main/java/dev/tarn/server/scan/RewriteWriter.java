@@ -127,7 +127,7 @@ public final class RewriteWriter {
     public CompletableFuture<PartitionManifest> run() {
         omitted.thenComposeAsync(_ -> work(() -> coding().firstBlock()), resources.loop())
                 .thenCompose(
-                        dictionary -> dictionary.map(batchLog::append).orElse(CompletableFuture.completedFuture(0L)))
+                        dictionary -> dictionary.map(blocks::addBlock).orElse(CompletableFuture.completedFuture(0L)))
                 .thenApply(_ -> new Step(0, false, PartitionManifest.getDefaultInstance()))
                 .whenCompleteAsync(this::stepped, resources.loop());
         return result;

@@ -1,0 +1,92 @@
+package dev.tarn.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.client.RawDataset;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.Write;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.SealPush;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.Sample;
+import dev.tarn.push.TaskWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A partition of a compressed push needs the dictionary even without rows, since its checkpoints are compressed too. */
+class EmptyRewritesTest {
+    private static final String NAME = "bytes";
+    private static final byte[] VALUE = new byte[1_000];
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRebuiltReplicaDecodesTheCheckpointOverOne(boolean ofLastRelease) {
+        Quiet.play(quiet -> {
+            pushOneRowAndGrow(quiet);
+            RawDataset bytes = quiet.client.tarn().raw(NAME);
+            List<byte[]> keys = IntStream.range(2, 22)
+                    .mapToObj(key -> new byte[] {(byte) key})
+                    .toList();
+            quiet.await(bytes.writeAsync(
+                            keys.stream().map(key -> Write.put(key, VALUE)).toList()))
+                    .requireSaved();
+            quiet.runFor(40_000);
+            if (ofLastRelease) {
+                endEmptyPartitionsAtZero(quiet);
+            }
+
+            quiet.rebuildAll();
+            quiet.runFor(20_000);
+
+            for (byte[] key : keys) {
+                assertThat(quiet.await(bytes.getAsync(key, ReadOptions.DEFAULT)).value())
+                        .isEqualTo(VALUE);
+            }
+        });
+    }
+
+    private static void pushOneRowAndGrow(Quiet quiet) {
+        DatasetSpec spec = DatasetSpec.newBuilder()
+                .setName(NAME)
+                .setPartitions(1)
+                .setCheckpointMs(10_000)
+                .setRetireMs(2_000)
+                .build();
+        quiet.await(quiet.admin().createDataset(spec, null));
+        PushJob job = quiet.await(PushJob.begin(quiet.client.tarn(), NAME, AsOf.NOW, 0));
+        quiet.await(job.compress(new Sample()));
+        TaskWriter task = job.newTask(1 << 20);
+        task.put(new byte[] {1}, VALUE);
+        quiet.await(job.commit(List.of(quiet.await(task.finish()))));
+        quiet.await(quiet.admin().grow(NAME, 4, Duration.ofMinutes(1)));
+        quiet.runFor(20_000);
+    }
+
+    /** Leaves the manifest as release 0.4.0 sealed it. */
+    private static void endEmptyPartitionsAtZero(Quiet quiet) {
+        Dataset dataset = quiet.await(quiet.admin().describe(NAME));
+        Push rewrite = States.storedPushes(dataset).stream()
+                .filter(push -> push.getRewrites() != 0)
+                .findFirst()
+                .orElseThrow();
+        Manifest.Builder rows = rewrite.getManifest().toBuilder().clearCountsDictionary();
+        rows.getPartitionsBuilderList().stream()
+                .filter(partition -> partition.getKeys() == 0)
+                .forEach(partition -> partition.setEndOffset(0));
+        quiet.await(quiet.admin()
+                .submit(Command.newBuilder()
+                        .setDataset(NAME)
+                        .setMendRewrite(
+                                SealPush.newBuilder().setPushId(rewrite.getId()).setManifest(rows))
+                        .build()));
+    }
+}
