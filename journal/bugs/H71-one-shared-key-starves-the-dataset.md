@@ -22,7 +22,7 @@ failure, so it keeps every way's promises.
 | A guest waits until the sequence has let go of the write before it | `WindowOrder` may be holding that back |
 | A guest doesn't pass through its host's `WindowOrder` | A missed window stops only its own sequence |
 | A window counts as begun only if that was known when its write was sent | A later answer may now be from another connection |
-| A connection that has failed or is closed takes no new guest, and ends after its last | `close` neither fails another's write nor waits for it |
+| A connection that has failed takes no new guest, and a closed one ends after its last | `close` neither fails another's write nor waits for it |
 
 **Options.** A sequence can't use the plain connection, which goes on after a failure. Moving all of a dataset's writes at the first
 meeting is simpler, but ties unrelated keys to the sequence. A second queue would still make one turn a round trip.
@@ -37,7 +37,8 @@ order and holes under random failures, windows and closes.
 With the log frozen for 22 s under such writes, all of 9,000 ended, no key was out of order, and no sequence left a hole.
 
 **What remains.** That cost is open. Sending a failed guest again on the plain connection is safe only if it is known to be unsaved, and if nothing of its key has gone since. That was not built.
+It would not be enough: a guest that was already sent has an unknown outcome, and sending it again could count it twice, or put it on top of another writer's newer value. Only an id on every guest would prevent that, and ids make a dataset keep its stream longer and delay purges.
+The other way, not sending a guest until the writes before it are saved, is the first fix, which refused a third of a busy key's writes.
 `SharedConnectionTest.aSequencesFailureFailsNoOthersWrite` is expected to fail.
 
-**Convoys (H550).** A tester suspected that turns pile up after a stall. `SharedConnectionTest.stallsLeaveNoConvoy` has up to eight sequences come and go beside plain writes, with the link stalled for 3 s in every 8.
-No write was refused, or waited 8 s. Its log is a model, in which no leader puts an attempt off, so it clears only `KeyTurns`. The recorded run was not repeated.
+Short sequences also formed convoys, which is [H550](H550-convoys-of-short-sequences.md).

@@ -42,6 +42,9 @@ class SharedConnectionTest {
     private final List<Integer> logged = new ArrayList<>();
 
     private boolean stalls;
+    /** How long a connection takes to open, from its first write. */
+    private long openingMs;
+
     private final List<Connection> connections = new ArrayList<>();
     private final RawDataset data = cluster.connect(new Connection(false)).raw("d");
 
@@ -86,6 +89,59 @@ class SharedConnectionTest {
         assertThat(waits.getMax()).as("the longest wait").isLessThan(8_000);
         assertThat(logged.size()).as("saved writes").isEqualTo(calls.size());
         assertOrderKept();
+    }
+
+    /** H550: each sequence's connection takes some round trips to open, and some sequences are closed with a write under way. */
+    @ParameterizedTest
+    @CsvSource({"40, 8", "100, 8", "100, 16", "300, 24"})
+    void norDoShortSequences(int keys, int atOnce) {
+        openingMs = 1_500;
+        stalls = true;
+        LongSummaryStatistics waits = new LongSummaryStatistics();
+        long untilMs = cluster.loop.nowMs() + 120_000;
+        for (int i = 0; i < atOnce; i++) {
+            cluster.loop.schedule(random.nextInt(3_000), () -> runShortSequences(keys, untilMs));
+        }
+        while (cluster.loop.nowMs() < untilMs) {
+            long sentMs = cluster.loop.nowMs();
+            var unused = write(null, random.ints(1 + random.nextInt(8), 0, keys).toArray())
+                    .thenRun(() -> waits.accept(cluster.loop.nowMs() - sentMs));
+            cluster.loop.runFor(random.nextInt(40));
+        }
+        cluster.loop.runFor(30_000);
+        assertThat(calls.stream()
+                        .filter(call -> call.sequence == null)
+                        .map(call -> call.outcome.join())
+                        .distinct())
+                .as("the outcomes of plain writes")
+                .containsOnly(Outcome.SAVED);
+        assertThat(waits.getMax()).as("the longest wait").isLessThan(8_000);
+        assertOrderKept();
+    }
+
+    @Test
+    void busyKeysLeaveAClosedSequencesConnectionInTheEnd() {
+        WriteSequence sequence = data.sequence();
+        cluster.await(write(null, 1));
+        var unused = write(sequence, 1).thenRun(sequence::close);
+        for (int ms = 0; ms < 12_000; ms += 10) {
+            var ignored = write(null, 1);
+            cluster.loop.runFor(10);
+        }
+        assertThat(connections.get(1).closed).isTrue();
+    }
+
+    private void runShortSequences(int keys, long untilMs) {
+        if (cluster.loop.nowMs() >= untilMs) {
+            return;
+        }
+        WriteSequence sequence = data.sequence();
+        var unused = write(sequence, random.ints(8, 0, keys).toArray())
+                .thenRun(() -> cluster.loop.schedule(random.nextInt(3_000), () -> {
+                    var ignored = write(sequence, random.ints(8, 0, keys).toArray())
+                            .thenRun(() -> cluster.loop.schedule(100, () -> runShortSequences(keys, untilMs)));
+                    cluster.loop.schedule(random.nextInt(20), sequence::close);
+                }));
     }
 
     @Test
@@ -216,6 +272,7 @@ class SharedConnectionTest {
         private final boolean halts;
         private final Queue<Runnable> onTheirWay = new ArrayDeque<>();
         private final Queue<Runnable> answers = new ArrayDeque<>();
+        private long openAtMs = -1;
         private boolean losesNext;
         private boolean halted;
         private boolean closed;
@@ -239,8 +296,10 @@ class SharedConnectionTest {
                         random.nextInt(250), () -> answers.remove().run());
             });
             long stallMs = stalls ? Math.max(0, 3_000 - cluster.loop.nowMs() % 8_000) : 0;
+            openAtMs = openAtMs < 0 ? cluster.loop.nowMs() + openingMs : openAtMs;
             cluster.loop.schedule(
-                    stallMs + random.nextInt(250), () -> onTheirWay.remove().run());
+                    Math.max(stallMs, openAtMs - cluster.loop.nowMs()) + random.nextInt(250),
+                    () -> onTheirWay.remove().run());
             return saved;
         }
 

@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("UndefinedEquals") // Futures are meant to be compared by identity.
 final class KeyTurns {
     private static final Turn[] NO_TURNS = {};
+    /**
+     * Each change of connection costs a turn and perhaps an opening, which add up if sequences come and go. So a closed one
+     * goes on carrying others, until no sequence has written for this long.
+     */
+    private static final long LINGER_MS = 10_000;
 
     /** Writes of a key that follow each other on one connection. */
     private static final class Turn {
@@ -77,8 +82,10 @@ final class KeyTurns {
     /** Plain writes need no turns among themselves, so they get theirs only once a sequence writes. */
     private final Map<Ticket, EncodedWrites> withoutTurns = new LinkedHashMap<>();
 
+    private long lingerUntilMs = Long.MIN_VALUE;
+
     /** In the order of the calls. */
-    Ticket enter(Way way, EncodedWrites writes) {
+    Ticket enter(Way way, EncodedWrites writes, long nowMs) {
         if (way.order == null && lastTurns.isEmpty()) {
             Ticket ticket = new Ticket(way, way);
             withoutTurns.put(ticket, writes);
@@ -86,7 +93,10 @@ final class KeyTurns {
         }
         withoutTurns.forEach(this::giveTurns);
         withoutTurns.clear();
-        Ticket ticket = new Ticket(way, carrier(way, writes));
+        if (way.order != null) {
+            lingerUntilMs = nowMs + LINGER_MS;
+        }
+        Ticket ticket = new Ticket(way, carrier(way, writes, nowMs < lingerUntilMs));
         giveTurns(ticket, writes);
         return ticket;
     }
@@ -124,11 +134,11 @@ final class KeyTurns {
         }
     }
 
-    private Way carrier(Way own, EncodedWrites writes) {
-        Way best = own.host != null && own.host.isBetterHostThan(own) ? own.host : own;
+    private Way carrier(Way own, EncodedWrites writes, boolean lingers) {
+        Way best = own.host != null && own.host.isBetterHostThan(own, lingers) ? own.host : own;
         for (int i = 0; i < writes.size(); i++) {
             Turn last = lastTurns.get(writes.keyHash(i));
-            if (last != null && last.via.isBetterHostThan(best)) {
+            if (last != null && last.via.isBetterHostThan(best, lingers)) {
                 best = last.via;
             }
         }

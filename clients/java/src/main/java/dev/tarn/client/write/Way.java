@@ -40,15 +40,20 @@ public final class Way {
         return new Way(halting, order, number);
     }
 
-    /** All prefer the same, so ways that keep meeting end up on one connection. */
-    boolean isBetterHostThan(Way other) {
-        return rank < other.rank && !closed && !failed;
+    /**
+     * All prefer the same, so ways that keep meeting end up on one connection.
+     *
+     * @param lingers whether a closed sequence's connection counts, for as long as guests keep it open
+     */
+    synchronized boolean isBetterHostThan(Way other, boolean lingers) {
+        return rank < other.rank && !failed && (!closed || (lingers && guests > 0));
     }
 
     /** If this succeeds, the connection stays open until each of the writes has left. */
     synchronized boolean admitGuests(int writes) {
-        guests += closed ? 0 : writes;
-        return !closed;
+        boolean open = !closed || guests > 0;
+        guests += open ? writes : 0;
+        return open;
     }
 
     synchronized void onGuestLeft() {

@@ -384,7 +384,7 @@ final class WriteQueue {
         for (int i = 0; i < writes.size(); i++) {
             count(lane, writes.partitions[i], writes.bytes(i));
         }
-        return lane.turns.enter(batch.way(), writes);
+        return lane.turns.enter(batch.way(), writes, loop.nowMs());
     }
 
     /** A batch that waits for its turn at a key counts as sent, and is refused alone if that comes too late. */
