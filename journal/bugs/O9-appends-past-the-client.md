@@ -38,4 +38,5 @@ far within its quota. Kafka's own quotas are by user and not by topic, and delay
 the two rules together miss only an old gateway that the file leaves out. Refusing to start with such a certificate would not have taken the rights from its key. `OldGatewayTest` shows it.
 
 **What is left of that.** A certificate from before release 0.3.0, of a gateway that a node's cluster file leaves out, has the same form as that of a server which has yet to join, and which no file need list either. Refusing
-such names would refuse new servers, and letting them only check in would let the gateway's key enrol as one. So no node can tell those that exist apart. A reviewer rightly noted that new servers' certificates could carry a mark, and nodes could then refuse unmarked strangers. That was not built. A rotation of the authority withdraws the old certificate.
+such names would refuse new servers, and letting them only check in would let the gateway's key enrol as one. So no node can tell those that exist apart. A reviewer rightly noted that new servers' certificates could carry a mark, and nodes could then refuse unmarked strangers. That was not built: servers' certificates of 0.3.0 and 0.4.0 are unmarked too, and the runbook adds servers without changing other nodes' files. So an upgraded node would cut off such servers in the middle of a rolling upgrade, unless all had been renewed first.
+A rotation of the authority withdraws the old certificate. `OldGatewayTest.norHasThatOfAGatewayWhichTheFileLeavesOut` is expected to fail.

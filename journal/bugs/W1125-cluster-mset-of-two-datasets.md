@@ -6,9 +6,11 @@
 
 **Cause.** The two names have two slots, so Lettuce sends two commands.
 
-**Open, and no gateway can fix it.** The two commands are byte for byte what two threads send that share the connection and each call `mset` rightly, and the first may be answered before the second arrives. Refusing them would refuse every `mset` in cluster mode.
+**Fix.** The two commands are byte for byte what two threads send that each call `mset` of one dataset. So a gateway can refuse the parts only by refusing that spelling. From Lettuce's cluster client it now takes these commands only under one fixed tag, `{tarn}DATASET:KEY`, which keeps every call whole ([W675](W675-cluster-clients-split-calls.md)).
+Such an `mset` of two datasets is refused whole, and an `mget` of a group's members reads one version.
 
-**The safe way.** Keys may now be written `{TAG}DATASET:KEY`. One tag keeps a call of several datasets whole, so such an `mset` is refused whole, and an `mget` of a group's members reads one version.
-Demanding one tag of every call would refuse `{DATASET}:KEY`, which is right for calls of one dataset.
+**Cost.** `{DATASET}:KEY` no longer does for those commands from that client. No release has had it.
 
-**Tests.** `RedisClientsIT.andOneOfTwoDatasetsUnderOneTag`, and `andOneOfTwoDatasets`, which is expected to fail.
+**What no gateway can fix.** If only some keys of a call have the tag, their part is byte for byte a correct call, and may be answered before the other part arrives. The call then fails, so it gives no wrong answer, but the tagged keys are written.
+
+**Tests.** `RedisClientsIT.andOneOfTwoDatasets`, which was the expected failure, `andOneOfTwoDatasetsUnderOneTag` and `aClusterClientsCallsWorkUnderTarnsTag`.

@@ -14,8 +14,7 @@ Only a replica knows whether a write with an id, a feed's mark, a label, an even
 A tester later noticed that a pipeline took a field that `HSET` had set to null for one with a value. Own and rival sets now go through the same code.
 
 Another tester, also a model, broke the first form of this fix in two ways (W1217). An `HDEL` that had found no row was applied to the row that a later write started, and a rival's set was taken to start a row that still lacked a required field.
-The first is now skipped by the read's position, and unfinished rows are followed apart. `RedisCountsTest.aCountHasTheWritesThatCameJustBeforeItsRead` has both.
-No read shows what an unfinished row had before the command. So those fields still count as unset, which stays open. `RedisClientsIT.aRowThatLacksARequiredFieldCountsEachChangeOnce` is expected to fail.
+The first is now skipped by the read's position (`RedisCountsTest.aCountHasTheWritesThatCameJustBeforeItsRead`), and the second has [its own entry](W1217-counts-of-an-unfinished-row.md).
 
 That tester also had 200 connections pipeline `HSET`s of ten keys, and a third got `OUTCOME_UNKNOWN` (H1218). Each connection parsed and kept every rival. Now a record is parsed once, and `RivalLine` joins the rivals between two own writes (`theRivalsOfABusyKeyAreJoined`). In one rerun none of 68,000 failed, and exactly ten counted 1.
 

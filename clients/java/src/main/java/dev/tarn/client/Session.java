@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the stream position that shows the latest write. It belongs to the dataset that it is first used with. Any thread
  * may use it, and {@link #token} carries it to another process or region.
  */
-public sealed class Session permits TentativeSession {
+public sealed class Session permits ForwardingSession {
     /** The session has seen writes that it no longer names, all below the {@link Horizon} with this offset. Or 0. */
     private final long horizonFloor;
 

@@ -1,14 +1,11 @@
 package dev.tarn.client;
 
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Horizon;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import org.jspecify.annotations.Nullable;
 
-/** Stands in for a session during one read whose answer may yet be discarded. The real session sees nothing until it is accepted. It has no
- * state of its own, and so overrides every method. */
-final class TentativeSession extends Session {
+/** For one read whose answer may yet be discarded. The real session sees nothing until it is accepted. */
+final class TentativeSession extends ForwardingSession {
     private final Session real;
     private final long exactVersion;
     private long versionRead = -1;
@@ -17,6 +14,11 @@ final class TentativeSession extends Session {
     TentativeSession(Session real, long exactVersion) {
         this.real = real;
         this.exactVersion = exactVersion;
+    }
+
+    @Override
+    Session real() {
+        return real;
     }
 
     synchronized long versionRead() {
@@ -50,70 +52,5 @@ final class TentativeSession extends Session {
         long[] seen = seenPositions.clone();
         versionRead = version;
         acceptance = () -> real.observe(dataset, version, read, seen);
-    }
-
-    @Override
-    public synchronized void offer(Dataset dataset, Horizon usable) {
-        real.offer(dataset, usable);
-    }
-
-    @Override
-    public synchronized String token() {
-        return real.token();
-    }
-
-    @Override
-    public synchronized long datasetId() {
-        return real.datasetId();
-    }
-
-    @Override
-    public synchronized long position(int partition) {
-        return real.position(partition);
-    }
-
-    @Override
-    public synchronized void shareWith(@Nullable Session other) {
-        real.shareWith(other);
-    }
-
-    @Override
-    synchronized void demand(int partition, long position) {
-        real.demand(partition, position);
-    }
-
-    @Override
-    synchronized long tokensVersion() {
-        return real.tokensVersion();
-    }
-
-    @Override
-    synchronized void followToken(long version) {
-        real.followToken(version);
-    }
-
-    @Override
-    public boolean awaitsHandover() {
-        return real.awaitsHandover();
-    }
-
-    @Override
-    public synchronized void observe(long version, int partition, long position) {
-        real.observe(version, partition, position);
-    }
-
-    @Override
-    public synchronized void bind(Dataset dataset) {
-        real.bind(dataset);
-    }
-
-    @Override
-    public boolean isCoveredBy(Dataset dataset) {
-        return real.isCoveredBy(dataset);
-    }
-
-    @Override
-    public synchronized boolean fits(Dataset dataset) {
-        return real.fits(dataset);
     }
 }

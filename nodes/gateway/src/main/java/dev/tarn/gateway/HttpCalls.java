@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadTrace;
 import dev.tarn.client.Session;
+import dev.tarn.client.SessionByDataset;
 import dev.tarn.client.Together;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -74,7 +75,8 @@ record HttpCalls(Datasets datasets) {
         JsonObject body = new JsonObject(json, "writes", "session");
         List<JsonNode> writes = body.array("writes");
         int count = writes.size();
-        Session session = session(body);
+        Session given = session(body);
+        Session session = given.datasetId() != 0 ? given : new SessionByDataset(0, _ -> new Session());
         WriteEncodings.Encoder encoder =
                 (codec, counted) -> each("writes", writes, write -> counted.apply(JsonWrites.parse(write, codec)));
         return room.run(

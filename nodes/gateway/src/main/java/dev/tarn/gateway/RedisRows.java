@@ -57,11 +57,14 @@ final class RedisRows {
             List<RedisKey> keys = List.copyOf(fieldsByKey.keySet());
             // A session of its own, since the log may stop before any replica has reached its end.
             Session session = new Session();
-            session.shareWith(sessions.get(dataset));
             return permitted
                     .reachEnd(dataset, found -> encode(keys, DatasetCodec.of(found)), session)
                     .thenComposeAsync(
                             end -> {
+                                Session connections =
+                                        sessions.of(dataset, end.dataset().getId());
+                                connections.bind(end.dataset());
+                                session.shareWith(connections);
                                 RedisRows rows = new RedisRows(end);
                                 Set<String> names = new LinkedHashSet<>();
                                 fieldsByKey.values().forEach(names::addAll);

@@ -1,6 +1,7 @@
 package dev.tarn.gateway;
 
 import dev.tarn.client.Session;
+import dev.tarn.client.SessionByDataset;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -12,12 +13,14 @@ final class RedisSessions {
     /** The most that a token takes once it is parsed. */
     private static final long HEAP_BYTES_PER_CHARACTER = 18;
 
+    private final Datasets datasets;
     private final SessionTable own;
     private final Supplier<SessionTable> users;
     private volatile boolean shares = true;
 
     /** @param users gives the table of whoever is logged in */
     RedisSessions(Datasets datasets, Supplier<SessionTable> users) {
+        this.datasets = datasets;
         own = new SessionTable(datasets);
         this.users = users;
     }
@@ -46,9 +49,14 @@ final class RedisSessions {
         return Resp.OK;
     }
 
+    /** For one read or write. */
     Session get(String dataset) {
-        Session session = own.get(dataset);
-        session.shareWith(shares ? users.get().get(dataset) : null);
+        return new SessionByDataset(datasets.known(dataset).getId(), id -> of(dataset, id));
+    }
+
+    Session of(String dataset, long id) {
+        Session session = own.get(dataset, id);
+        session.shareWith(shares ? users.get().get(dataset, id) : null);
         return session;
     }
 }

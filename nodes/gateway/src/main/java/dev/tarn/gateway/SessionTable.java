@@ -31,22 +31,19 @@ final class SessionTable {
     }
 
     /** A dataset that takes a deleted one's name gets a new session, since a pooled connection can't ask for one. */
-    synchronized Session get(String dataset) {
-        long id = datasets.known(dataset).getId();
+    synchronized Session get(String dataset, long id) {
         Entry entry = entries.get(dataset);
         if (entry != null && (entry.ahead() ? entry.datasetId() != id : entry.datasetId() == id)) {
             return entry.session();
         }
-        Entry next = entry != null && goesOn(entry, id)
+        Entry next = entry != null && entry.ahead()
                 ? new Entry(entry.session(), id, false, entry.tokenBytes())
                 : new Entry(new Session(), id, false, 0);
-        put(dataset, next);
+        // A call that began before the deletion must not take the successor's place.
+        if (id == datasets.known(dataset).getId()) {
+            put(dataset, next);
+        }
         return next.session();
-    }
-
-    private static boolean goesOn(Entry entry, long id) {
-        long usedWith = entry.session().datasetId();
-        return usedWith == 0 || usedWith == id;
     }
 
     private void put(String dataset, Entry entry) {

@@ -56,6 +56,33 @@ class RedisSessionsTest {
         assertThat(gateway.datasets.atTheEnd).isNotEmpty().doesNotContain(own);
     }
 
+    @Test
+    void aCallThatFindsItsDatasetMadeAgainJoinsTheSuccessorsSession() throws IOException {
+        Session waiting = connect("");
+        waiting.observe(0, 1, 99);
+        Session late = connect("");
+        Dataset successor = BLOBS.toBuilder().setId(8).build();
+        gateway.datasets.put("blobs", successor);
+
+        waiting.bind(successor);
+        waiting.observe(0, 0, 5);
+        late.observe(BLOBS, 0, new int[] {0}, new long[] {98});
+
+        assertThat(gateway.redis("SET blobs:k v\n")).isEqualTo("+OK");
+        long[] positions = new long[2];
+        gateway.datasets.writeSessions.getLast().floors(successor, new int[] {0, 1}, positions);
+        assertThat(positions).containsExactly(5, 0);
+    }
+
+    @Test
+    void andAnHttpWriteWithoutASessionIsNotRefused() throws Exception {
+        gateway.http(TestGateway.post("members/write", "{'writes':[{'key':1,'delete':true}]}"));
+        Session session = gateway.datasets.writeSessions.getLast();
+        session.bind(BLOBS);
+
+        assertThat(session.fits(BLOBS.toBuilder().setId(8).build())).isTrue();
+    }
+
     private Session connect(String commands) throws IOException {
         assertThat(gateway.redis(commands + "SET blobs:k v\n")).doesNotContain("-");
         Session session = gateway.datasets.writeSessions.getLast();

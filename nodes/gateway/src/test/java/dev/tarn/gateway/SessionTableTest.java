@@ -21,9 +21,9 @@ class SessionTableTest {
         sessions.give("d", given, 0);
         for (long id : new long[] {1, 0, given.datasetId(), given.datasetId()}) {
             knownId = id;
-            assertThat(sessions.get("d")).as("with the id %d", id).isSameAs(given);
+            assertThat(sessions.get("d", id)).as("with the id %d", id).isSameAs(given);
         }
         knownId = 3;
-        assertThat(sessions.get("d").datasetId()).isZero();
+        assertThat(sessions.get("d", 3).datasetId()).isZero();
     }
 }
