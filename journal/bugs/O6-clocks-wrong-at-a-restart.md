@@ -44,15 +44,16 @@ An expected failure had asked that the time stay unconfirmed after such a restar
 
 On real processes, with all of them killed, every log node's boot id changed and all wall clocks two hours ahead, 0.3.0 expired 30 of 30 values with an hour to live. Now none expires, in one run each.
 
-## Still open: cuts by time
+## Cuts by time
 
-After such a restart the log confirms the wrong time. If its clocks are behind, a push as of a true time hides the writes that came just after it.
-`TimekeepingTest.clocksThatAreWrongAlikeAfterAllMachinesRestartAllowNoCutByTime` brings the dropped demand back, as an expected failure.
+After such a restart the log confirms the wrong time. If its clocks are behind, a push as of a true time hid the writes that came just after it.
 
-No rule on the log's own readings can fix it. Two clocks that are 40 s behind and one that is right give the same readings as two right clocks, one that is 40 s ahead, and a shorter outage.
-The manual promises that a push works in the second case, and `twoRegionsThatDisagreeGoOnInDoubtUntilTheThirdReturns` demands it. A fix needs a witness from outside. Neither of these was built:
+No rule on the log's own readings can fix that. Two clocks that are 40 s behind and one that is right give the same readings as two right clocks, one that is 40 s ahead, and a shorter outage.
+So the fix takes a witness from outside. The controller marks a push that it cuts by time, if any log node reports an unmeasured outage. `PushJob.begin`, which every way to push calls,
+then reads the log's clock by a heartbeat. It aborts the push if that is over a second from its own. An operator's confirmation of the clocks would have refused pushes after every ordinary power cut.
 
-| Option | Cost |
-|---|---|
-| An operator confirms the clocks after each such restart | A new command, and refused pushes after every ordinary power cut |
-| A push sends its own clock, and stops if that differs from the log's since such a restart | A new field and a new check in every way to push. It misses a job whose clock is wrong alike, though that job's own times are then cut rightly |
+A job whose clock is wrong just as the log's is passes. Times that it takes from that clock are cut rightly, and nothing is left that could show the error of any other.
+
+**Cost.** The mark never ends, so from such a restart on each push by time takes two heartbeats, and a pusher with a wrong clock must set it or use a cut. A pusher of 0.4.0 ignores the mark, and no push is marked before format 5. `Push` and `BeginPush` have a new field.
+
+**Test.** `UnmeasuredOutageIT`. It replaces an expected failure in `TimekeepingTest`, which demanded that the log's own readings show the error, and so could never pass.

@@ -27,7 +27,7 @@ unseen, and are now refused:
 **What has no fix.** Take a job that writes parts 0 to 2, and one that has only the rows of parts 0 and 1. Without its last part the
 first folder is byte for byte the second, and a push is given nothing else. To refuse one is to refuse the other, and so every folder.
 The same holds for plain text that is cut at a line's end, Avro at a block's, joined gzip at a member's, and a lone CSV file within its last
-cell. Hadoop's own `_SUCCESS` is empty. So only markers, a total in the names or the count of keys can tell, and those are checked.
+cell. Hadoop's own `_SUCCESS` is empty. So only markers, a total in the names, the served push's parts ([W662](W662-cut-input-goes-live.md)) or the count of keys can tell, and those are checked.
 
 **Test.** Cases in `UnfinishedFolderTest`, which failed before, `UnnamedFieldsTest`, and
 `PushAndWriteIT.aPushThatLacksAServedColumnOrAShardNeedsConfirming`, which had asserted the warning.

@@ -11,7 +11,7 @@ So such a push records its input's time in its manifest, erring early. A full pu
 A push without that record is as new as its as-of time.
 
 A patch reads the keys of the served patches that are newer than its input, and stops if it has one of them. Separate jobs that patch different keys still pass.
-It also stops over a full push of newer data, which speaks of every key. A full push that gave no as-of time has data of unknown age, and stops no patch.
+It also stops over a full push of newer data, which speaks of every key.
 
 **Cost.** The command may read more, up to the same limit. A patch also reads newer patches from the log, and stops if their keys' hashes don't fit its heap. The manifest has a new field, which older programs ignore.
 
@@ -19,4 +19,16 @@ It also stops over a full push of newer data, which speaks of every key. A full 
 
 The tests of the latest fix fail at `890358b6`, which lacks it.
 
-**Open.** A tester, a model, found that an old patch still passes if it gives no `--as-of`, over a full push as of a cut, or if the newer patch is still held. `OpenLoadsIT.aPatchOfOldFilesThatGivesNoTimeReplacesNoNewerRow` shows the first, and is expected to fail.
+## Without a time, over a cut, and beside a held push
+
+A tester, a model, found that an old patch still passed in those three cases. `journal/trials/bugs/S885-old-patch.py` showed all three at `1e314740`.
+
+**Cause.** A push without `--as-of` was neither checked nor dated. A full push as of a cut was taken for one of unknown age. And only served pushes were looked at.
+
+**Fix.** A push without a time records its input's time, and is checked like one as of `now`. That goes for a full push that would drop a newer patch too. Every push without such a record is as new as its as-of time.
+Running pushes that may be served first count like served ones. Only a sealed push shows its input's time and its keys, so the command waits for a rival that began after its input was written and is still being written.
+
+**Cost.** That wait lasts up to 90 s, and then the push is refused. A file of corrections that is applied again after each full push needs `--confirm=hidden-writes`, or a new time.
+A full push without a time, over no patch and no dated version, notes its input's time by its own clock, so that it needs no heartbeat. If that clock is wrong, later patches are judged wrongly by as much.
+
+**Test.** `OvertakenInputIT.norIfNeitherGivesATime`, `norOfAFullPushAsOfACut`, `norOfAPushThatIsHeld` and `itWaitsForTheKeysOfAPatchThatIsStillBeingWritten`.
