@@ -25,10 +25,10 @@ A tester, a model, found that an old patch still passed in those three cases. `j
 
 **Cause.** A push without `--as-of` was neither checked nor dated. A full push as of a cut was taken for one of unknown age. And only served pushes were looked at.
 
-**Fix.** A push without a time records its input's time, and is checked like one as of `now`. That goes for a full push that would drop a newer patch too. Every push without such a record is as new as its as-of time.
+**Fix.** A push without a time records its input's time, and is checked like one as of `now`. That goes for a full push that would drop a newer patch too. Every push without such a record is as new as its as-of time or, if it gave none, its start.
 Running pushes that may be served first count like served ones. Only a sealed push shows its input's time and its keys, so the command waits for a rival that began after its input was written and is still being written.
 
 **Cost.** That wait lasts up to 90 s, and then the push is refused. A file of corrections that is applied again after each full push needs `--confirm=hidden-writes`, or a new time.
 A full push without a time, over no patch and no dated version, notes its input's time by its own clock, so that it needs no heartbeat. If that clock is wrong, later patches are judged wrongly by as much.
 
-**Test.** `OvertakenInputIT.norIfNeitherGivesATime`, `norOfAFullPushAsOfACut`, `norOfAPushThatIsHeld` and `itWaitsForTheKeysOfAPatchThatIsStillBeingWritten`.
+**Test.** `OvertakenInputIT.norIfNeitherGivesATime`, `norOfAFullPushAsOfACut`, `norOfAPushThatIsHeld` and `itWaitsForAPushThatIsStillBeingWritten`.

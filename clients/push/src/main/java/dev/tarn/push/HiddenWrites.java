@@ -210,7 +210,7 @@ public final class HiddenWrites {
     /** A repeat's as-of time is later each time, and its input's is not. A push that named no time has only its input's. */
     private boolean isNewerThanInput(Push other) {
         if (!other.getManifest().hasInputMs()) {
-            return other.getAsOfMs() > inputMs;
+            return Math.max(other.getAsOfMs(), other.getBegunMs()) > inputMs;
         }
         return other.getManifest().getInputMs() > inputMs && (!other.hasEventsFromMs() || other.getAsOfMs() > inputMs);
     }

@@ -15,11 +15,11 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import org.awaitility.Awaitility;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** S885: a slow job pushes as of now, after a newer job has. */
 class OvertakenInputIT {
@@ -130,11 +130,11 @@ class OvertakenInputIT {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void itWaitsForTheKeysOfAPatchThatIsStillBeingWritten(int key) throws Exception {
-        String name = "written-" + key;
+    @CsvSource({"--patch, 1, rows of a patch", "--patch, 2, ", "--label=, 1, rows of a full push"})
+    void itWaitsForAPushThatIsStillBeingWritten(String kind, int key, @Nullable String harm) throws Exception {
+        String name = "written-" + key + kind.length();
         String stale = begin(name);
-        Process newer = cluster.command("push", name, "-", "--patch", "--hold").start();
+        Process newer = cluster.command("push", name, "-", kind, "--hold").start();
         awaitRunningPushes(name, 1);
         Process older =
                 cluster.command("push", name, stale, "--patch", "--hold").start();
@@ -145,8 +145,10 @@ class OvertakenInputIT {
 
         String said = new String(older.getErrorStream().readAllBytes(), UTF_8);
         assertThat(newer.waitFor()).isZero();
-        assertThat(older.waitFor()).as(said).isEqualTo(key == 1 ? 1 : 0);
-        assertThat(said.contains("rows of a patch")).as(said).isEqualTo(key == 1);
+        assertThat(older.waitFor()).as(said).isEqualTo(harm == null ? 0 : 1);
+        if (harm != null) {
+ assertThat(said).contains(harm);
+}
     }
 
     private void awaitRunningPushes(String name, int count) {

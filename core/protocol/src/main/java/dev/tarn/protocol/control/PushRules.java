@@ -135,6 +135,12 @@ final class PushRules {
         }
         if (States.inFormat(state, 5)) {
             push.setSchemasOver(PushSchemas.newestShown(dataset)).setByUnmeasuredClock(begin.getByUnmeasuredClock());
+            if (begin.getAsOfCase() == BeginPush.AsOfCase.ASOF_NOT_SET
+                    && !dataset.getSpec().hasRewindMs()
+                    && !exported
+                    && PushKind.of(push) == PushKind.FULL) {
+                push.setBegunMs(begin.getResolvedAsOfMs());
+            }
             Restores.noteOrigin(dataset, push, begin);
             Origins.begin(dataset, push, before, begin, cut);
         }
