@@ -6,6 +6,6 @@
 
 **Fix.** Both now advise running the job again, and the controller says what a later time would hide.
 
-**Cost.** The push is still refused where a checkpoint has trimmed the stream since the served push, as Tarn can't tell which writes came.
+**Cost.** The push is still refused where a checkpoint has trimmed the stream since its files were written, as Tarn can't tell whether a write came.
 
 **Test.** `OvertakenInputIT` checks the advice after a newer push. No test has the checkpoint.

@@ -11,7 +11,6 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.log.ClockReading;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Exported;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.Check;
@@ -20,7 +19,6 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Generations;
-import dev.tarn.protocol.control.Partitions;
 import dev.tarn.protocol.control.Patches;
 import dev.tarn.protocol.control.PushKind;
 import dev.tarn.protocol.control.Restores;
@@ -35,7 +33,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -60,9 +57,6 @@ public final class HiddenWrites {
     private final Dataset dataset;
     private final Push push;
     private final boolean counts;
-    private final Exported export;
-    private final PushTarget target;
-    private final LackedWrites lacked;
     /** Those with newer data that aren't served yet, but may be before this one. */
     private List<Push> newerRivals = List.of();
     /** On the log's clock. It errs late, so that no write which was saved before the input counts as saved after it. */
@@ -77,7 +71,6 @@ public final class HiddenWrites {
     private final AtomicLong unreadUntilMs = new AtomicLong(Long.MIN_VALUE);
 
     private volatile String whyUnread = "";
-    private volatile boolean mayLackUnread;
 
     private final class Tally {
         final LongAdder writes = new LongAdder();
@@ -100,24 +93,14 @@ public final class HiddenWrites {
      * Reads the stream, and blocks meanwhile.
      *
      * @param inputWritten by this machine's clock, if it is known
-     * @param export what the input says of itself, if it is one
      * @param counts whether to {@link #report} the writes. Otherwise it reads none unless the input is older than the as-of time
      */
     public HiddenWrites(
-            TarnClient client,
-            PushJob job,
-            Optional<Instant> inputWritten,
-            Optional<Exported> export,
-            Confirmed confirmed,
-            boolean counts) {
+            TarnClient client, PushJob job, Optional<Instant> inputWritten, Confirmed confirmed, boolean counts) {
         this.client = client;
         this.counts = counts;
-        this.export = export.orElse(Exported.getDefaultInstance());
         dataset = job.dataset();
-        target = job.target();
-        push = States.push(dataset, target.pushId()).orElseThrow();
-        lacked = new LackedWrites(
-                push.getPatch(), !dataset.getSpec().getOrderBy().isEmpty());
+        push = States.push(dataset, job.target().pushId()).orElseThrow();
         inputWritten.ifPresent(written -> {
             // A push without a time can hide nothing yet, and mustn't depend on the stream's log for a mere note.
             ClockReading ahead = push.getAsOfMs() == 0 ? LogClock.SAME : await(LogClock.ahead(client, dataset));
@@ -132,10 +115,10 @@ public final class HiddenWrites {
         if (!counts && inputMs >= push.getAsOfMs()) {
             return;
         }
-        servedPush().filter(Restores::holdsStreamedWrites).ifPresent(restored -> {
-            leaveUnread(exportedMs(restored), "those in a restored export can't be searched");
-            mayLackUnread = this.export.getAsOfMs() < exportedMs(restored);
-        });
+        servedPush()
+                .filter(Restores::holdsStreamedWrites)
+                .ifPresent(
+                        restored -> leaveUnread(exportedMs(restored), "those in a restored export can't be searched"));
         Dataset later = findRivals();
         if (push.getPatch()) {
             readNewerPatches(later);
@@ -147,7 +130,6 @@ public final class HiddenWrites {
             StreamScan.forEachPartition(dataset, this::read);
         } catch (TarnException e) {
             leaveUnread(push.getAsOfMs(), "the stream can't be read: " + e.getMessage());
-            mayLackUnread = true;
         }
     }
 
@@ -247,10 +229,6 @@ public final class HiddenWrites {
             leaveUnread(push.getAsOfMs(), why);
         }
         long from = Generations.position(dataset, partition, first);
-        long exported = exportedBelow(partition);
-        if (Math.min(first, end) > Math.max(served, Generations.offset(dataset, partition, exported))) {
-            mayLackUnread = true;
-        }
         StreamScan.read(client, dataset, partition, from, push.getCut(partition), (write, logged) -> {
             if (skips && logged.offset() == from) {
                 leaveUnread(logged.appendTimeMs(), why);
@@ -260,11 +238,7 @@ public final class HiddenWrites {
                     && !write.hasRestored()
                     && AppendWindows.admit(write, logged.appendTimeMs())) {
                 if (logged.offset() >= servedCut) {
-                    byte[] key = write.getKey().toByteArray();
-                    hidden.add(key);
-                    if (logged.offset() >= exported && !target.erased().contains(target.placement(), key)) {
-                        lacked.noteWrite(write);
-                    }
+                    hidden.add(write.getKey().toByteArray());
                 }
                 if (logged.appendTimeMs() > inputMs) {
                     afterInput.add(write.getKey().toByteArray());
@@ -272,17 +246,6 @@ public final class HiddenWrites {
             }
             return true;
         });
-    }
-
-    /** If the input is an export of this dataset, it has the partition's writes below this position. */
-    private long exportedBelow(int partition) {
-        return !AsOf.namesWrites(export, dataset)
-                ? 0
-                : IntStream.range(0, export.getEndsCount())
-                        .filter(ofRows -> Partitions.inStream(dataset, ofRows) == partition)
-                        .mapToLong(export::getEnds)
-                        .min()
-                        .orElse(0);
     }
 
     private void leaveUnread(long untilMs, String why) {
@@ -304,34 +267,19 @@ public final class HiddenWrites {
             hidden.takePatched(hash);
             afterInput.takePatched(hash);
             newerRows.takePatched(hash);
-            lacked.noteKey(hash);
         }
         return key;
     }
 
-    /** After {@link #notePatched}. */
-    public void noteRow(byte[] key, byte[] value) {
-        lacked.noteRow(key, value);
-    }
-
-    /**
-     * For a push as of now. A file's time shows only that its data is no newer, since the job may have read long before, and the file
-     * may be a copy. So the rows themselves must show that they have each write.
-     *
-     * @param sawRows whether every row was {@linkplain #noteRow noted}
-     */
-    public void requireNoneLacked(boolean sawRows) {
-        if (!sawRows && !push.getPatch()) {
-            lacked.noteAnyKey();
-        }
-        long writes = lacked.count();
-        if (writes > 0 || mayLackUnread) {
+    /** For an input of unknown age, which may lack any of them. */
+    public void requireNone() {
+        if (hidden.writes.sum() > 0 || !whyUnread.isEmpty()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    "Nothing shows when the input's data was read, and as of now the push "
-                            + (writes > 0
-                                    ? "would hide " + count(writes) + " that it may lack"
-                                    : "may hide saved writes" + (whyUnread.isEmpty() ? "" : ", but " + whyUnread))
+                    "Nothing shows how old the input is, and as of now the push "
+                            + (hidden.writes.sum() > 0
+                                    ? "would hide " + count(hidden.writes.sum())
+                                    : "may hide saved writes")
                             + ". Give it the time up to which the input is complete, or a `tarn cut` from before that was read. To discard any writes that it lacks, add "
                             + Check.HIDDEN_WRITES.flagOrSparkOption());
         }

@@ -35,7 +35,7 @@ final class StaleInputs {
         Optional<Instant> written = written(rows);
         Confirmed confirmed = options.toSeal().confirmed();
         boolean isNow = push.asOf.equals(AsOf.NOW);
-        HiddenWrites hidden = new HiddenWrites(push.client, push.job, written, Optional.empty(), confirmed, isNow);
+        HiddenWrites hidden = new HiddenWrites(push.client, push.job, written, confirmed, isNow);
         Set<Long> hashes = hidden.keysInQuestion();
         if (!hashes.isEmpty()) {
             entries.map(RowEncoder::key)
@@ -43,10 +43,10 @@ final class StaleInputs {
                     .collect()
                     .forEach(hidden::notePatched);
         }
-        hidden.requireNoneAfterInput();
-        if (isNow && !push.precedesInput && !confirmed.has(Check.HIDDEN_WRITES)) {
-            hidden.requireNoneLacked(false);
+        if (isNow && written.isEmpty() && !push.precedesInput && !confirmed.has(Check.HIDDEN_WRITES)) {
+            hidden.requireNone();
         }
+        hidden.requireNoneAfterInput();
         hidden.report().ifPresent(LoggerFactory.getLogger(StaleInputs.class)::warn);
     }
 

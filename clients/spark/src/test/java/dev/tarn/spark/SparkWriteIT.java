@@ -491,11 +491,7 @@ class SparkWriteIT {
                 .save();
         assertThat(export("stale")).contains("{\"id\":1,\"n\":5}");
 
-        // A copy is no newer for its file's time, and any other source may be of any age.
-        Dataset<Row> copy =
-                spark.read().json(Files.copy(file, dir.resolve("copy.json")).toString());
-        assertThatThrownBy(writer(copy, "stale").option("asOf", "now")::save)
-                .hasMessageContaining("hide 1 saved write that it may lack");
+        // Any other source may be of any age.
         Dataset<Row> undated = old.join(spark.range(3), "id");
         assertThatThrownBy(writer(undated, "stale").option("asOf", "now")::save)
                 .hasMessageContainingAll("hide 1 saved write", "confirm=hidden-writes");

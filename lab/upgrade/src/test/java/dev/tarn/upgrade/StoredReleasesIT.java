@@ -75,7 +75,7 @@ class StoredReleasesIT {
                 expected.model = 1;
             }
             expected.assertAll(datasets).forEach(name -> cluster.tarn("verify", name));
-            cluster.tarn("push", "rows", datasets.night("third"), "--as-of=now", "--confirm=hidden-writes");
+            cluster.tarn("push", "rows", datasets.night("third"), "--as-of=now");
             assertThat(cluster.tarn("get", "rows", "7").at("/values/0/text").asText())
                     .isEqualTo("third");
             if (format >= 3) {

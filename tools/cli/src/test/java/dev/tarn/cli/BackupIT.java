@@ -201,7 +201,7 @@ class BackupIT {
                 .isEqualTo(1);
         assertThat(rows("carried")).containsOnlyKeys("other");
 
-        cluster.tarn("push", "carried", night, "--as-of", "now", "--confirm=hidden-writes");
+        cluster.tarn("push", "carried", night, "--as-of", "now");
         assertThat(Exports.rows(cluster, "carried", "--batch", "2")).hasSize(1);
         backUpAndRestore("carried");
         write("carried", RecordWrite.put("quiet", Map.of("a", 5)));
@@ -294,8 +294,7 @@ class BackupIT {
         assertThat(rows("resent").get("k").get("a").asInt())
                 .as("the write that was sent again")
                 .isEqualTo(2);
-        cluster.tarn(
-                "push", "resent", file("next.jsonl", "{'id':'k','a':2}"), "--as-of=now", "--confirm=hidden-writes");
+        cluster.tarn("push", "resent", file("next.jsonl", "{'id':'k','a':2}"), "--as-of=now");
         write("resent", other);
         assertThat(rows("resent")).containsKey("other");
     }
@@ -314,7 +313,7 @@ class BackupIT {
         // This one still lacks the 100, though that lies below its end.
         cluster.tarn("export", "once", path("second.backup"));
         add.accept(1000);
-        cluster.tarn("push", "once", path("second.backup"), "--as-of", "now", "--confirm=hidden-writes");
+        cluster.tarn("push", "once", path("second.backup"), "--as-of", "now");
         assertThat(rows("once").get("k").get("a").asInt()).isEqualTo(11);
 
         IntStream.of(1, 10, 100, 100, 1000).forEach(add);

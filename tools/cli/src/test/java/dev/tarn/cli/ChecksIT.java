@@ -2,7 +2,6 @@ package dev.tarn.cli;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.testing.CommandResult;
@@ -15,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,41 +63,6 @@ class ChecksIT {
     }
 
     @Test
-    void andAtThoseThatAFreshFileDoesNotShow() throws IOException {
-        String name = create("fresh-copy");
-        cluster.tarn("push", name, file("first.jsonl", "{'id':1,'n':1}\n{'id':2,'n':1}"));
-        String cut = cluster.tarn("cut", name).get("cut").asText();
-        cluster.tarn("write", name, file("put.jsonl", "{'id':1,'n':3}"));
-        cluster.tarn("write", name, file("delete.jsonl", "{'id':2}"), "--delete");
-
-        for (String rows : List.of("{'id':1,'n':2}", "{'id':3,'n':2}", "{'id':1,'n':3}\n{'id':2,'n':2}")) {
-            assertThatThrownBy(() -> cluster.tarn("push", name, file("copy.jsonl", rows), "--as-of=now"))
-                    .hasMessageContaining("would hide 1 saved write that it may lack");
-        }
-        String copy = file("copy.jsonl", "{'id':1,'n':2}\n{'id':2,'n':2}\n{'id':3,'n':2}");
-        assertRefused(cluster.run("push", name, copy, "--patch", "--as-of=now"), "2 saved writes that it may lack");
-        cluster.tarn("push", name, copy, "--as-of", cut);
-        assertThat(Exports.rows(cluster, name)).containsExactlyInAnyOrder("{'id':1,'n':3}", "{'id':3,'n':2}");
-    }
-
-    @Test
-    void anExportShowsTheAdditionsThatItHasThoughItIsCopiedLater() throws IOException {
-        String name = create("fresh-export");
-        cluster.tarn("push", name, file("first.jsonl", "{'id':1,'n':1}"));
-        cluster.tarn("write", name, file("add.jsonl", "{'id':1,'n':2}"), "--add=n");
-        Path old = dir.resolve("old.avro");
-        cluster.tarn("export", name, old.toString());
-        cluster.tarn("write", name, file("add.jsonl", "{'id':1,'n':4}"), "--add=n");
-
-        String copy = Files.copy(old, dir.resolve("copy.avro")).toString();
-        assertRefused(cluster.run("push", name, copy, "--as-of=now"), "would hide 1 saved write that it may lack");
-        String whole = dir.resolve("whole.avro").toString();
-        cluster.tarn("export", name, whole);
-        cluster.tarn("push", name, whole, "--as-of=now");
-        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':7}");
-    }
-
-    @Test
     void soDoesAPushWhoseAgeOrRewindIsLessThanItsInputsAge() throws IOException {
         cluster.tarn("dataset", "create", "late", "--key=id", "--partitions=1", "--rewind=1s");
         cluster.tarn("push", "late", file("first.jsonl", "{'id':1,'n':1}"), "--as-of=2d");
@@ -127,7 +90,7 @@ class ChecksIT {
                 .start();
         assertThat(redirected.getErrorStream()).asString(StandardCharsets.UTF_8).contains("would hide 1 saved write");
         assertThat(redirected.waitFor()).isOne();
-        assertHides(cluster.runWithInput("{\"id\":1,\"n\":3}", "push", name, "-", "--as-of=now"), "1 saved write");
+        assertHides(cluster.runWithInput("{\"id\":1,\"n\":4}", "push", name, "-", "--as-of=now"), "1 saved write");
     }
 
     @Test

@@ -131,8 +131,8 @@ class ErasureModelIT {
     private void take(Step step) throws Exception {
         switch (step) {
             case ERASE -> erase(pick(KEYS));
-            case PUSH -> load(KEYS, "push", "--as-of=now", "--confirm=hidden-writes");
-            case PATCH -> load(someKeys(), "push", "--as-of=now", "--patch", "--confirm=hidden-writes");
+            case PUSH -> load(KEYS, "push", "--as-of=now");
+            case PATCH -> load(someKeys(), "push", "--as-of=now", "--patch");
             case MERGE -> merge();
             case WRITE -> load(someKeys(), "write");
             case ADD -> {
@@ -151,7 +151,7 @@ class ErasureModelIT {
                 }
             }
             case ROLL_BACK -> {
-                cluster.tarn("push", "members", file(KEYS), "--as-of=now", "--confirm=hidden-writes");
+                cluster.tarn("push", "members", file(KEYS), "--as-of=now");
                 take(Step.ERASE);
                 cluster.tarn("rollback", "members");
             }
@@ -186,8 +186,7 @@ class ErasureModelIT {
         String key = pick(List.copyOf(rows.keySet()));
         Path badValue = Files.writeString(dir.resolve("bad.csv"), "id,n,text\n%s,%1$s,%s\n".formatted(key, text(key)));
         for (String input : List.of(file(List.of(key, key)), badValue.toString())) {
-            assertThatThrownBy(() ->
-                            cluster.tarn("push", "members", input, "--as-of=now", "--confirm=key-count,hidden-writes"))
+            assertThatThrownBy(() -> cluster.tarn("push", "members", input, "--as-of=now", "--confirm=key-count"))
                     .hasMessageContaining(key);
         }
         erase(key);

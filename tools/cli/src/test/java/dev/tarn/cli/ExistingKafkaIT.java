@@ -86,7 +86,7 @@ class ExistingKafkaIT {
             assertThat(tarn.runWithInput(pushed, "push", "rows", "-", "--as-of", "1h")
                             .toString())
                     .contains("nothing shows whether those were right");
-            assertThat(tarn.runWithInput(pushed, "push", "rows", "-", "--as-of", "now", "--confirm=hidden-writes")
+            assertThat(tarn.runWithInput(pushed, "push", "rows", "-", "--as-of", "now")
                             .exitCode())
                     .isZero();
             String control = new KafkaLayout(tarn.config()).name(Topic.CONTROL);

@@ -49,9 +49,7 @@ class ExplainIT {
                 .contains("key 1 is {\"seen\":5,\"views\":102}", push, "1 applied, 1 repeat, 1 late, 1 in push");
         assertThat(cluster.run("explain", "told", "3").stdout()).contains("is absent", "has no such key", "none");
 
-        run(
-                "{'id':1,'seen':9,'views':500}\n{'id':2,'seen':9,'views':1}",
-                "push told - --as-of now --confirm=hidden-writes --canary west");
+        run("{'id':1,'seen':9,'views':500}\n{'id':2,'seen':9,'views':1}", "push told - --as-of now --canary west");
         assertThat(run("", "explain told 1 --region west").get("writes")).isEmpty();
         assertThat(run("", "explain told 1 --region east").get("writes")).hasSize(4);
     }

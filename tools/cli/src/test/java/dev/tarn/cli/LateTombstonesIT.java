@@ -15,11 +15,7 @@ class LateTombstonesIT extends FedDataset {
     private static final String CONFIRM = " --confirm=tombstone-times";
 
     @ParameterizedTest
-    @CsvSource({
-        "push, --as-of now --confirm=hidden-writes",
-        "push, --as-of now --confirm=hidden-writes --patch",
-        "write, --feed other"
-    })
+    @CsvSource({"push, --as-of now", "push, --as-of now --patch", "write, --feed other"})
     void aLateTombstoneDeletesNoRowFromElsewhereUnasked(String command, String options) throws Exception {
         feedARow("tomb-" + options.length());
         tarn(command + " NAME " + madeAgain() + " " + options);

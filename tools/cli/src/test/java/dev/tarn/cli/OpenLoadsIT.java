@@ -7,6 +7,7 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +22,20 @@ import org.junit.jupiter.api.Test;
 /** Open bugs of pushes, restores and feeds. Where the last command's status is not checked, a refusal would do. */
 @Tag("long")
 class OpenLoadsIT extends FedDataset {
+    @Test
+    @KnownBug(value = "S610", failsWith = "a push that hides the saved write")
+    void aFreshCopyOfOldFilesHidesNoWrite() throws Exception {
+        create("copied", "");
+        Path dump = Path.of(row(1));
+        tarn("write NAME " + row(2));
+
+        var push = cluster.run(words("push NAME --as-of now " + Files.copy(dump, dir.resolve("copy.csv"))));
+
+        assertThat(push.exitCode()).as("a push that hides the saved write").isNotZero();
+        assertThat(push.stderr()).contains("would hide 1 saved write");
+        assertThat(rows()).containsExactly("1=2");
+    }
+
     @Test
     @KnownBug(value = "W664", failsWith = "the pushed row", racy = true)
     void aPutFromJustBeforeTheAsOfTimeHidesNoPushedRow() throws Exception {
@@ -95,7 +110,7 @@ class OpenLoadsIT extends FedDataset {
         tarn(ingest("--add n " + ownGroup()));
         tarn("export NAME " + backup);
         send(0, 1, "{'n':10}");
-        tarn("push NAME --as-of now --confirm=hidden-writes " + row(11));
+        tarn("push NAME --as-of now " + row(11));
         send(0, 1, "{'n':100}");
         String service = ingest("--add n --replay-from 2 " + ownGroup());
         tarn(service);

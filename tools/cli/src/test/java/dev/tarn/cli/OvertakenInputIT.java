@@ -147,8 +147,8 @@ class OvertakenInputIT {
         assertThat(newer.waitFor()).isZero();
         assertThat(older.waitFor()).as(said).isEqualTo(harm == null ? 0 : 1);
         if (harm != null) {
- assertThat(said).contains(harm);
-}
+            assertThat(said).contains(harm);
+        }
     }
 
     private void awaitRunningPushes(String name, int count) {
@@ -209,8 +209,7 @@ class OvertakenInputIT {
         assertThat(cluster.run("push", "backed-up", stale, "--as-of=now").stderr())
                 .contains("may hide some", "run the job again");
         assertThat(Exports.rows(cluster, "backed-up")).containsExactly("{'id':1,'n':2}");
-        String cut = cluster.tarn("cut", "backed-up").get("cut").asText();
-        cluster.tarn("push", "backed-up", row(3).toString(), "--as-of", cut);
+        cluster.tarn("push", "backed-up", row(3).toString(), "--as-of=now");
     }
 
     /** Returns the slow job's file. */

@@ -65,15 +65,7 @@ class PatchesAndGroupsIT {
                 "{'writes':[{'key':1,'add':{'n':100}},{'key':2,'value':{'n':7}},{'key':3,'add':{'n':100}}]}");
 
         String fixes = file("{'id':1,'n':10,'gone':false}", "{'id':2,'gone':true}", "{'id':4,'n':40}");
-        String held = cluster.tarn(
-                        "push",
-                        "patched",
-                        fixes,
-                        "--patch",
-                        "--delete-if=gone",
-                        "--as-of=now",
-                        "--hold",
-                        "--confirm=hidden-writes")
+        String held = cluster.tarn("push", "patched", fixes, "--patch", "--delete-if=gone", "--as-of=now", "--hold")
                 .get("push")
                 .asText();
         post("datasets/patched/write", "{'writes':[{'key':1,'add':{'n':5}}]}");
@@ -105,19 +97,12 @@ class PatchesAndGroupsIT {
         cluster.tarn("rollback", "patched");
         awaitValues("{'keys':[1,2,3,4]}", "[{'n':106},{'n':7},{'n':103},null]");
 
-        cluster.tarn(
-                "push",
-                "patched",
-                file("{'id':3,'gone':true}"),
-                "--patch",
-                "--delete-if=gone",
-                "--as-of=now",
-                "--confirm=hidden-writes");
+        cluster.tarn("push", "patched", file("{'id':3,'gone':true}"), "--patch", "--delete-if=gone", "--as-of=now");
         awaitValues("{'keys':[1,3]}", "[{'n':106},null]");
         assertThat(cluster.run("push", "patched", fixes, "--patch", "--delete-if=gone", "--as-of", night)
                         .stderr())
                 .contains("taken before");
-        cluster.tarn("push", "patched", file("{'id':3,'n':0}"), "--as-of=now", "--confirm=hidden-writes");
+        cluster.tarn("push", "patched", file("{'id':3,'n':0}"), "--as-of=now");
         awaitValues("{'keys':[1,3]}", "[null,{'n':0}]");
     }
 
@@ -253,15 +238,7 @@ class PatchesAndGroupsIT {
                     cluster.local().nodes(node -> node.role() == Role.SERVER || node.role() == Role.CONTROLLER);
             for (int round = 1; round <= victims.size(); round++) {
                 String label = "m" + round;
-                cluster.tarn(
-                        "push",
-                        "left",
-                        model(label),
-                        "--label",
-                        label,
-                        "--hold",
-                        "--as-of=now",
-                        "--confirm=hidden-writes");
+                cluster.tarn("push", "left", model(label), "--label", label, "--hold", "--as-of=now");
                 assertThat(send("groups/towers/activate", "{'if_version':" + version() + "}")
                                 .body())
                         .contains("same label");

@@ -163,7 +163,7 @@ class ReleasesIT {
     }
 
     private JsonNode push(String text, String... options) throws IOException {
-        return cluster.tarn(with(options, "push", name, rows(text), "--as-of=now", "--confirm=hidden-writes"));
+        return cluster.tarn(with(options, "push", name, rows(text), "--as-of=now"));
     }
 
     private String rows(String text) throws IOException {

@@ -24,7 +24,7 @@ class RemadeDatasetsIT extends FedDataset {
         tarn(ingest("--add n"));
         tarn("export NAME " + backup);
         send(0, 1, "{'n':10}");
-        tarn("push NAME --as-of now --confirm=hidden-writes " + file("batch.csv", "id,n,at\n1,11,\n"));
+        tarn("push NAME --as-of now " + file("batch.csv", "id,n,at\n1,11,\n"));
         send(0, 1, "{'n':100}");
         String service = ingest("--add n --replay-from 2");
         tarn(service);

@@ -75,7 +75,6 @@ public final class FilePush {
     private final int threads = Input.threads();
     private volatile boolean sealing;
     private boolean exact;
-    private boolean mustShowWrites;
     private @Nullable String deleteIf;
     private @Nullable HiddenWrites hidden;
 
@@ -145,31 +144,19 @@ public final class FilePush {
 
     /** The push then stops if the files are older than writes that it would hide. */
     void findHiddenWrites(InputFiles files, Confirmed confirmed, boolean counts) throws IOException {
-        hidden = abortingOnFailure(
-                () -> new HiddenWrites(client, job, files.written(), files.exported(), confirmed, counts));
-    }
-
-    /** For a push as of now, which says nothing of when its data was read. */
-    void requireHiddenWritesInRows() {
-        mustShowWrites = true;
+        hidden = abortingOnFailure(() -> new HiddenWrites(client, job, files.written(), confirmed, counts));
     }
 
     /** A patch shows which writes it hides only once its keys are read. */
-    private void checkHiddenWrites(boolean sawRows) {
+    private void checkHiddenWrites() {
         if (hidden != null) {
             hidden.requireNoneAfterInput();
-            if (mustShowWrites) {
-                hidden.requireNoneLacked(sawRows);
-            }
             hidden.report().ifPresent(notes);
         }
     }
 
-    private void put(TaskWriter task, byte[] key, byte[] value) {
-        if (hidden != null) {
-            hidden.noteRow(hidden.notePatched(key), value);
-        }
-        task.put(key, value);
+    private byte[] keyOf(Row row, DatasetCodec codec) {
+        return hidden == null ? row.key(codec) : hidden.notePatched(row.key(codec));
     }
 
     public PushResult run(InputFiles files, PushJob.Option... options) throws IOException {
@@ -269,7 +256,7 @@ public final class FilePush {
         }
         columns.checkJson(input.notInJson(), input.withinJsonNulls(), mayLack);
         job.checkKeyCount(results, options);
-        checkHiddenWrites(true);
+        checkHiddenWrites();
         schemas.register(admin, job);
         sealing = true;
         try {
@@ -301,7 +288,7 @@ public final class FilePush {
                 ? ObjectArrays.concat(options, PushJob.Option.confirm(Check.EMPTY, Check.KEY_COUNT))
                 : options;
         job.checkKeyCount(results, sealWith);
-        checkHiddenWrites(false);
+        checkHiddenWrites();
         rows.erasures().proposeTo(client, job, erasures);
         boolean takesFeedsBack = exact && job.dataset().getFeedsList().stream().anyMatch(Feed::getPaused);
         if (!takesFeedsBack
@@ -346,14 +333,14 @@ public final class FilePush {
                     input,
                     bytes,
                     byThread.stream()
-                            .<Receiver<Row>>map(task -> (row, place) -> put(task, row.key(codec), value.apply(row)))
+                            .<Receiver<Row>>map(task -> (row, place) -> task.put(keyOf(row, codec), value.apply(row)))
                             .toList());
         } else {
             try (LatestRows latest = new LatestRows(codec, latestBy, bufferBytes / threads)) {
-                Receiver<Row> collect = (row, place) -> latest.add(row.key(codec), value.apply(row), place);
+                Receiver<Row> collect = (row, place) -> latest.add(keyOf(row, codec), value.apply(row), place);
                 read(input, bytes, Collections.nCopies(threads, collect));
                 latest.drainTo(byThread.stream()
-                        .<BiConsumer<byte[], byte[]>>map(task -> (key, kept) -> put(task, key, kept))
+                        .<BiConsumer<byte[], byte[]>>map(task -> task::put)
                         .toList());
             }
         }

@@ -55,8 +55,8 @@ public final class PushCommand extends Subcommand {
             description =
                     "The time up to which the data is complete, in ISO-8601 or as an age such as 3h. Streamed writes since"
                             + " then win over it. The text of `tarn cut` is right only if the job's input has every"
-                            + " write from before the cut. `now` hides all earlier streamed writes, and is refused unless the"
-                            + " rows are seen to have them.")
+                            + " write from before the cut. `now` hides all earlier streamed writes, and is refused if some"
+                            + " were saved after the files were written.")
     @Nullable
     String asOf;
 
@@ -199,9 +199,6 @@ public final class PushCommand extends Subcommand {
         boolean isRestored = asOf == null && !patch && files.exported().isPresent();
         if (hides || (given.movesWithThePush() && !isRestored)) {
             push.findHiddenWrites(files, confirm.checks(), hides);
-        }
-        if (given.equals(AsOf.NOW) && !confirm.checks().has(Check.HIDDEN_WRITES)) {
-            push.requireHiddenWritesInRows();
         }
         if (!hides && !confirm.checks().has(Check.EXPORTED_ADDITIONS)) {
             push.checkAdditions(client, files);

@@ -186,6 +186,6 @@ class HttpIT {
     private void push(String dataset, String asOf, String... rows) throws IOException {
         Path file = Files.writeString(
                 dir.resolve("rows.jsonl"), String.join("\n", rows).replace('\'', '"'));
-        tarn.cluster.tarn("push", dataset, file.toString(), "--as-of", asOf, "--confirm=hidden-writes");
+        tarn.cluster.tarn("push", dataset, file.toString(), "--as-of", asOf);
     }
 }
