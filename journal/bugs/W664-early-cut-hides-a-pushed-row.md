@@ -13,5 +13,10 @@ The record is kept in `clock.gz`. Taking the answering nodes' own errors alone, 
 
 **Test.** `OutagesIT.aCutByTimeIsNoEarlierForAFrozenLogNode` was an expected failure, and now also forbids a refusal. `ClockErrorsTest`.
 
-**Open.** A reviewer, a model, proposed to stop at a put within that error, as at an addition. That was not built. A stream of a hundred puts a second has one there for nearly any time, so every nightly push over it would be refused,
-and event times, which spare additions that refusal, don't apply to puts. The put that stays is a saved write, whose effect the batch should have anyway. `OpenLoadsIT.aPutFromJustBeforeTheAsOfTimeHidesNoPushedRow` is expected to fail.
+**Open.** A put that was stamped within that error before the time may have been sent after it, by a true clock. Both cases leave the same log, so no cut is right in both. Hiding the put could lose a saved write, so it stays.
+
+**An attempt that failed.** [A patch](../trials/W664-stop-at-a-close-put.patch) refused the push at such a put, as at an addition. [A script](../trials/bugs/W664-pushes-over-a-busy-stream.py) then made ten correct pushes as of whole seconds,
+over about 1,000 puts a second that came in batches. The error was 50 ms, and three pushes were refused, in one run. A stream of 150,000 writes a second has thousands in any such span, so every nightly push would be.
+There is no safe way on either. A cut is wrong for a lake, an earlier time leaves the same put on top, and a later one may hide writes that the batch lacks.
+
+`OpenLoadsIT.aPutFromJustBeforeTheAsOfTimeHidesNoPushedRow` is expected to fail. It now demands that the push succeeds, so a failed command can't look like a fix.

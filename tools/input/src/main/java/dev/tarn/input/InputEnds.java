@@ -28,6 +28,9 @@ public final class InputEnds {
     /** Parts that have grown by more were dealt out anew, so their number says nothing. */
     private static final double REGROUPED_GROWTH = 1.25;
 
+    /** A job whose number of parts follows its data may keep one for some nights, and shouldn't be stopped for that. */
+    private static final int PUSHES_TO_SETTLE = 30;
+
     private record Csv(Found file, boolean endsItsLine) {}
 
     private final List<Found> files;
@@ -51,7 +54,7 @@ public final class InputEnds {
                 .setInputEndedLines(served.getInputEndedLines())
                 .setInputParts(served.getInputParts())
                 .setInputPartBytes(served.getInputPartBytes())
-                .setInputPartsVary(served.getInputPartsVary())
+                .setInputPartsUnsettled(served.getInputPartsUnsettled())
                 .build();
     }
 
@@ -93,7 +96,7 @@ public final class InputEnds {
         long partBytes = parts.stream().mapToLong(Found::bytes).sum() / parts.size();
         Path last = parts.getLast().path();
         if (parts.size() < served.getInputParts()
-                && !served.getInputPartsVary()
+                && served.getInputPartsUnsettled() == 0
                 && partBytes <= served.getInputPartBytes() * REGROUPED_GROWTH
                 && !confirmed.has(Check.FEWER_PARTS)
                 && !JobMarkers.isListed(last)) {
@@ -107,7 +110,10 @@ public final class InputEnds {
         return Manifest.newBuilder()
                 .setInputParts(parts.size())
                 .setInputPartBytes(partBytes)
-                .setInputPartsVary(served.getInputParts() > 0 && served.getInputParts() != parts.size());
+                .setInputPartsUnsettled(
+                        served.getInputParts() > 0 && served.getInputParts() != parts.size()
+                                ? PUSHES_TO_SETTLE
+                                : Math.max(0, served.getInputPartsUnsettled() - 1));
     }
 
     /** A partitioned job keeps its marker above the name=value folders. */

@@ -59,7 +59,17 @@ class InputEndsTest {
         assertThatThrownBy(() -> push(night(3, 120)))
                 .hasMessageContainingAll("has 3 parts where the served push had 4", "--confirm=fewer-parts");
         push(night(3, 121), Check.FEWER_PARTS);
+        push(night(3, 122));
         assertThatCode(() -> push(night(2, 120))).as("a job whose parts vary").doesNotThrowAnyException();
+    }
+
+    @Test
+    void aNewNumberOfPartsCountsOnceItHasStayed() throws IOException {
+        push(night(2, 100));
+        for (int night = 0; night <= 30; night++) {
+            push(night(3, 100));
+        }
+        assertThatThrownBy(() -> push(night(2, 100))).hasMessageContaining("--confirm=fewer-parts");
     }
 
     @Test
