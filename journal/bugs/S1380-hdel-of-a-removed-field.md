@@ -11,3 +11,5 @@
 **Cost.** `HDEL` of a removed field that couldn't be null is now refused, as it was before the removal.
 
 **Test.** `RedisAnswersTest.butHdelClearsItForWhenItComesBack`.
+
+**Rerun.** The tester's script showed it before the fix, and not after, in one run each.

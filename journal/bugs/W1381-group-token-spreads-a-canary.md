@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TogetherTest.aVersionThatOneMembersTokenLedToIsSharedForNone`.
+
+**Rerun.** The tester's script showed it before the fix, and not after, in one run each.

@@ -11,3 +11,5 @@
 **Cost.** None was measured. During a rolling upgrade the old count can still show.
 
 **Test.** `RedisClientsIT.anErasedKeyCountsAsAbsentWhateverIsWritten`, for records and for bytes.
+
+**Rerun.** The tester's script showed it before the fix, and not after, in one run each.

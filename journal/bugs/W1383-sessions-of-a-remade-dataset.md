@@ -12,3 +12,5 @@ Callers that had given no token were told that their session was not from the da
 **Cost.** Each Redis read or write makes one more small object. That was not timed.
 
 **Tests.** `RedisSessionsTest.aCallThatFindsItsDatasetMadeAgainJoinsTheSuccessorsSession` and `andAnHttpWriteWithoutASessionIsNotRefused`.
+
+**Rerun.** Before the fix, the tester's script showed the stale read in 2 of 4 rounds and the refusal in all. After it, neither showed in 6 rounds.

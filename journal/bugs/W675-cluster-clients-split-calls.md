@@ -19,5 +19,8 @@ A restarted gateway used to forget a running client. Lettuce's cluster client se
 
 **What remains.** A part that arrives before that `MYID` passes. Other libraries that split silently aren't recognized, such as redis-py in its `delete` and `exists`.
 
+**The attempt.** `trials/W675-redis-py-needs-the-tag.patch` treats redis-py as Lettuce. Its split `delete` was then refused. But all four of `RedisClientsIT`'s other cases with redis-py failed, and its plain client was refused an `EXISTS` of one ordinary key.
+A cluster client's pooled connections send nothing that a plain client's don't, so the two can be told apart only by address and user. It was undone, since it breaks correct programs. The fix for Lettuce has that same cost.
+
 **Tests.** `RedisTest.aDatasetsNameMayBeAHashTag`, `onlyWhatAClusterClientMayHaveSplitIsRefused` and `aRestartedGatewayKnowsAClusterClientAsItReconnects`, and `RedisClientsIT.andOneOfPlainKeys` and `andADelOfPlainKeys`, which was an expected failure.
 `RedisClientsIT.andADeleteOfRedisPysClusterClient` is the expected failure for what remains.
