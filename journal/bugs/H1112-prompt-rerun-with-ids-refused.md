@@ -1,4 +1,4 @@
-# H1112: a prompt rerun of a finished `write --id` is refused after eight other inputs (open)
+# H1112: a prompt rerun of a finished `write --id` is refused after eight other inputs
 
 **Found by** a tester, a model, who tried to break the fix of W665.
 
@@ -6,8 +6,10 @@
 
 **Cause.** An input that has lost its place keeps only its fingerprint, and not its time.
 
-**Fix.** None was tried. A time could be kept with each fingerprint. The fix of W665 stays, since counting twice is worse, and `--feed` avoids the refusal.
+**Fix.** A place keeps the time of each input with ids. A rerun of such files within 10 minutes sends nothing and succeeds.
 
-**Cost.** None.
+**Limits.** A pipe is known only by its first row, and may have more rows the second time. It is still refused, and so is a rerun after a loss or a restore, which may have taken rows.
 
-**Test.** `UnnamedInputTest.aPromptRerunWithIdsSucceedsHoweverManyInputsCameInBetween`, which is expected to fail.
+**Cost.** A write of files with ids asks the controllers once more.
+
+**Test.** `UnnamedInputTest.aPromptRerunWithIdsSucceedsHoweverManyInputsCameInBetween`, which was an expected failure, and `UnnamedInputsIT.aPromptRerunWithIdsSucceedsAfterItHasLostItsPlace`.

@@ -17,10 +17,14 @@
 | Spare pushed rows in the fold | That loses the deletes that really came after them |
 | Date the tombstone by its neighbours' order column | A dataset has that column because its messages come out of order |
 
-**Limits.** A client of 0.4.0 tells the controllers nothing before it writes to a stream that is open already. So the servers report its first put or set (`SilentWriters`, tested by `SilentWritersTest`). A tombstone that is sent in the second or two until the feed learns of that still goes unconfirmed. No call of that client could be refused instead.
+**Limits.** A client of 0.4.0 tells the controllers nothing before it writes to a stream that is open already. So the servers report its first put or set (`SilentWriters`, tested by `SilentWritersTest`). That takes a second or two. So before each batch with unconfirmed tombstones, the feed appends a record to their partitions, and waits for a replica that has read up to it and met no other writer (`OtherWriters`).
 
-**Cost.** Every ordered dataset with tombstones needs the confirmation if it has pushes, or was fed before the upgrade. While a topic is the only writer, its first tombstone and any other writer's first put or set need the controllers. Feeds have two new fields in format 5.
+**Cost.** Every ordered dataset with tombstones needs the confirmation if it has pushes, or was fed before the upgrade. While a topic is the only writer, its first tombstone and any other writer's first put or set need the controllers. Feeds have two new fields in format 5. Each batch with unconfirmed tombstones takes one more append and a round trip to all replicas, and waits up to 5 s for a silent one.
 
 **Test.** `LateTombstonesIT`, whose four cases of the bug failed before the fix, `OnlyWritersTest` and `MergingFeedsIT.aLateTombstoneDeletesNoRowOfAnotherWriterUnasked`.
 
-**Open.** `SilentWritersTest.suchAWriterIsKnownOnceItsPutIsSaved` shows the limit, and is expected to fail.
+`LateTombstonesIT.aTombstoneJustAfterAPutOfTheLastReleaseStopsARunningFeed` tests the seconds after a put of 0.4.0.
+
+**Open.** The very first put of another writer, of any release, can still land between that check and the tombstone's append. It is lost only if its row is also older than the tombstone's timestamp.
+Holding the put off at the log's leader would not help, since the tombstone is already on its way. Only the fold could tell, if every row said which writer made it. That changes the stored format, and was not tried.
+`SilentWritersTest.aTombstoneThatIsOnItsWaySparesAnotherWritersRow` is expected to fail.

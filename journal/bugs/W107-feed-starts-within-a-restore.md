@@ -29,4 +29,12 @@ way, so `--confirm` goes on. Only positions in the backup can settle it.
 
 **Test.** `IngestPositionIT.aPushBetweenAFeedsStartAndItsFirstWriteIsSeen` and `aRestoredDatasetIsNotFedAgainUnasked`.
 
-**Open.** A producer whose clock is ahead gets such offsets past that check. An Avro export has no marks to go by. `OpenLoadsIT.offsetsThatAreSetByHandCountNoRestoredMessageAgain` is expected to fail.
+## Offsets that were set by hand
+
+A producer whose clock was ahead got such offsets past the check of timestamps. An export in Avro or a backup now records how far its feeds have come in each topic (`TopicReads`), from the replicas' marks before and after its scan.
+The feed stops below those offsets. If the export says nothing of the topic, it stops at any offset that was set by hand and has messages after it.
+
+**Cost.** An export of a dataset with a topic's feed asks for the marks of all partitions twice, and waits up to 5 s each time for a silent server. Its mark and its push have a new field.
+After an export of release 0.4.0, of halted replicas or by a user without the right to write, correct offsets need `--confirm=restored-messages` once.
+
+**Test.** `RemadeDatasetsIT.offsetsThatAreSetByHandCountNoRestoredMessageAgain`. It was an expected failure, and now demands the refusal, its exit status and the right sum from the right offset.

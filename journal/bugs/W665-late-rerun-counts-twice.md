@@ -14,4 +14,8 @@
 
 **Test.** `UnnamedInputsIT`, which failed before the fix, `UnnamedInputTest` and `RerunTest.eachRowCountsOnceThoughTheRerunIsLate`.
 
-**Open.** `UnnamedInputTest.anInputIsRememberedHoweverManyFollow` shows the bound, and is expected to fail. A pipe without ids and a file with other bytes have no fix, for the reasons under Limits.
+**Forgotten inputs.** Each place keeps the newest file time among the inputs that it has forgotten, and files that are no newer are refused. `UnnamedInputTest.theFilesOfAForgottenInputAreRefusedByTheirAge` tests that.
+It adds up to 40 KB to the control state. A backfill of over 2,000 commands needs `--feed` or a confirmation, unless it goes in the order of the files' times.
+
+**Open.** A fresh copy of a forgotten input, or a forgotten pipe, counts again. `UnnamedInputTest.aFreshCopyOfAnInputIsKnownHoweverManyFollow` is expected to fail. Only the bytes tell such an input from a new one,
+and a state of bounded size can't tell any number of inputs from all others. It could only refuse every new input from some point on. A pipe without ids and a file with other bytes have no fix, for the reasons under Limits.

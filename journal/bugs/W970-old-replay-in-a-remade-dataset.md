@@ -6,12 +6,9 @@
 
 **Cause.** Only the deleted dataset's feed remembered the replay.
 
-**Fix.** A dataset that loads a backup without its marks notes the backup's replays. A replay from after the backup is found in the old consumer group's notes. `OldReplays` refuses both.
+**Fix.** A dataset that loads a backup without its marks notes the backup's replays. A replay from after the backup may have left no record: the first fix looked in the old group's notes, and missed it once that group was gone.
+So `OldReplays` now stops at any new replay while another dataset's export is served, unless the feed has yet to run and the offsets are those at which [the export ends](W107-feed-starts-within-a-restore.md).
 
-**Limits.** A replay from after the backup is not found if the group's offsets are gone, or have since been moved or replayed again. No record of it is left then.
+**Cost.** Any other replay in such a dataset takes one run that stops, and one with `--confirm=earlier-dataset`.
 
-**Cost.** A new replay in a restored dataset lists the topic's groups.
-
-**Test.** `RemadeDatasetsIT.anOldReplayDoesNotBeginAnew`, which failed before the fix.
-
-**Open.** `OpenLoadsIT.aReplayFromAfterTheBackupSkipsNoMessageOnceItsGroupIsGone` shows the limit, and is expected to fail.
+**Test.** `RemadeDatasetsIT.anOldReplayDoesNotBeginAnew` and `aReplayFromAfterTheBackupSkipsNoMessageOnceItsGroupIsGone`. The latter was an expected failure, and now demands the refusal, its exit status and the right sum on the safe way on.

@@ -2,6 +2,7 @@ package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Write;
 import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Command;
@@ -14,22 +15,38 @@ import dev.tarn.push.write.Change;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Keys;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 class SilentWritersTest {
+    /** A client of release 0.4.0 just appends its put. */
     @Test
     void theServersReportAWriterThatDidNotMakeItselfKnown() {
-        assertKnownAfter(3_000);
+        afterASilentPut((quiet, _) -> {
+            quiet.runFor(3_000);
+            assertThat(OnlyWriters.exist(quiet.dataset())).isFalse();
+        });
     }
 
+    /** The feed has asked the replicas just before the put. LateTombstonesIT has a put from before that. */
     @Test
-    @KnownBug(value = "S612", failsWith = "whether the topic counts as the only writer")
-    void suchAWriterIsKnownOnceItsPutIsSaved() {
-        assertKnownAfter(0);
+    @KnownBug(value = "S612", failsWith = "the row that was made again")
+    void aTombstoneThatIsOnItsWaySparesAnotherWritersRow() {
+        afterASilentPut((quiet, marker) -> {
+            Change tombstone = new Change(Change.Kind.WHOLE, Keys.bytes(1), Write.tombstone(Keys.bytes(1), 3), 8, null);
+            quiet.await(quiet.client
+                            .tarn()
+                            .raw(Rows.DATASET)
+                            .writeAsync(List.of(marker.mark(tombstone, 1).write()), null))
+                    .requireSaved();
+            quiet.runFor(3_000);
+            assertThat(quiet.read(1, ReadOptions.DEFAULT))
+                    .as("the row that was made again")
+                    .isEqualTo(2);
+        });
     }
 
-    /** A client of release 0.4.0 just appends its put. */
-    private static void assertKnownAfter(long waitMs) {
+    private static void afterASilentPut(BiConsumer<Quiet, Marker> then) {
         Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
             Command.Builder command = Command.newBuilder().setDataset(Rows.DATASET);
             Feed.Builder topic =
@@ -39,23 +56,25 @@ class SilentWritersTest {
                             .build()));
             Change put = Change.put(
                     Keys.bytes(1), DatasetCodec.of(quiet.dataset()).values().fromJava(Rows.fields(1)));
-            Write marked =
-                    new Marker(quiet.dataset().getSpec(), 0, 1, 0).mark(put, 0).write();
+            Marker marker = new Marker(quiet.dataset().getSpec(), 0, 1, 0);
+            Write marked = marker.mark(put, 0).write();
             quiet.await(quiet.client.tarn().raw(Rows.DATASET).writeAsync(List.of(marked), null))
                     .requireSaved();
             quiet.runFor(3_000);
             assertThat(OnlyWriters.exist(quiet.dataset())).isTrue();
 
-            byte[] plain = put.write().record().toBuilder()
+            byte[] plain = Change.put(
+                            Keys.bytes(1),
+                            DatasetCodec.of(quiet.dataset()).values().fromJava(Rows.fields(2)))
+                    .write()
+                    .record()
+                    .toBuilder()
                     .setSchemaFingerprint(
                             DatasetCodec.of(quiet.dataset()).schemas().fingerprint(1))
                     .build()
                     .toByteArray();
             quiet.await(quiet.client.tarn().log().append(quiet.stream(), 0, plain));
-            quiet.runFor(waitMs);
-            assertThat(OnlyWriters.exist(quiet.dataset()))
-                    .as("whether the topic counts as the only writer")
-                    .isFalse();
+            then.accept(quiet, marker);
         });
     }
 }

@@ -2,8 +2,17 @@ package dev.tarn.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.client.TarnClient;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.push.write.Change;
+import dev.tarn.records.DatasetCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +68,51 @@ class LateTombstonesIT extends FedDataset {
         tarn("restore NAME " + backup);
         tarn(ingest(""));
         assertThat(rows()).isEmpty();
+    }
+
+    /** A client of release 0.4.0 just appends its put. */
+    @Test
+    void aTombstoneJustAfterAPutOfTheLastReleaseStopsARunningFeed() throws Exception {
+        feedARow("tomb-silent");
+        send(0, 2, null);
+        Path log = dir.resolve("ingest.log");
+        Process feed = cluster.command(words(ingest("").replace("--once", "")))
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            Dataset dataset = TarnClient.await(client.admin()
+                            .awaitState(
+                                    state -> state.getDatasetsOrThrow(name)
+                                            .getFeeds(0)
+                                            .getUnvouchedTombstones(),
+                                    Duration.ofMinutes(2)))
+                    .getDatasetsOrThrow(name);
+            DatasetCodec codec = DatasetCodec.of(dataset);
+            byte[] key = codec.keys().fromJava(1L);
+            byte[] put = Change.put(
+                            key, codec.values().fromJava(Map.of("n", 2L, "at", Instant.parse("2026-01-03T00:00:00Z"))))
+                    .write()
+                    .record()
+                    .toBuilder()
+                    .setSchemaFingerprint(codec.schemas().fingerprint(1))
+                    .build()
+                    .toByteArray();
+            TarnClient.await(client.log()
+                    .append(
+                            Topic.stream(dataset),
+                            KeyPlacement.of(dataset.getSpec()).partition(key),
+                            put));
+            send(0, 1, null);
+
+            assertThat(feed.waitFor(Duration.ofMinutes(1)))
+                    .as("whether the feed has stopped")
+                    .isTrue();
+        } finally {
+            feed.destroyForcibly().waitFor();
+        }
+        assertThat(log).content().contains(CONFIRM);
+        assertThat(rows()).containsExactly("1=2");
     }
 
     private void feedARow(String dataset) throws Exception {

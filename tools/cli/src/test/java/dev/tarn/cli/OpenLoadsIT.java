@@ -13,9 +13,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -77,55 +74,6 @@ class OpenLoadsIT extends FedDataset {
         }
 
         tarn("write NAME --feed hourly " + row(2));
-    }
-
-    @Test
-    @KnownBug(value = "W107", failsWith = "the sum")
-    void offsetsThatAreSetByHandCountNoRestoredMessageAgain() throws Exception {
-        create("fast-producer", "");
-        createTopic(1);
-        Path export = dir.resolve("all.avro");
-        producer.send(
-                new ProducerRecord<>(topic, 0, Instant.now().plusSeconds(1_800).toEpochMilli(), "1", "{\"n\":1}"));
-        tarn(ingest("--add n"));
-        tarn("export NAME " + export);
-        create("fast-producer-anew", "");
-        tarn("push NAME " + export);
-        kafka.alterConsumerGroupOffsets(name, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)))
-                .all()
-                .get();
-
-        cluster.run(words(ingest("--add n " + ownGroup())));
-
-        assertThat(rows()).as("the sum").containsExactly("1=1");
-    }
-
-    @Test
-    @KnownBug(value = "W970", failsWith = "the sum")
-    void aReplayFromAfterTheBackupSkipsNoMessageOnceItsGroupIsGone() throws Exception {
-        create("forgotten-replay", "");
-        createTopic(1);
-        Path backup = dir.resolve("all.backup");
-        send(0, 1, "{'n':1}");
-        tarn(ingest("--add n " + ownGroup()));
-        tarn("export NAME " + backup);
-        send(0, 1, "{'n':10}");
-        tarn("push NAME --as-of now " + row(11));
-        send(0, 1, "{'n':100}");
-        String service = ingest("--add n --replay-from 2 " + ownGroup());
-        tarn(service);
-        kafka.deleteConsumerGroups(List.of(name)).all().get();
-        tarn("dataset delete NAME --confirm");
-        tarn("dataset restore " + backup);
-        tarn("restore NAME " + backup);
-
-        cluster.run(words(service));
-
-        assertThat(rows()).as("the sum").containsAnyOf("1=1", "1=111");
-    }
-
-    private String ownGroup() throws Exception {
-        return "--consumer-config " + file("consumer.properties", "group.id=" + name);
     }
 
     private String row(int n) throws Exception {

@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +46,61 @@ class RemadeDatasetsIT extends FedDataset {
         assertThat(refusal(service)).contains("Leave the option out", "--confirm=earlier-dataset");
         tarn(ingest(load.equals("push") ? "--add n --replay-from 3" : "--add n"));
         assertThat(rows()).containsExactly("1=111");
+    }
+
+    @Test
+    void aReplayFromAfterTheBackupSkipsNoMessageOnceItsGroupIsGone() throws Exception {
+        create("forgotten-replay", "");
+        createTopic(1);
+        Path backup = dir.resolve("all.backup");
+        send(0, 1, "{'n':1}");
+        tarn(ingest("--add n " + ownGroup()));
+        tarn("export NAME " + backup);
+        send(0, 1, "{'n':10}");
+        tarn("push NAME --as-of now " + file("batch.csv", "id,n,at\n1,11,\n"));
+        send(0, 1, "{'n':100}");
+        String service = ingest("--add n --replay-from 2 " + ownGroup());
+        tarn(service);
+        kafka.deleteConsumerGroups(List.of(name)).all().get();
+        tarn("dataset delete NAME --confirm");
+        tarn("dataset restore " + backup);
+        tarn("restore NAME " + backup);
+
+        assertThat(refusal(service + " --confirm=earlier-dataset")).contains("Take it out");
+        assertThat(refusal(service)).contains("Leave the option out");
+        assertThat(rows()).containsExactly("1=1");
+        tarn(ingest("--add n --replay-from 1 " + ownGroup()));
+        assertThat(rows()).containsExactly("1=111");
+    }
+
+    @Test
+    void offsetsThatAreSetByHandCountNoRestoredMessageAgain() throws Exception {
+        create("fast-producer", "");
+        createTopic(1);
+        Path export = dir.resolve("all.avro");
+        producer.send(
+                new ProducerRecord<>(topic, 0, Instant.now().plusSeconds(1_800).toEpochMilli(), "1", "{\"n\":1}"));
+        tarn(ingest("--add n"));
+        tarn("export NAME " + export);
+        create("fast-producer-anew", "");
+        tarn("push NAME " + export);
+        send(0, 1, "{'n':10}");
+
+        moveOwnGroup(0);
+        assertThat(refusal(ingest("--add n " + ownGroup()))).contains("from offset 0 to 1");
+        moveOwnGroup(1);
+        tarn(ingest("--add n " + ownGroup()));
+        assertThat(rows()).containsExactly("1=11");
+    }
+
+    private void moveOwnGroup(long offset) throws Exception {
+        kafka.alterConsumerGroupOffsets(name, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)))
+                .all()
+                .get();
+    }
+
+    private String ownGroup() throws IOException {
+        return "--consumer-config " + file("consumer.properties", "group.id=" + name);
     }
 
     @Test

@@ -100,6 +100,19 @@ class UnnamedInputsIT extends FedDataset {
         assertThat(rows()).containsExactly("1=2047", "2=2047", "3=2047", "4=2047", "5=1");
     }
 
+    @Test
+    void aPromptRerunWithIdsSucceedsAfterItHasLostItsPlace() throws Exception {
+        create("unnamed-prompt", "");
+        String first = "write NAME --add n --id event " + file("first.csv", "id,n,event\n1,100,a\n");
+        tarn(first);
+        for (int n = 1; n <= 9; n++) {
+            tarn(adding(n + ".csv", "1," + n + "\n"));
+        }
+
+        tarn(first);
+        assertThat(rows()).containsExactly("1=145");
+    }
+
     private String adding(String file, String rows) throws IOException {
         return "write NAME --add n " + file(file, "id,n\n" + rows);
     }

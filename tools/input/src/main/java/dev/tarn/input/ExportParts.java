@@ -6,6 +6,7 @@ import dev.tarn.proto.Exported;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Partitions;
+import dev.tarn.push.feed.TopicReads;
 import java.util.List;
 
 /** Takes the files that several runs of {@code tarn export --part} have written as one export. */
@@ -42,6 +43,13 @@ final class ExportParts {
         both.getWritesBuilder()
                 .setBeforeMs(Math.min(
                         one.getWrites().getBeforeMs(), other.getWrites().getBeforeMs()));
+        if (one.getWrites().hasTopics() && other.getWrites().hasTopics()) {
+            both.getWritesBuilder()
+                    .setTopics(TopicReads.furthest(
+                            one.getWrites().getTopics(), other.getWrites().getTopics()));
+        } else {
+            both.getWritesBuilder().clearTopics();
+        }
         // A part has -1 for the partitions of the others. The dataset may have grown between the two.
         both.clearEnds();
         for (int partition = 0; partition < Math.max(one.getEndsCount(), other.getEndsCount()); partition++) {

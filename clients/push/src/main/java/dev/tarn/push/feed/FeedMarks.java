@@ -21,18 +21,22 @@ public record FeedMarks(FeedEpoch epoch, List<MarkTable> partitions) {
 
     /** Throws UNAVAILABLE unless a replica of each partition answers. Blocks. */
     public static FeedMarks ask(Admin admin, Dataset known, FeedEpoch epoch) {
-        Dataset dataset = FeedEpoch.current(admin, known);
+        List<MarkTable> answers = ofAllFeeds(admin, FeedEpoch.current(admin, known));
+        // Marks are found to be lost only at the end of an acceptance, which may have come since the feed was opened.
+        Feed now = FeedRules.at(FeedEpoch.current(admin, known), epoch.index());
+        boolean lost = now.getEpoch() == epoch.epoch() && now.getTrust() == Feed.Trust.LOST;
+        return new FeedMarks(lost ? new FeedEpoch(epoch.index(), now, epoch.generation()) : epoch, answers);
+    }
+
+    /** By partition. It needs no controller. */
+    static List<MarkTable> ofAllFeeds(Admin admin, Dataset dataset) {
         Semaphore room = new Semaphore(PARTITIONS_ASKED_AT_ONCE);
         List<CompletableFuture<MarkTable>> tables = new ArrayList<>();
         for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
             room.acquireUninterruptibly();
             tables.add(ask(admin, dataset, partition).whenComplete((table, failure) -> room.release()));
         }
-        List<MarkTable> answers = await(StreamMarks.all(tables));
-        // Marks are found to be lost only at the end of an acceptance, which may have come since the feed was opened.
-        Feed now = FeedRules.at(FeedEpoch.current(admin, known), epoch.index());
-        boolean lost = now.getEpoch() == epoch.epoch() && now.getTrust() == Feed.Trust.LOST;
-        return new FeedMarks(lost ? new FeedEpoch(epoch.index(), now, epoch.generation()) : epoch, answers);
+        return await(StreamMarks.all(tables));
     }
 
     private static CompletableFuture<MarkTable> ask(Admin admin, Dataset dataset, int partition) {

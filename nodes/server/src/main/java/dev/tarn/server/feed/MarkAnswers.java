@@ -12,6 +12,7 @@ import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FeedRules;
+import dev.tarn.protocol.control.OnlyWriters;
 import dev.tarn.server.host.HostedReplica;
 import java.util.concurrent.CompletableFuture;
 
@@ -51,7 +52,11 @@ final class MarkAnswers {
                                     .thenApply(offset -> Reply.newBuilder()
                                             .setMarkNote(offset)
                                             .build())
-                            : completedFuture(Reply.newBuilder().setMarks(marks).build());
+                            : completedFuture(Reply.newBuilder()
+                                    .setMarks(marks.toBuilder()
+                                            .setOnlyWriter(!writer.hasMetSilentWriter()
+                                                    && OnlyWriters.exist(replica.dataset())))
+                                    .build());
                 });
     }
 

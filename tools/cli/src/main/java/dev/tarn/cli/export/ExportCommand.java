@@ -20,6 +20,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
@@ -34,6 +35,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushColumns;
+import dev.tarn.push.feed.TopicReads;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -162,6 +164,9 @@ public final class ExportCommand extends Subcommand {
         Version version = Patches.floor(dataset, States.currentVersion(dataset), true);
         Exported.Builder age = age(client.admin().state(), dataset, version);
         age.getWritesBuilder().setDatasetId(dataset.getId()).setBeforeMs(0);
+        if (ExportFile.isBackup(file) || ExportFile.isAvro(file)) {
+            TopicReads.ask(client.admin(), dataset).ifPresent(age.getWritesBuilder()::setTopics);
+        }
         age.addAllEnds(Collections.nCopies(Partitions.count(dataset), ServerScan.UNKNOWN_END))
                 .setLossesAccepted(dataset.getLossesAccepted())
                 .setKeepsIds(ExportFile.isBackup(file) && dataset.getTakesIds())
@@ -181,6 +186,7 @@ public final class ExportCommand extends Subcommand {
                 return false;
             }
             if (!out.isJson()) {
+                noteLaterMessages(client, dataset, age.getWritesBuilder());
                 LongSummaryStatistics now = clocks(client);
                 boolean streamed = client.admin()
                         .state()
@@ -199,6 +205,16 @@ public final class ExportCommand extends Subcommand {
             long stateLagMs = 1 + TimeUnit.NANOSECONDS.toMillis(ElapsedClock.nowNanos() - stateNanos);
             report(scan, dataset, rows, state, Math.min(GetReply.UNKNOWN_LAG_MS, Math.max(scan.lagMs(), stateLagMs)));
             return true;
+        }
+    }
+
+    /** Those that feeds have saved during the scan. The file's header has room only for the partitions that it began with. */
+    private static void noteLaterMessages(TarnClient client, Dataset dataset, SavedWrites.Builder writes) {
+        if (writes.getTopics().getTopicsCount() > 0) {
+            TopicReads.ask(client.admin(), dataset)
+                    .map(now -> TopicReads.furthest(writes.getTopics(), now))
+                    .filter(now -> now.getSerializedSize() == writes.getTopics().getSerializedSize())
+                    .ifPresent(writes::setTopics);
         }
     }
 

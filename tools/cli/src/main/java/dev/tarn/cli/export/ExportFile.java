@@ -207,7 +207,7 @@ public final class ExportFile implements Closeable {
         return name(file).endsWith(BackupFile.ENDING);
     }
 
-    private static boolean isAvro(Path file) {
+    static boolean isAvro(Path file) {
         return name(file).endsWith(".avro");
     }
 

@@ -19,6 +19,7 @@ import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.Inheritance;
 import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.feed.FeedEpoch;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.FlagCheck;
 import dev.tarn.push.write.IdRules;
@@ -26,6 +27,7 @@ import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.Sendable;
 import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.Row;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -90,6 +92,7 @@ public final class FileWrite {
         FileWrite write;
         FileFeed feed = null;
         PipedIds pipe;
+        boolean isSaved = false;
         try {
             FileFeed.Identity identity = feedName == null ? null : feedName.of(files, rules);
             boolean isUnnamed = feedName == null
@@ -116,14 +119,14 @@ public final class FileWrite {
                         logTimeMs(client, dataset),
                         confirmed);
             } else if (fingerprint != null && write.merges) {
-                feed = FileFeed.unnamed(
-                        client.admin(),
-                        dataset,
-                        new UnnamedInput(
-                                rules.id() == null ? UnnamedInput.Kind.FILES : UnnamedInput.Kind.FILES_WITH_IDS,
-                                fingerprint,
-                                logTimeMs(client, dataset),
-                                confirmed));
+                UnnamedInput input = new UnnamedInput(
+                        rules.id() == null ? UnnamedInput.Kind.FILES : UnnamedInput.Kind.FILES_WITH_IDS,
+                        fingerprint,
+                        files.written().map(Instant::toEpochMilli).orElse(0L),
+                        logTimeMs(client, dataset),
+                        confirmed);
+                isSaved = rules.id() != null && input.isSaved(FeedEpoch.current(client.admin(), dataset));
+                feed = isSaved ? null : FileFeed.unnamed(client.admin(), dataset, input);
                 write.announceSets(client, dataset);
             }
             write.schemas.register(client.admin());
@@ -132,6 +135,9 @@ public final class FileWrite {
             throw WriteWindow.nothingSaved(e);
         }
         WriteWindow window = new WriteWindow(sequence, write.schemas, rules.id() != null, files::requireUnchanged);
+        if (isSaved) {
+            return new Result(write.send(window, files, _ -> List.of()), true);
+        }
         boolean isRerun = feed != null && feed.isRerun();
         UnaryOperator<List<Change>> unsent = feedName == null && !isRerun && rules.id() != null && rules.merges()
                 ? unsent(client, dataset, pipe, confirmed)

@@ -38,7 +38,7 @@ final class PipedIds {
         FeedEpoch epoch = FeedEpoch.put(
                 client.admin(),
                 dataset,
-                new UnnamedInput(UnnamedInput.Kind.PIPE_WITH_IDS, fingerprint, nowMs, confirmed)::placeIn);
+                new UnnamedInput(UnnamedInput.Kind.PIPE_WITH_IDS, fingerprint, 0, nowMs, confirmed)::placeIn);
         begun = epoch;
         return epoch.feed().getInputMs();
     }

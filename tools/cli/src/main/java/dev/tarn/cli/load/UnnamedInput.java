@@ -42,14 +42,20 @@ final class UnnamedInput {
     private final Kind kind;
     private final long fingerprint;
     private final String name;
+    private final long writtenMs;
     private final long nowMs;
     private final boolean countsAgain;
     private boolean isRerun;
 
-    /** @param nowMs on the log's clock */
-    UnnamedInput(Kind kind, long fingerprint, long nowMs, Confirmed confirmed) {
+    /**
+     * @param writtenMs of its newest file; 0 for a pipe
+     * @param nowMs on the log's clock
+     */
+    UnnamedInput(Kind kind, long fingerprint, long writtenMs, long nowMs, Confirmed confirmed) {
         this.kind = kind;
         this.fingerprint = fingerprint;
+        // A file from the future would make all later ones look old.
+        this.writtenMs = kind == Kind.PIPE_WITH_IDS ? 0 : Math.clamp(writtenMs, 1, nowMs);
         this.nowMs = nowMs;
         name = (kind == Kind.PIPE_WITH_IDS ? PIPE : FeedRules.UNNAMED)
                 + HexFormat.of().toHexDigits(fingerprint);
@@ -59,6 +65,20 @@ final class UnnamedInput {
     /** Whether {@link #placeIn} has last found it to go on from an earlier run. */
     boolean isRerun() {
         return isRerun;
+    }
+
+    /** Whether it is the prompt retry of a finished input with ids that has lost its place. Nothing is then left to send. */
+    boolean isSaved(Dataset dataset) {
+        if (kind != Kind.FILES_WITH_IDS || FeedRules.indexOf(dataset, name) >= 0 || mayHaveLostRows(dataset)) {
+            return false;
+        }
+        return dataset.getFeedsList().stream().anyMatch(feed -> {
+            int at = feed.getInputsList().lastIndexOf(fingerprint) - feed.getInputsCount() + feed.getInputTimesCount();
+            return at >= 0
+                    && !feed.getPaused()
+                    && feed.getInputsList().contains(fingerprint)
+                    && nowMs - feed.getInputTimes(at).getBeganMs() < Limits.ID_WINDOW_MS;
+        });
     }
 
     /** Throws if the dataset has had the input, and nothing says whether this is a retry. */
@@ -80,6 +100,11 @@ final class UnnamedInput {
                         .setPaused(before.getPaused())
                         .addAllInputs(latest(before.getInputsList(), INPUTS_PER_PLACE - 1))
                         .addInputs(fingerprint)
+                        .addAllInputTimes(latest(before.getInputTimesList(), INPUTS_PER_PLACE - 1))
+                        .addInputTimes(Feed.InputTimes.newBuilder()
+                                .setBeganMs(kind == Kind.FILES_WITH_IDS ? nowMs : 0)
+                                .setWrittenMs(writtenMs))
+                        .setForgottenWrittenMs(forgottenWrittenMs(before, INPUTS_PER_PLACE - 1))
                         .setInputMs(nowMs);
         return new FeedEpoch.Placed(
                 index, feed.setInputDetail(FeedRules.generation(dataset)).setUnfinished(true));
@@ -104,9 +129,7 @@ final class UnnamedInput {
                 .map(Feed::getName)
                 .toList();
         if (!places.isEmpty()) {
-            boolean isInDoubt = places.contains(Replays.OF_BACKUP)
-                    || States.restoredWrites(dataset).getDatasetId() != 0
-                    || FeedRules.generation(dataset) > 0;
+            boolean isInDoubt = places.contains(Replays.OF_BACKUP) || mayHaveLostRows(dataset);
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     dataset.getSpec().getName() + " has had this input before, by its "
@@ -117,6 +140,27 @@ final class UnnamedInput {
                             + Check.REPEATED_INPUT.flag()
                             + ". If a job's new files can equal earlier ones, name them with --feed and --run");
         }
+        if (writtenMs > 0
+                && dataset.getFeedsList().stream().anyMatch(feed -> writtenMs <= feed.getForgottenWrittenMs())) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    dataset.getSpec().getName()
+                            + " may have had this input before, since it no longer remembers all inputs of that age."
+                            + " Its additions and appends would then count twice. If it is new, add "
+                            + Check.REPEATED_INPUT.flag() + ", or give --feed");
+        }
+    }
+
+    private static boolean mayHaveLostRows(Dataset dataset) {
+        return States.restoredWrites(dataset).getDatasetId() != 0 || FeedRules.generation(dataset) > 0;
+    }
+
+    /** Once the place has kept only so many of its inputs. */
+    private static long forgottenWrittenMs(Feed place, int kept) {
+        return place.getInputTimesList().stream()
+                .limit(Math.max(0, place.getInputTimesCount() - kept))
+                .mapToLong(Feed.InputTimes::getWrittenMs)
+                .reduce(place.getForgottenWrittenMs(), Math::max);
     }
 
     private int placeToTake(Dataset dataset) {
@@ -152,12 +196,15 @@ final class UnnamedInput {
                     Replays.OF_BACKUP,
                     feed -> feed.clearEarlierReplays()
                             .addAllEarlierReplays(replays)
+                            .setForgottenWrittenMs(saved.stream()
+                                    .mapToLong(Feed::getForgottenWrittenMs)
+                                    .reduce(feed.getForgottenWrittenMs(), Math::max))
                             .clearInputs()
                             .addAllInputs(latest(inputs, 2 * FINISHED_KEPT * INPUTS_PER_PLACE)));
         }
     }
 
-    private static List<Long> latest(List<Long> inputs, int count) {
+    private static <T> List<T> latest(List<T> inputs, int count) {
         return inputs.subList(Math.max(0, inputs.size() - count), inputs.size());
     }
 }

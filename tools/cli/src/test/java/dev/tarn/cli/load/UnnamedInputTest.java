@@ -11,6 +11,8 @@ import dev.tarn.proto.Feed;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Confirmed;
 import dev.tarn.push.feed.FeedEpoch;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +22,7 @@ class UnnamedInputTest {
     private static final long MINUTE = 60_000;
 
     private final Dataset.Builder dataset = Dataset.newBuilder().addVersions(Version.getDefaultInstance());
+    private final Map<Long, Long> writtenMs = new HashMap<>();
     private long nowMs = MINUTE;
 
     @ParameterizedTest
@@ -46,16 +49,30 @@ class UnnamedInputTest {
     }
 
     @Test
-    @KnownBug(value = "H1112", failsWith = "has had this input")
     void aPromptRerunWithIdsSucceedsHoweverManyInputsCameInBetween() {
         LongStream.range(0, 100).forEach(input -> isRerun(Kind.FILES_WITH_IDS, input, true));
-        assertThat(isRerun(Kind.FILES_WITH_IDS, 0, true)).isTrue();
+        assertThat(input(Kind.FILES_WITH_IDS, 0).isSaved(dataset.build())).isTrue();
+        assertThat(input(Kind.FILES_WITH_IDS, 100).isSaved(dataset.build())).isFalse();
+        assertThat(input(Kind.FILES_WITH_IDS, 0)
+                        .isSaved(dataset.clone().setLossesAccepted(1).build()))
+                .isFalse();
+        nowMs += 10 * MINUTE;
+        assertThat(input(Kind.FILES_WITH_IDS, 0).isSaved(dataset.build())).isFalse();
+    }
+
+    @Test
+    void theFilesOfAForgottenInputAreRefusedByTheirAge() {
+        LongStream.range(0, 2_500).forEach(input -> isRerun(Kind.FILES, input, true));
+
+        assertThatThrownBy(() -> isRerun(Kind.FILES, 0, true)).hasMessageContaining("may have had this input");
+        assertThat(isRerun(Kind.FILES, 2_500, true)).isFalse();
     }
 
     @Test
     @KnownBug(value = "W665", failsWith = "the refusal of the rerun")
-    void anInputIsRememberedHoweverManyFollow() {
+    void aFreshCopyOfAnInputIsKnownHoweverManyFollow() {
         LongStream.range(0, 2_500).forEach(input -> isRerun(Kind.FILES, input, true));
+        writtenMs.clear();
 
         assertThat(catchThrowable(() -> isRerun(Kind.FILES, 0, true)))
                 .as("the refusal of the rerun")
@@ -77,8 +94,13 @@ class UnnamedInputTest {
         assertThat(isRerun(Kind.FILES, 1, true)).isTrue();
     }
 
+    private UnnamedInput input(Kind kind, long fingerprint) {
+        return new UnnamedInput(
+                kind, fingerprint, writtenMs.computeIfAbsent(fingerprint, _ -> nowMs), nowMs++, Confirmed.NONE);
+    }
+
     private boolean isRerun(Kind kind, long fingerprint, boolean finishes) {
-        UnnamedInput input = new UnnamedInput(kind, fingerprint, nowMs++, Confirmed.NONE);
+        UnnamedInput input = input(kind, fingerprint);
         FeedEpoch.Placed placed = input.placeIn(dataset.build());
         Feed.Builder feed = placed.feed().setUnfinished(!finishes);
         if (placed.index() == dataset.getFeedsCount()) {

@@ -190,6 +190,7 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
     @Override
     public void write(List<Change> changes) {
         claim();
+        requireStillAlone(changes);
         resender.save(schemas, changes.iterator());
         if (!flagRecorded && flag.isKnown()) {
             // The next run may see no delete for a long time.
@@ -199,6 +200,29 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, Rounds.Contro
         if (!strangerRecorded && screen.keys().hasStranger()) {
             var _ = change(feed -> feed.setForeignKeys(true));
             strangerRecorded = true;
+        }
+    }
+
+    /** Otherwise the feed starts over, and stops at the first tombstone. */
+    private void requireStillAlone(List<Change> changes) {
+        if (options.confirmed().has(Check.TOMBSTONE_TIMES)
+                || dataset.getSpec().getOrderBy().isEmpty()) {
+            return;
+        }
+        List<Change> tombstones = changes.stream()
+                .filter(change -> change.write().record().hasDeletesUpTo())
+                .toList();
+        if (!tombstones.isEmpty()) {
+            var _ = Resender.patiently(() -> {
+                requireKnownCurrent();
+                if (!feed().getOnlyWriter()) {
+                    throw new Rounds.Outdated();
+                }
+                if (dataset().getStreamed()) {
+                    new OtherWriters(client, dataset()).requireNone(tombstones);
+                }
+                return true;
+            });
         }
     }
 

@@ -8,12 +8,14 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.Restores;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.feed.Resender;
+import dev.tarn.push.feed.TopicReads;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -150,23 +152,40 @@ final class FirstRun {
         if (unfed.isEmpty() || !push.hasRestoredWrites()) {
             return;
         }
-        long endedMs = Math.max(push.getAsOfMs(), push.getRestoredWrites().getBeforeMs());
+        SavedWrites restored = push.getRestoredWrites();
+        List<Long> read = TopicReads.offsets(restored.getTopics(), topic.sourceName());
+        long endedMs = Math.max(push.getAsOfMs(), restored.getBeforeMs());
         consumer.offsetsForTimes(Maps.transformValues(unfed, _ -> endedMs)).forEach((source, later) -> {
             long from = Objects.requireNonNull(unfed.get(source)).offset();
-            long to = later == null ? ends.getOrDefault(source, 0L) : later.offset();
+            long end = ends.getOrDefault(source, 0L);
+            // Timestamps still count, as the messages may have reached the rows through another topic or a push.
+            long to = Math.max(
+                    later == null ? end : later.offset(),
+                    source.partition() < read.size() ? read.get(source.partition()) : 0);
             if (from < to) {
-                doubts.stopAt(Check.RESTORED_MESSAGES, push.getId()).ifPresent(option -> {
-                    throw new TarnException(
-                            ErrorCode.CONFLICT,
-                            "The messages of " + source + " from offset " + from + " to " + to + " are older than the"
-                                    + " export that " + name() + " was restored from, which ended at "
-                                    + Instant.ofEpochMilli(endedMs)
-                                    + ". Their additions and appends would count twice if"
-                                    + " it has them. With Kafka's tools, set the group's offsets to the first messages"
-                                    + " that it lacks. If they are there already, run once with "
-                                    + option);
-                });
+                stop(
+                        push,
+                        "The messages of " + source + " from offset " + from + " to " + to + " are older than the"
+                                + " export that " + name() + " was restored from, which ended at "
+                                + Instant.ofEpochMilli(endedMs));
+            } else if (from < end
+                    && read.isEmpty()
+                    && Objects.requireNonNull(unfed.get(source)).metadata().isEmpty()) {
+                stop(
+                        push,
+                        "The export that " + name() + " was restored from doesn't say which messages of " + source
+                                + " it has, and the group goes on at offset " + from);
             }
+        });
+    }
+
+    private void stop(Push restored, String doubt) {
+        doubts.stopAt(Check.RESTORED_MESSAGES, restored.getId()).ifPresent(option -> {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    doubt
+                            + ". Their additions and appends would count twice if it has them. With Kafka's tools, set the group's offsets to the first messages"
+                            + " that it lacks. If they are there already, run once with " + option);
         });
     }
 

@@ -112,12 +112,13 @@ public final class Ingest {
                     if (!Replays.hasBegun(sink.epoch().feed(), replayFrom)) {
                         requireWithin(
                                 replayFrom, consumer.beginningOffsets(partitions), consumer.endOffsets(partitions));
-                        new OldReplays(sink.dataset(), topic).requireNone(replayFrom, sink.doubts());
+                        new OldReplays(sink.dataset(), topic).requireNone(replayFrom, sink.feed(), sink.doubts());
                     }
                     sink.replayFrom(replayFrom);
                 }
                 while (!feed(topic, consumer, sink, stop)) {
-                    LOG.warn("The feed is being replayed, or the dataset has lost writes. Finding out where to go on");
+                    LOG.warn(
+                            "The feed is being replayed, or the dataset has lost writes or gained a writer. Finding out where to go on");
                     consumer.unsubscribe();
                     sink.renewEpoch();
                 }

@@ -1,27 +1,32 @@
 package dev.tarn.input.kafka;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
+import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.Check;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.feed.Replays;
+import dev.tarn.push.feed.TopicReads;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The replays of a dataset whose backup this one was loaded from. Their offsets may have stayed in a service's command line. */
 record OldReplays(Dataset dataset, SourceTopic topic) {
     /** Ask before a replay begins. */
-    void requireNone(List<Long> offsets, Doubts doubts) {
-        if (isInBackup(offsets) || isInNotes(offsets)) {
+    void requireNone(List<Long> offsets, Feed feed, Doubts doubts) {
+        boolean isKnown = isInBackup(offsets);
+        if (isKnown || mayBeFromAfterBackup(offsets, feed)) {
             doubts.stopAt(Check.EARLIER_DATASET, offsets).ifPresent(option -> {
                 throw new TarnException(
                         ErrorCode.CONFLICT,
-                        "A replay from the offsets of --replay-from has begun before, in the dataset that "
+                        "A replay from the offsets of --replay-from " + (isKnown ? "has" : "may have")
+                                + " begun before, in the dataset that "
                                 + dataset.getSpec().getName()
                                 + " was restored from. Here it could skip messages or count them twice. Leave the option out, or give it the first"
-                                + " messages that the rows lack. If these are the ones, run once with "
-                                + option);
+                                + " messages that the rows lack. If these are the ones, run once with " + option);
             });
         }
     }
@@ -31,20 +36,21 @@ record OldReplays(Dataset dataset, SourceTopic topic) {
         return index >= 0 && Replays.hasBegun(dataset.getFeeds(index), offsets);
     }
 
-    /** For a replay that came after the backup. Only a replay has the round 0. */
-    private boolean isInNotes(List<Long> offsets) {
-        long earlier = States.restoredWrites(dataset).getDatasetId();
-        return earlier != 0
-                && earlier != dataset.getId()
-                && topic.notes().stream()
-                        .anyMatch(notes -> notes.entrySet().stream().allMatch(entry -> {
-                            Note.Origin origin = entry.getValue().origin();
-                            Note.Round round = entry.getValue().round();
-                            return origin != null
-                                    && origin.ends().datasetId() == earlier
-                                    && round != null
-                                    && round.number() == 0
-                                    && round.start() == offsets.get(entry.getKey());
-                        }));
+    /** No record of such a replay need be left. It does no harm only if it begins where the rows end. */
+    private boolean mayBeFromAfterBackup(List<Long> offsets, Feed feed) {
+        SavedWrites restored = States.restoredWrites(dataset);
+        if (restored.getDatasetId() == 0 || restored.getDatasetId() == dataset.getId()) {
+            return false;
+        }
+        boolean hasRun =
+                feed.getRestored() ? !feed.getUnclaimed() : feed.getRounds() > 0 || feed.getReplayFromCount() > 0;
+        List<Long> read = TopicReads.offsets(restored.getTopics(), topic.sourceName());
+        return hasRun
+                || read.isEmpty()
+                || IntStream.range(0, offsets.size())
+                        .anyMatch(partition -> offsets.get(partition)
+                                != (partition < read.size()
+                                        ? read.get(partition).longValue()
+                                        : 0));
     }
 }

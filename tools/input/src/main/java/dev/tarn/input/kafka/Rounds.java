@@ -41,7 +41,7 @@ final class Rounds {
         FeedMarks marks();
     }
 
-    /** The feed must start over, because it was replayed or the dataset has lost writes. */
+    /** The feed must start over, because it was replayed, or the dataset has lost writes or gained a writer. */
     static final class Outdated extends RuntimeException {
         private static final long serialVersionUID = 1;
     }

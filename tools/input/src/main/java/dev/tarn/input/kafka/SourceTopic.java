@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -139,19 +138,6 @@ final class SourceTopic implements Compaction.Source, MessageDecoder.Neighbours,
                 .map(GroupListing::groupId)
                 .filter(names.asMatchPredicate())
                 .filter(group -> !offsets(group).isEmpty())
-                .toList();
-    }
-
-    /** The notes of this feed's group and of the default groups, for each group by partition. */
-    List<Map<Integer, Note>> notes() {
-        Pattern names = Pattern.compile(FeedIdentity.DEFAULT_GROUP + "|"
-                + Pattern.quote(String.valueOf(settings.get(ConsumerConfig.GROUP_ID_CONFIG))));
-        return groups(names).stream()
-                .map(group -> offsets(group).entrySet().stream()
-                        .collect(Collectors.toMap(
-                                offset -> offset.getKey().partition(),
-                                offset -> Note.parse(
-                                        offset.getKey(), offset.getValue().metadata()))))
                 .toList();
     }
 
