@@ -283,7 +283,7 @@ final class SourceTopic implements Compaction.Source, MessageDecoder.Neighbours,
             }
             moved = messages.nextOffsets().keySet();
             if (moved.isEmpty()) {
-                throw new KafkaException("The messages of " + open + " did not arrive");
+                throw new TimeoutException("The messages of " + open + " did not arrive");
             }
         }
     }
