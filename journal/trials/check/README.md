@@ -40,6 +40,7 @@ has had its turn may therefore exit with 2. Allow about a minute for each fault,
 | `splice` | Short pauses in the middle of large replies |
 | `direct` | Those of servers, with so little memory that they read from disk |
 | `voters`, `quorum` | Those of the log, with three voters a region; a region and one more log node, beside commands |
+| `upgrade` | The cluster, commands and recorders start on `$TARN_PREVIOUS_RELEASE`. The nodes are upgraded in turn, with `--crashes` in between. `--minutes` of other faults follow |
 | `tls`, `mixed` | Those of nodes, regions and restarts on a secure cluster; those with disks and clocks too, on a plain one |
 
 `--callers` adds these to any profile:
@@ -58,5 +59,6 @@ has had its turn may therefore exit with 2. Allow about a minute for each fault,
 `--plant` tests the checker. It spoils the record in one place at a time, and each must then be reported under the right promise.
 
 `features.py` records patches, groups, erasures, growth, feeds, restores and accepted losses under the same faults. `judge.py` checks that record, with the same exit statuses.
+In an upgrade its commands and feeds change release once the format is raised, while the recorders of `run` keep theirs. With `--loss`, `--shake` kills servers and controllers around the acceptance.
 
-Neither covers power loss, full or slow disks, overload, quotas, changes of members, upgrades, rights, Spark or the Python client.
+Neither covers power loss, full or slow disks, overload, quotas, changes of members, rights, Spark or the Python client.
