@@ -254,9 +254,24 @@ final class DatasetCheck {
 
     // The versions against the commands
 
-    /** The versions before the second that have the first's base. */
-    private List<Long> servings(long number, long before) {
-        return versions.keySet().stream().filter(old -> old < before && versions.get(old).base == versions.get(number).base).toList();
+    /**
+     * A version of the base that a plain rollback to this number must serve, or -1 if there is none. A rollback rejects the bases that were first
+     * served after its own, each until it is served again. So going forward by name rejects none.
+     */
+    private long wayBack(long number) {
+        Map<Model.Base, Long> first = new IdentityHashMap<>();
+        TreeSet<Long> unrejected = new TreeSet<>();
+        for (long old = 0; old < number; old++) {
+            if (!versions.containsKey(old)) {
+                check.gaps.add("%s lacks version %d, so the rollback that made %d is not checked".formatted(spec.name(), old, number));
+                return number;
+            }
+            first.putIfAbsent(versions.get(old).base, old);
+            long served = first.get(versions.get(old).base);
+            unrejected.tailSet(served).clear();
+            unrejected.add(served);
+        }
+        return Objects.requireNonNullElse(unrejected.lower(unrejected.last()), -1L);
     }
 
     private void versions() {
@@ -296,14 +311,8 @@ final class DatasetCheck {
         });
         of("acted", "rollback").forEach(event -> {
             long number = event.get("version").asLong(), target = event.get("target").asLong();
-            if (target < 0 && versions.containsKey(number - 1)) {
-                target = number - 1;
-                // A push that a rollback left is rejected, until it is served again.
-                do target = servings(target, number).getFirst() - 1;
-                while (versions.containsKey(target) && versions.get(servings(target, number).getLast() + 1) instanceof Version next && next.rollback);
-            }
-            long expected = target;
-            if (!sameBase(number, expected)) violation(31, "a rollback serves another base", Check.at(event), () -> event + ", expected that of version " + expected);
+            long expected = target < 0 ? wayBack(number) : target;
+            if (expected < 0 || !sameBase(number, expected)) violation(31, "a rollback serves another base", Check.at(event), () -> event + ", expected that of version " + expected);
         });
         check.evidence[28] += of("acted", "abort").count();
         for (String what : List.of("commit", "release", "rollback")) of("acted", what).forEach(event -> returned.put(Check.at(event), event.get("version").asLong()));
@@ -492,7 +501,8 @@ final class DatasetCheck {
             if (read.streamLagMs > 10_000) violation(50, "the stream's lag grows without controllers, by " + read.via, op.begun, () -> describe(op));
         }
         if (code.isEmpty() || read != null && (read.timeoutMs < 10_000 || read.heldPush != 0)) return;
-        violation(read == null ? 53 : read.fresh ? 49 : 5, (read == null ? "a write fails with " : "a read fails with ") + code, op.ended, () -> describe(op));
+        String kind = op.error.contains("its count isn't known") ? "a saved write has no count, and fails with " : read == null ? "a write fails with " : "a read fails with ";
+        violation(read == null ? 53 : read.fresh ? 49 : 5, kind + code, op.ended, () -> describe(op));
         if (fault != null && fault.region() >= 0) check.implicated[fault.has("drain") ? 10 : 9]++;
     }
 
