@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Write;
+import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.FetchCoding;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
@@ -47,11 +49,30 @@ class EmptyRewritesTest {
             quiet.rebuildAll();
             quiet.runFor(20_000);
 
+            Dataset dataset = quiet.await(quiet.admin().describe(NAME));
+            for (int partition = 0; partition < 4; partition++) {
+                assertThat(hasDictionary(quiet, dataset, partition))
+                        .as("the coding of partition %d", partition)
+                        .isTrue();
+            }
             for (byte[] key : keys) {
-                assertThat(quiet.await(bytes.getAsync(key, ReadOptions.DEFAULT)).value())
+                // A client that had met another partition's dictionary would decode the value itself.
+                RawDataset fresh =
+                        quiet.world.newClient("reader" + key[0], "east").tarn().raw(NAME);
+                assertThat(quiet.await(fresh.getAsync(key, ReadOptions.DEFAULT)).value())
                         .isEqualTo(VALUE);
             }
         });
+    }
+
+    private static boolean hasDictionary(Quiet quiet, Dataset dataset, int partition) {
+        FetchCoding.Builder fetch = FetchCoding.newBuilder()
+                .setDatasetId(dataset.getId())
+                .setPartition(partition)
+                .setVersion(States.currentVersion(dataset).getNumber());
+        return quiet.callServer(Call.newBuilder().setFetchCoding(fetch))
+                .getBaseCoding()
+                .hasDictionary();
     }
 
     private static void pushOneRowAndGrow(Quiet quiet) {

@@ -2,6 +2,7 @@ package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.client.RecordWrite;
 import dev.tarn.client.Write;
 import dev.tarn.log.MarkRecords;
 import dev.tarn.proto.Command;
@@ -29,7 +30,10 @@ class MissedRestoreTest {
         Quiet.play(quiet -> {
             quiet.await(quiet.admin().submit(UserFeed.creation(Rows.DATASET)));
             quiet.push(AsOf.NOW, 1_000);
-            quiet.put(1, 10);
+            // An id keeps the stream from being trimmed.
+            RecordWrite first = RecordWrite.put(1L, Rows.fields(10)).withId("first");
+            quiet.await(quiet.client.tarn().records(Rows.DATASET).writeAsync(List.of(first)))
+                    .requireSaved();
             quiet.runFor(2_000);
             long before = States.currentVersion(quiet.dataset()).getNumber();
             SimServer late = quiet.world.line("west", 0).getLast();
