@@ -9,9 +9,11 @@
 **Fix.** The command takes a cut before it reads the backup. `WritesSinceStart` then reads the stream between that cut and the push's. If it finds writes, and none would count twice on top of the backup, the push begins again at the first cut.
 Without `--confirm`, the restore stops if it would discard anything that came meanwhile.
 
-**What stays open.** If a feed that goes back wrote in that time, or a write that the backup has was retried, the late cut stays, and the other writes of that time are discarded. The command prints the period.
+**What stays open.** If a feed that goes back wrote in that time, or a write that the backup has was retried, the late cut stays, and the other writes of that time are discarded. An input of `tarn write` that adds or appends is such a feed, even without a name. The command prints the period.
 One cut can't hide the feed's writes and keep the others, and sending the others again would put them after newer writes. Stopping the feeds at the start would cure it. But that replaces their marks before the backup is known to have usable ones, which was H426. It was not built.
 The late cut also stays if a push or a checkpoint has passed the start.
+
+A second tester, a model, found two faults in the first fix. It compared ids without their labels, so a labelled retry counted twice. And it discarded an unnamed input without a word. Both are mended.
 
 **Tests.** `SlowRestoreIT`, whose `otherWritesCountThoughAFeedWroteToo` is expected to fail.
 

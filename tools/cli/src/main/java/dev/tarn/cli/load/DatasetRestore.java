@@ -183,13 +183,13 @@ final class DatasetRestore {
                 return late;
             }
             obstacle = since.fed() > 0
-                    ? "a feed wrote while the backup was read"
+                    ? "a feed or `tarn write` wrote while the backup was read"
                     : "a write that the backup has was sent again while that was read";
         }
         requireConfirmedIf(true);
         notes.accept("The restore of " + name + " also discards the writes from its start at " + start.time()
                 + " until " + Instant.ofEpochMilli(push.getAsOfMs()) + ", since " + obstacle
-                + ". Send those again that no feed has sent.");
+                + ". Send them again, unless `tarn ingest` has sent them.");
         return late;
     }
 

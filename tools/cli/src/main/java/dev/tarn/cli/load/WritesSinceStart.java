@@ -7,8 +7,11 @@ import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.BackupFile;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Feed;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.control.FeedRules;
 import dev.tarn.push.write.StreamScan;
+import dev.tarn.records.StreamRecords;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,8 +20,8 @@ import java.util.stream.IntStream;
 /**
  * The writes that were saved while a restore read its backup, before its feeds were set back and its ids were in the stream.
  *
- * @param fed those of feeds that are set back, and so send them again
- * @param others those that nobody sends again
+ * @param fed those of feeds that are set back, which can't stay on top of the backup
+ * @param others those that nobody sends again unasked, be they of such a feed
  * @param hasRetry whether the backup has one of those already, by its id
  */
 record WritesSinceStart(long fed, long others, boolean hasRetry) {
@@ -40,9 +43,11 @@ record WritesSinceStart(long fed, long others, boolean hasRetry) {
                 partition -> StreamScan.read(
                         client, dataset, partition, start.offsets().get(partition), ends.get(partition), (write, _) -> {
                             if (isWrite(write)) {
-                                (feedsGoBack && write.getMarksCount() > 0 ? fed : others).increment();
+                                boolean goesBack = feedsGoBack && write.getMarksCount() > 0;
+                                fed.add(goesBack ? 1 : 0);
+                                others.add(goesBack && isSentAgain(dataset, write) ? 0 : 1);
                                 if (!write.getIdBytes().isEmpty()) {
-                                    ids.put(named(write.getKey(), write.getIdBytes()));
+                                    ids.put(named(write.getKey(), StreamRecords.identity(write)));
                                     hasIds.set(true);
                                 }
                             }
@@ -63,6 +68,12 @@ record WritesSinceStart(long fed, long others, boolean hasRetry) {
     /** Whether there are any, and none would count twice on top of the backup. */
     boolean shouldCount() {
         return others > 0 && fed == 0 && !hasRetry;
+    }
+
+    /** The manual has users run their named inputs again, and Spark can't read a batch twice. */
+    private static boolean isSentAgain(Dataset dataset, StreamRecord write) {
+        Feed feed = FeedRules.at(dataset, write.getMarks(0).getFeed());
+        return !FeedRules.isUnnamed(feed) && !feed.getName().startsWith(FeedRules.SPARK_PREFIX);
     }
 
     private static boolean isWrite(StreamRecord record) {

@@ -83,6 +83,36 @@ class SlowRestoreIT {
     }
 
     @Test
+    void soDoesOneWithALabel() throws IOException {
+        Step labelled = () -> await(client.records(name)
+                        .writeAsync(List.of(RecordWrite.add("a", Map.of("n", 1))
+                                .withId("once")
+                                .withLabel("m1"))))
+                .requireSaved();
+        create("slow-labelled");
+        cluster.tarn("push", name, file("id,n\na,5\n"), "--label=m1");
+        labelled.run();
+        cluster.tarn("export", name, dir.resolve("all.backup").toString());
+        create("slow-labelled-anew");
+
+        restore(true, labelled);
+
+        assertThat(rows()).containsExactly("a=6");
+    }
+
+    @Test
+    void itSaysThatAnUnnamedInputOfThatTimeMustBeWrittenAgain() throws IOException {
+        backUp("slow-unnamed", false);
+        Step input = () -> cluster.tarn("write", name, file("id,n\nb,1\n"), "--add=n");
+
+        restore(true, input);
+
+        assertThat(notes).singleElement().asString().contains("also discards", "Send them again");
+        input.run();
+        assertThat(rows()).containsExactly("a=1", "b=1");
+    }
+
+    @Test
     void withoutAConfirmationItReplacesNothingThatCameMeanwhile() throws IOException {
         backUp("slow-origin", false);
         create("slow-fed");
@@ -102,7 +132,7 @@ class SlowRestoreIT {
         restoreBesideAFeedAndAWriter("slow-mixed");
         feed("second");
         assertThat(rows()).contains("fed=2");
-        assertThat(notes).singleElement().asString().contains("also discards", "a feed wrote");
+        assertThat(notes).singleElement().asString().contains("also discards", "a feed or");
     }
 
     @Test
