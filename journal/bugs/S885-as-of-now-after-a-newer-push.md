@@ -28,7 +28,11 @@ A tester, a model, found that an old patch still passed in those three cases. `j
 **Fix.** A push without a time records its input's time, and is checked like one as of `now`. That goes for a full push that would drop a newer patch too. Every push without such a record is as new as its as-of time or, if it gave none, its start.
 Running pushes that may be served first count like served ones. Only a sealed push shows its input's time and its keys, so the command waits for a rival that began after its input was written and is still being written.
 
-**Cost.** That wait lasts up to 90 s, and then the push is refused. A file of corrections that is applied again after each full push needs `--confirm=hidden-writes`, or a new time.
-A full push without a time, over no patch and no dated version, notes its input's time by its own clock, so that it needs no heartbeat. If that clock is wrong, later patches are judged wrongly by as much.
+**Cost.** That wait lasts up to 90 s, and then the push is refused. A file of corrections that is applied again after each full push must be given a cut from after that push.
+A full push without a time takes heartbeats only if its clock is over 5 s from the log's time at its start, so its date can be wrong by that much.
 
 **Test.** `OvertakenInputIT.norIfNeitherGivesATime`, `norOfAFullPushAsOfACut`, `norOfAPushThatIsHeld` and `itWaitsForAPushThatIsStillBeingWritten`.
+
+A tester, a model, broke that fix. The refusal advised a time with which the old patch was served, and now advises running the job again. And a wrong clock misdated a push without a time (`norOfAFullPushWithoutATimeFromAMachineWhoseClockIsSlow`).
+
+**What is believed.** A patch that names its time lies over a full push that named none. That push's file shows only that its data is no newer, so refusing would stop a correct hourly job after each night.

@@ -9,7 +9,7 @@
 **Fix.** A push's manifest records whether its parts had a marker, and whether its CSV files ended their lines. `InputEnds` holds the next push to that. Files under 4 KiB are exempt, since editors often leave the last line open.
 
 The manifest also records how many numbered parts a full push had. The next one stops if it has fewer, since a lost last part leaves no hole and the marker stays. It passes if it gives `--expect-rows`, if a marker lists its parts,
-if its parts are over a quarter larger, as when rows are dealt out anew, or if the job's count has changed within the last 30 pushes. Names that state their count were checked already.
+if its largest part is over a quarter larger, as when rows are dealt out anew, or if the job's count has changed within the last 30 pushes. Names that state their count were checked already.
 
 **Still open.** Text that is cut at a line is byte for byte a whole file of fewer rows, and a folder without its last part is a whole folder of a smaller job. Any rule on the input and the earlier pushes must
 treat both alike, and must let a table shrink. So what remains is cut text that keeps half its keys, and a lost last part in a first push, a patch, or a job whose parts vary.

@@ -50,6 +50,8 @@ public final class HiddenWrites {
     /** Files' times are coarse, and the log's nodes differ a little. */
     private static final long SLACK_MS = 50;
 
+    private static final long JUST_BEGUN_MS = 5_000;
+
     /** Longer than a controller takes to abort the push of a job that has died. */
     private static final Duration RIVALS_TIMEOUT = Duration.ofSeconds(90);
 
@@ -102,8 +104,7 @@ public final class HiddenWrites {
         dataset = job.dataset();
         push = States.push(dataset, job.target().pushId()).orElseThrow();
         inputWritten.ifPresent(written -> {
-            // A push without a time can hide nothing yet, and mustn't depend on the stream's log for a mere note.
-            ClockReading ahead = push.getAsOfMs() == 0 ? LogClock.SAME : await(LogClock.ahead(client, dataset));
+            ClockReading ahead = needsLogClock() ? await(LogClock.ahead(client, dataset)) : LogClock.SAME;
             // S3, and some file systems, keep only whole seconds.
             long writtenMs = written.toEpochMilli() + (written.toEpochMilli() % 1_000 == 0 ? 1_000 : 0);
             writtenMs = Math.min(writtenMs, System.currentTimeMillis()) + ahead.offsetMs();
@@ -131,6 +132,12 @@ public final class HiddenWrites {
         } catch (TarnException e) {
             leaveUnread(push.getAsOfMs(), "the stream can't be read: " + e.getMessage());
         }
+    }
+
+    /** A push that can hide nothing yet shouldn't depend on the stream's log, so it asks only if its start shows another time. */
+    private boolean needsLogClock() {
+        return push.getAsOfMs() > 0
+                || (push.getBegunMs() > 0 && Math.abs(System.currentTimeMillis() - push.getBegunMs()) > JUST_BEGUN_MS);
     }
 
     private void readNewerPatches(Dataset later) {
@@ -288,9 +295,10 @@ public final class HiddenWrites {
     /** The input can't have a write that was saved after it was written, or what a newer push has. */
     public void requireNoneAfterInput() {
         harm().ifPresent(harm -> {
-            boolean isPassed = Patches.floor(dataset, States.currentVersion(dataset), push.getPatch())
-                            .getAsOfMs()
-                    > inputMs;
+            boolean isPassed = liesOverNewerPush()
+                    || Patches.floor(dataset, States.currentVersion(dataset), push.getPatch())
+                                    .getAsOfMs()
+                            > inputMs;
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The input dates from " + Instant.ofEpochMilli(inputMs - SLACK_MS)
@@ -301,6 +309,13 @@ public final class HiddenWrites {
                                     : "give --as-of the time up to which the job's input is complete")
                             + ". To discard them, add " + Check.HIDDEN_WRITES.flag());
         });
+    }
+
+    /** A full push speaks of every key, also by lacking it. */
+    private boolean liesOverNewerPush() {
+        return push.getPatch()
+                && Stream.concat(servedPush().stream(), newerRivals.stream())
+                        .anyMatch(other -> !other.getPatch() && isNewerThanInput(other));
     }
 
     private Optional<String> harm() {
@@ -320,10 +335,7 @@ public final class HiddenWrites {
         if (newerRows.writes.sum() > 0) {
             return Optional.of("would replace rows of a patch from after that");
         }
-        // A full push speaks of every key, also by lacking it.
-        if (push.getPatch()
-                && Stream.concat(servedPush().stream(), newerRivals.stream())
-                        .anyMatch(other -> !other.getPatch() && isNewerThanInput(other))) {
+        if (liesOverNewerPush()) {
             return Optional.of("would replace rows of a full push from after that");
         }
         return unreadUntilMs.get() > inputMs ? Optional.of("may hide some, but " + whyUnread) : Optional.empty();

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.cli.gateway.GatewayFixture;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.control.States;
+import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.io.Writer;
@@ -96,6 +98,18 @@ class OvertakenInputIT {
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':2}");
         cluster.tarn("push", name, row(3).toString(), older);
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':3}");
+    }
+
+    @Test
+    void norOfAFullPushWithoutATimeFromAMachineWhoseClockIsSlow() throws IOException {
+        GatewayFixture.assumeInstalled("faketime", "--version");
+        String stale = begin("slow-clock");
+        ProcessBuilder night = WrongClock.by("-1h", cluster.command("push", "slow-clock", "-"));
+        assertThat(CommandRunner.run(night, Files.readString(row(2))).exitCode())
+                .isZero();
+
+        assertThatThrownBy(() -> cluster.tarn("push", "slow-clock", stale, "--patch"))
+                .hasMessageContainingAll("rows of a full push", "run the job again");
     }
 
     @Test

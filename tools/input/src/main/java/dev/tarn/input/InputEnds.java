@@ -93,7 +93,7 @@ public final class InputEnds {
         if (parts.isEmpty()) {
             return Manifest.newBuilder();
         }
-        long partBytes = parts.stream().mapToLong(Found::bytes).sum() / parts.size();
+        long partBytes = parts.stream().mapToLong(Found::bytes).max().orElseThrow();
         Path last = parts.getLast().path();
         if (parts.size() < served.getInputParts()
                 && served.getInputPartsUnsettled() == 0

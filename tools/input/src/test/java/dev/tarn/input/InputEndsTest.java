@@ -73,6 +73,15 @@ class InputEndsTest {
     }
 
     @Test
+    void aShortLastPartIsMissedToo() throws IOException {
+        Path night = night(3, 100);
+        Path last = Files.writeString(night.resolve("part-00003.jsonl"), "{\"id\":1}\n");
+        push(night);
+        Files.delete(last);
+        assertThatThrownBy(() -> push(night)).hasMessageContaining("--confirm=fewer-parts");
+    }
+
+    @Test
     void rowsMayBeDealtToFewerAndLargerParts() throws IOException {
         push(night(4, 100));
         assertThatCode(() -> push(night(2, 200))).doesNotThrowAnyException();
