@@ -57,3 +57,4 @@ A job whose clock is wrong just as the log's is passes. Times that it takes from
 **Cost.** The mark never ends, so from such a restart on each push by time takes two heartbeats, and a pusher with a wrong clock must set it or use a cut. A pusher of 0.4.0 ignores the mark, and no push is marked before format 5. `Push` and `BeginPush` have a new field.
 
 **Test.** `UnmeasuredOutageIT`. It replaces an expected failure in `TimekeepingTest`, which demanded that the log's own readings show the error, and so could never pass.
+[A script](../trials/bugs/O6-log-restarts-with-slow-clocks.py) restarts a log with clocks that are 40 s behind. At `1e314740` the push hid the later write, and now it is refused.

@@ -28,7 +28,7 @@ A tester, a model, found that an old patch still passed in those three cases. `j
 **Fix.** A push without a time records its input's time, and is checked like one as of `now`. That goes for a full push that would drop a newer patch too. Every push without such a record is as new as its as-of time or, if it gave none, its start.
 Running pushes that may be served first count like served ones. Only a sealed push shows its input's time and its keys, so the command waits for a rival that began after its input was written and is still being written.
 
-**Cost.** That wait lasts up to 90 s, and then the push is refused. A file of corrections that is applied again after each full push must be given a cut from after that push.
+**Cost.** That wait lasts up to 90 s, and then the push is refused.
 A full push without a time takes heartbeats only if its clock is over 5 s from the log's time at its start, so its date can be wrong by that much.
 
 **Test.** `OvertakenInputIT.norIfNeitherGivesATime`, `norOfAFullPushAsOfACut`, `norOfAPushThatIsHeld` and `itWaitsForAPushThatIsStillBeingWritten`.
@@ -36,3 +36,7 @@ A full push without a time takes heartbeats only if its clock is over 5 s from t
 A tester, a model, broke that fix. The refusal advised a time with which the old patch was served, and now advises running the job again. And a wrong clock misdated a push without a time (`norOfAFullPushWithoutATimeFromAMachineWhoseClockIsSlow`).
 
 **What is believed.** A patch that names its time lies over a full push that named none. That push's file shows only that its data is no newer, so refusing would stop a correct hourly job after each night.
+
+**Open.** A patch without a time still lies over a newer full push. Refusing it was built, and a tester showed that this stopped a standing file of corrections that is patched on after each night.
+The two have the same files, times and commands, so the refusal was taken out: `heedsFullPushes` is the one condition. `anOldPatchWithoutATimeReplacesNoRowOfANewerFullPush` is expected to fail,
+and `aStandingFileOfCorrectionsLiesOverEachNight` shows the use that it would break. Only a new way for a job to say which it means could pass both.

@@ -165,7 +165,7 @@ public final class HiddenWrites {
                 .filter(other -> other.getId() != push.getId()
                         && States.running(other)
                         && PushKind.of(other).makesVersion()
-                        && (other.getPatch() || push.getPatch())
+                        && (other.getPatch() || heedsFullPushes())
                         && other.getLabel().equals(push.getLabel())
                         && other.getAsOfMs() <= push.getAsOfMs()
                         && isNewerThanInput(other))
@@ -311,9 +311,14 @@ public final class HiddenWrites {
         });
     }
 
+    /** A patch that gives no time may be a standing file of corrections, which is meant to lie over each night's push. */
+    private boolean heedsFullPushes() {
+        return push.getPatch() && (counts || push.hasEventsFromMs());
+    }
+
     /** A full push speaks of every key, also by lacking it. */
     private boolean liesOverNewerPush() {
-        return push.getPatch()
+        return heedsFullPushes()
                 && Stream.concat(servedPush().stream(), newerRivals.stream())
                         .anyMatch(other -> !other.getPatch() && isNewerThanInput(other));
     }

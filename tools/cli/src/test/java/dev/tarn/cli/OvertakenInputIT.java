@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.cli.gateway.GatewayFixture;
 import dev.tarn.client.TarnClient;
+import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.control.States;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -84,11 +85,7 @@ class OvertakenInputIT {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "--patch, --patch, rows of a patch",
-        "--label=, --patch, rows of a full push",
-        "--patch, --label=, drop 1 patch"
-    })
+    @CsvSource({"--patch, --patch, rows of a patch", "--patch, --label=, drop 1 patch"})
     void norIfNeitherGivesATime(String newer, String older, String harm) throws IOException {
         String name = "timeless-" + harm.replace(' ', '-');
         String stale = begin(name);
@@ -108,8 +105,30 @@ class OvertakenInputIT {
         assertThat(CommandRunner.run(night, Files.readString(row(2))).exitCode())
                 .isZero();
 
-        assertThatThrownBy(() -> cluster.tarn("push", "slow-clock", stale, "--patch"))
+        assertThatThrownBy(() -> cluster.tarn("push", "slow-clock", stale, "--patch", "--as-of=now"))
                 .hasMessageContainingAll("rows of a full push", "run the job again");
+    }
+
+    @Test
+    void aStandingFileOfCorrectionsLiesOverEachNight() throws IOException {
+        String corrections = begin("corrected");
+        for (int night = 2; night <= 3; night++) {
+            cluster.tarn("push", "corrected", row(night).toString());
+            cluster.tarn("push", "corrected", corrections, "--patch");
+            assertThat(Exports.rows(cluster, "corrected")).containsExactly("{'id':1,'n':1}");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "S885", failsWith = "an old patch that is served")
+    void anOldPatchWithoutATimeReplacesNoRowOfANewerFullPush() throws IOException {
+        String stale = begin("timeless-over-full");
+        cluster.tarn("push", "timeless-over-full", row(2).toString());
+
+        var patch = cluster.run("push", "timeless-over-full", stale, "--patch");
+
+        assertThat(patch.exitCode()).as("an old patch that is served").isNotZero();
+        assertThat(patch.stderr()).contains("rows of a full push");
     }
 
     @Test
@@ -150,8 +169,8 @@ class OvertakenInputIT {
         String stale = begin(name);
         Process newer = cluster.command("push", name, "-", kind, "--hold").start();
         awaitRunningPushes(name, 1);
-        Process older =
-                cluster.command("push", name, stale, "--patch", "--hold").start();
+        Process older = cluster.command("push", name, stale, "--patch", "--hold", "--as-of=now")
+                .start();
         awaitRunningPushes(name, 2);
         try (Writer rows = newer.outputWriter(UTF_8)) {
             rows.write("{\"id\": " + key + ", \"n\": 2}");
