@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import anyio
 import httpx
 import pytest
 from test_connections import CLOSE, SILENCE, Run, Server, connect, ok, server
@@ -128,7 +129,54 @@ def test_a_cancelled_write_ends_with_its_answer(held: Held, through_httpx: bool)
     asyncio.run(write())
 
 
-def test_so_does_one_that_a_signal_interrupts(held: Held) -> None:
+@pytest.mark.parametrize("through_httpx", [False, True])
+def test_the_wait_for_a_connection_doesnt_use_up_a_deadline(
+    server: Server, through_httpx: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tarn._http._ASYNC_CONNECTIONS", 1)
+    now_ms = int(time.time() * 1000)
+    server.script = [[telling_the_time()], [SILENCE], [b"HTTP/1.1 400 Bad Request\r\ncontent-length: 0\r\n\r\n"]]
+
+    async def write() -> None:
+        http = httpx.AsyncClient(timeout=40, limits=httpx.Limits(max_connections=1), trust_env=False)
+        async with http, tarn.AsyncClient(server.url, http=http if through_httpx else None) as client:
+            with pytest.raises(tarn.TarnError):
+                await client.records("d").get(1)
+            ahead = asyncio.ensure_future(client.records("d").get(1))
+            while len(server.script) > 1:
+                await asyncio.sleep(0.01)
+            queued = asyncio.ensure_future(client.records("d").delete(1))
+            await asyncio.sleep(1)
+            ahead.cancel()
+            with pytest.raises(tarn.TarnError):
+                await queued
+
+    asyncio.run(write())
+    assert int(server.heads[2].partition("tarn-deadline: ")[2].split()[0]) >= now_ms + 32_000 + 750
+
+
+def test_anyio_doesnt_keep_cancelling_a_write_that_waits(server: Server, monkeypatch: pytest.MonkeyPatch) -> None:
+    server.script = [[telling_the_time()], [SILENCE]]
+    waits: list[object] = []
+    wait = asyncio.wait
+
+    def counted(*arguments: Any, **options: Any) -> Any:
+        waits.append(arguments)
+        return wait(*arguments, **options)
+
+    async def write() -> None:
+        async with tarn.AsyncClient(server.url, timeout=1.5) as client:
+            with pytest.raises(tarn.TarnError):
+                await client.records("d").get(1)
+            with anyio.move_on_after(0.3):
+                await client.records("d").delete(1)
+
+    monkeypatch.setattr(asyncio, "wait", counted)
+    asyncio.run(write())
+    assert len(waits) < 10
+
+
+def test_a_write_that_a_signal_interrupts_ends_with_its_answer(held: Held) -> None:
     class Timeout(BaseException):
         """As gevent's."""
 

@@ -6,6 +6,8 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+import anyio
+
 
 class Flight:
     """One attempt, from when it is sent until a gateway has answered it or its deadline has passed.
@@ -39,7 +41,9 @@ class Flight:
         cancellation = None
         while not answer.done() and (left_s := self.left_s()):
             try:
-                await asyncio.wait([answer], timeout=left_s)
+                # anyio would cancel the task again in every turn of the loop.
+                with anyio.CancelScope(shield=True):
+                    await asyncio.wait([answer], timeout=left_s)
             except asyncio.CancelledError as error:
                 cancellation = error
         return cancellation

@@ -259,9 +259,12 @@ class _Pool(Generic[C]):
         # Each with the time of its last answer, oldest first.
         self._idle: dict[Address, deque[tuple[float, C]]] = defaultdict(deque)
 
-    def _encode(self, address: Address, message: Message, flight: Flight) -> bytes:
+    def _login(self, address: Address) -> str:
+        """It also reads the trusted authorities again, so it must come before a connection is chosen."""
         authorization = self._credentials.authorization(address.url) if self._credentials else address.authorization
-        login = f"authorization: {authorization}\r\n" if authorization else ""
+        return f"authorization: {authorization}\r\n" if authorization else ""
+
+    def _encode(self, address: Address, login: str, message: Message, flight: Flight) -> bytes:
         condition = f"if-match: {message.if_match}\r\n" if message.if_match else ""
         timing = address.deadline_headers(self._timeout_s, message, flight) if message.changes else None
         deadline = "".join(f"{name}: {value}\r\n" for name, value in timing.items()) if timing else ""
@@ -307,7 +310,7 @@ class Connections(_Pool[_Socket]):
     """One for each thread that is waiting for an answer."""
 
     def send(self, address: Address, message: Message, flight: Flight) -> Response:
-        request, answer = self._encode(address, message, flight), _Answer(address)
+        request, answer = self._encode(address, self._login(address), message, flight), _Answer(address)
         connection = self._take(address) or self._connect(address)
         try:
             flight.depart()
@@ -348,7 +351,7 @@ class AsyncConnections(_Pool[_Stream]):
         self._places: dict[Address, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_ASYNC_CONNECTIONS))
 
     async def send(self, address: Address, message: Message, flight: Flight) -> Response:
-        request, answer = self._encode(address, message, flight), _Answer(address)
+        login, answer = self._login(address), _Answer(address)
         deadline = time.monotonic() + self._timeout_s
         async with self._places[address]:
             if time.monotonic() >= deadline:
@@ -356,6 +359,8 @@ class AsyncConnections(_Pool[_Stream]):
             connection = self._take(address) or await self._connect(address)
             if not connection.is_open():
                 raise NoAnswerError(ConnectionError("The connection was turned away"), maybe_sent=False)
+            # Only now, so that the wait for a connection doesn't use up the deadline.
+            request = self._encode(address, login, message, flight)
             try:
                 return await connection.exchange(request, answer, self._timeout_s, flight)
             except OSError as error:

@@ -62,7 +62,9 @@ class AsyncHttpxConnections:
     _running: set[asyncio.Task[httpx.Response]] = field(default_factory=set)
 
     async def send(self, address: Address, message: Message, flight: Flight) -> Response:
-        progress = _Progress(flight)
+        progress = _Progress(
+            flight, lambda: address.deadline_headers(self.http.timeout.read or math.inf, message, flight)
+        )
         arguments = _arguments(address, message, self.http.timeout, flight)
         flight.depart()
         request = asyncio.create_task(self.http.request(**arguments, extensions={"trace": progress.note}))
@@ -101,17 +103,25 @@ class _Progress:
     """
 
     flight: Flight
+    deadline_headers: Callable[[], dict[str, str]]
     abandoned: bool = False
     exchanging: bool = False
 
-    async def note(self, event: str, details: object) -> None:
+    async def note(self, event: str, details: dict[str, Any]) -> None:
         if event.endswith("send_request_headers.started"):
             if self.abandoned:
                 self.flight.end()
                 raise asyncio.CancelledError
             self.exchanging = True
+            self._renew_deadline(details["request"].headers)
         elif event.endswith(("receive_response_headers.complete", ".failed")):
             self.exchanging = False
+
+    def _renew_deadline(self, headers: list[tuple[bytes, bytes]]) -> None:
+        """The wait for a connection must not use it up."""
+        others = [header for header in headers if header[0] not in (b"tarn-deadline", b"tarn-clock")]
+        if len(others) < len(headers):
+            headers[:] = others + [(name.encode(), value.encode()) for name, value in self.deadline_headers().items()]
 
 
 def _arguments(address: Address, message: Message, timeout: httpx.Timeout, flight: Flight) -> dict[str, Any]:
