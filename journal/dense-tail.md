@@ -155,7 +155,7 @@ With everything on four shared cores (`--cores 2`), one run each, both pushes we
 
 | | p99 of each window, ms | |
 |---|---|---|
-| 1.6 GB of 15 KB rows | **2,819 requests failed** in the first; then 87, 64, 13, 10 | A profiler was reporting on the same cores at about that time, and other work shared the disk. Not explained, and not run again |
+| 1.6 GB of 15 KB rows | **2,819 requests failed** in the first; then 87, 64, 13, 10 | A profiler was reporting on the same cores at about that time, and other work shared the disk. It recurred without one: [H1400](bugs/H1400-dense-server-fails-reads.md) |
 | 0.4 GB of 100-byte rows | 11.1, 7.1, 2.5 | 59% of the keys came from the disk, against 35%. The benchmark's memory leaves no room for the second index, which is larger than the cache |
 
 A profile beside updates found nothing large to cut. The kernel had 54% of the server's time, and the network thread's copies 8%.

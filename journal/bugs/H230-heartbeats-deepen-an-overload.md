@@ -30,3 +30,10 @@ Heartbeats that expire values take the same window.
 ## What it costs
 
 While a large dataset gets no proofs, its answers overstate their lag for up to a minute, though its writes arrive as usual.
+
+## What is left
+
+A log with thousands of partitions a node that runs out of CPU has kept dropping copies out of sync. `trials/StarvedLogNode.java` tried that once on four cores, with 2,500 partitions on each of three log nodes, and 90% of one node's time stolen for 40 s.
+That node's copies left the sets in sync. All were back 30 s after it had its CPU again, and stayed. 1,036 writes failed early on, but none had been saved in the 15 s before the theft either, probably as the logs were still being made (H481). The trial now waits for that.
+
+That run had no servers, and starved only one node, so it doesn't show that the fault is gone. `HeavyBugsIT.thousandsOfCopiesStayInSyncOnceTheirNodeHasCpuAgain` runs it, and may fail.

@@ -34,3 +34,4 @@ A reviewer, a model, found that files in memory make the demands on reads lighte
 so its read p99 of 7.9 ms and the pushes that were read 1.12 times still stand as misses.
 
 `rebuild-storm` has its demand on saves back, with the same limit. It was not run again, and is expected to miss it on one disk.
+`HeavyBugsIT.aMassRebuildOnTheLogsDiskSlowsNoSave` is its expected failure. That test has not been run, since it needs the whole machine.

@@ -28,4 +28,6 @@ unanswered request, and stays if one slips in. Other threads close a connection 
 **Tests.** `ListenerLoopsTest` failed before the moves. `RestsTest.noThreadRestsWhileAnotherCoreHasPauses` covers the rests.
 
 **Still open.** In the one real run with both cures, the server held 812,000 keys a second a core at 4.3 ms. But two earlier trials of that run had 57 ms at 750,000, and 432 ms with failed reads at 860,000,
-while the cores were only 72 and 76% busy. So there is a further cause, which no test shows. Compiled code that is thrown away, and two read threads on one core, are untested guesses.
+while the cores were only 72 and 76% busy. So there is a further cause. Compiled code that is thrown away, and two read threads on one core, are untested guesses.
+
+`HeavyBugsIT.aServerOfFourCoresFailsNoReadBelowItsCapacity` runs those three rates, and is expected to fail. It has not been run, since the server alone needs four cores.

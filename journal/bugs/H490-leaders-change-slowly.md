@@ -35,3 +35,6 @@ In one run on four cores of its own, with 40 s for each row, no write failed. So
 | 50% | 0.3 s |
 | 90% | 2.1 s. The supervisor then benched the node, since its syncs looked slow, and saves took under 0.1 s |
 | 50%, with another region killed while the node was benched | 3.9 s for the failover, and then 0.5 s |
+
+A second run had the drill's 700 partitions, and no write failed either. With 50% stolen the slowest save took 0.2 s, and 3.6 s when another region was then killed. It had no far regions, since the machine's kernel lacks `netem`, and no slow disk.
+So the stall is still not shown to be gone. `HeavyBugsIT.aLogNodeThatIsShortOfCpuFailsNoWrite` runs this trial, and may fail.

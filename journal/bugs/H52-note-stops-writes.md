@@ -19,3 +19,8 @@ servers or for `tarn log override`.
 **Test.** `NotesTest`, which fails without the fix, and `TestimonyTest`. The tester's script no longer shows it.
 
 **Why that wait stays.** A note in one region would be lost with that region, and a rolled-back disk could then lose saved writes unseen. Only another kind of witness would end the wait, as in [H13](H13-emptied-servers.md).
+
+That cure was weighed, and not built. Controllers could keep a note in place of their region's servers. But a node in doubt must hear every set that could have kept one, so it would then need that region's controllers as well.
+Writes would go on in this case, and a start would wait in a new one: a region lost, and another's two controllers down. It also changes the rule that keeps saved writes, which the round had no time left to check.
+
+`NotesTest.savesGoOnWithARegionLostAndTheServersOfAnotherDown` is expected to fail.
