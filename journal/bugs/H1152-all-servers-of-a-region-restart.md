@@ -7,3 +7,5 @@ None of 8,366 reads failed, in one run with [H690](H690-short-reads-in-a-silent-
 
 The benchmark itself, with three regions on seven cores and before that fix, failed 24,522 reads over 24 s, two thirds of them as `OVERLOADED`. Each other region has one cold server there, and both share a core with all log nodes.
 So they probably can't take the load. It was not run with regions of equal size.
+
+`HeavyBugsIT.otherRegionsAnswerWhileAllServersOfOneRestart` runs that benchmark, and is expected to fail. In one run on four cores, after H690's fix, 22,511 reads failed.

@@ -6,4 +6,4 @@
 
 **Cause.** It is not known. That window doubles the rate of reads at once, from 20,000 to 40,000 keys a second, and starts the push too. So it may be a mild case of H461. No fix was tried.
 
-**Test.** `HeavyBugsIT.aDenseServerFailsNoReadAsAPushBegins` is expected to fail.
+**Test.** `HeavyBugsIT.aDenseServerFailsNoReadAsAPushBegins` is expected to fail. In its one run, 3,331 reads failed in that same window.

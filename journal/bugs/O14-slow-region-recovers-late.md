@@ -35,3 +35,6 @@ That region became the hub 16 s after its return, and all leaders moved to a nod
 prevent the collapse. At 15% of that rate, and without the fix, four frozen regions came back with no collapse: 80 of 104,365 writes had an unknown outcome.
 
 **Left.** A log that is offered more than it can save has no way back but less load, and under such load a link can also look cut. The stall of five minutes was not reproduced.
+
+**It recurs, more mildly.** `HeavyBugsIT.anOverloadedLogRecoversFromAFrozenRegion` freezes a region for 20 s under the recorder's full rate, on four cores, and is expected to fail. In one run, about 690 write calls that
+should have been saved failed as the region came back, and the cluster took 77 s to recover. No saved write was lost, and no answer was wrong. One of that run's writes was refused before the fault.
