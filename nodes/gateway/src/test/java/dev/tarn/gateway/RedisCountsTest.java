@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteRecords;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.StreamRecord;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -119,6 +120,15 @@ class RedisCountsTest {
             held.complete(null);
             assertThat(count(socket)).isEqualTo(count);
         }
+    }
+
+    @Test
+    @KnownBug(value = "H1386", failsWith = "but its count isn't known")
+    void aCountIsToldAfterAWriteWithAnId() throws Exception {
+        String delete = TestGateway.post("members/write", "{'writes':[{'key':1,'delete':true,'id':'first'}]}");
+        assertThat(answer(
+                        "DEL members:1", () -> assertThat(gateway.http(delete)).contains("'saved':1")))
+                .isEqualTo(":0");
     }
 
     private String answer(String command, Callable<?> afterItsRead) throws Exception {
