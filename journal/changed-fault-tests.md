@@ -387,3 +387,111 @@ By reading, each fails for its bug's reason. These have flaws, and the others as
 The arguments for S43, O4, O5, O6, H8, H12, H62, W9, W56, W520's old backups and W665's pipes hold.
 
 After that reading, the racing connections' first schema came back as W1217's expected failure, and S885 and W647 got theirs.
+
+## Changes since `1e314740`
+
+A model that made none of the changes read them, up to commit `96ec91b3`. It ran nothing. No seed was changed.
+
+### Weaker
+
+| Test | What is no longer demanded | What would restore it |
+|---|---|---|
+| `ChaosIT`, through `scripts/test-plan.txt` | **Its rig changed after `OverloadIT` failed.** On 20 cores it runs two clusters with 10 cores each, where 24 carried three with 8. Scenarios, seed and limits are the same, and 8 is still the number for which the limits were set | 16 cores |
+| `MisreadMessagesTest`, S55's former expected failure | **Its workload changed.** A confirmation had to cover only the first of two bad runs that were both in the topic. It still covers both, as the manual and the refusal now say. The new case, like `StayingConfirmationsIT`, shows that it covers no later run | A confirmation for each run |
+| `FullDiskIT`, H1181's former expected failure | That the node writes 20 more stamps while the disk stays full. It must now wait, as the runbook says, and then serve its record, which is new. But the disk is freed as soon as the node says that it waits, so nothing shows that it stays alive for long | Keeping the disk full for some seconds more |
+| `features.py`, of a checkpoint that outlasts a loss | **A limit changed after a failure.** The old one was wrong, since a checkpoint's rows are read after its as-of time. But the new one excuses lost writes until the checkpoint was first seen served, or all of them if it was never seen | Judging by `Push.rows_ends` |
+| `TimedAppendsTest` | Two cases went with their code, and one had asserted W90's bug. No test took their place, so nothing shows that a step during an upgrade from 0.3.0 ages no id | A repeat across such a step in `StoredReleasesIT` |
+
+### As strict, or stricter
+
+| Tests | Verdict | Why |
+|---|---|---|
+| `DatasetCheck.wayBack`, `Plants` | It follows a documented change, after a failure | The old rule rejected a push that `--to` had left going forward, which no rollback had rejected. The new one still demands exactly one base, reports a missing version as a gap, and has a plant. It also rejects the pushes that `--to` goes back past. **The manual said neither until the check had failed.** The product's rule was not changed for it |
+| The rest of `DatasetCheck` | As strict | A saved write without a count gets its own label, and still breaks promise 53 |
+| `run`, and the rest of `features.py` | Stricter | They gain an upgrade and kills around an accepted loss. The added retries and waits apply only there |
+| `TimekeepingTest`, O6's expected failure, deleted | As strict | No rule could pass it. `UnmeasuredOutageIT` demands the refusal and the saved row on real processes. It skews the pusher's clock in place of the log's, which gives the same difference |
+| `KeylessMessagesTest`, deleted | As strict | `BacklogTest` moves the same 50 rows. It has 10,000 keys in place of 400,000, but that class takes no sample, and one case starves it of memory |
+| `CanaryColumnsTest` | It follows a documented change | W54's two cases contradicted each other. The other user is now refused, and the abort must leave no schema |
+| `OpenLoadsIT`, `RemadeDatasetsIT` | Stricter | The cases of W107 and W970 moved, and now demand the refusal and the exact sum. S610's and W664's check the exit status |
+| `OvertakenInputIT`, `ChecksIT` | As strict | S885's former expected failure moved here, and demands the refusal. The first push's file is now aged, as a push without a time has a date. The assertions are the same |
+| `UnnamedInputTest` | As strict | H1112's case asks the call that now decides, and `UnnamedInputsIT` has the command. W665's old case must pass, and a fresh copy is the expected failure |
+| `SilentWritersTest` | Stricter | Its expected failure now sends a tombstone and reads the row. `LateTombstonesIT` has the seconds after a put of 0.4.0 |
+| `ReadPositionTest` | As strict | H683's case must pass, for an existing Kafka. One new case asserts that a lone copy is believed, which is what remains of that bug |
+| `test_failover.py` | As strict | Its timeout is 3 s in place of 40, as the call now waits that out. The assertion is the same, and the old code would fail it at either |
+| `RedisCountsTest` | It follows a documented change | `DEL` of an unfinished row gives exactly 1, where it gave 0 |
+| `RedisTest`, `RedisClientsIT` | They follow a documented change | Lettuce's cluster client must use one tag, so more is refused. The cases of W675, W1125 and W1217 must pass with their old assertions |
+| `AcceptedLossTest`, `OriginsTest` | They follow a documented change | They name their down servers. The assertions are the same |
+| The simulation's `LogCluster` | As strict | It threw at a record of a dataset that had just been deleted. It passes over only that record, and still audits it |
+| `LifecycleUser`, `JudgedDataset`, `SimBackup`, `UserCommands`, `UserRollouts`, `LifecycleSchedulesTest` | Stricter | The old schedules draw as before. The new `UserGuards` got `writeToNew` after seed 1 failed, which is right: the real command begins a layer of deltas only when it needs one |
+| `DamagedTailIT`, `PurgesTest`, `RestoredRowsTest` | Stricter | The marks of H103, H1300 and W101 are gone. The first also forbids a restart |
+| `FullOverloadIT` | Stricter | It names the demands that must be there |
+| `LostErasuresTest`, `ErasuresTest`, `CompactionTest`, `ExistingKafkaIT`, `UserAppendsTest`, `SparkExportsIT`, `BatchNotesTest`, `SharedConnectionTest`, `TogetherTest`, `KeptVersionsTest`, `LogClockTest`, `CutsTest`, `NotesTest`, `KnownWitnessesTest`, `OldGatewayTest`, `RedisAnswersTest`, `RedisSessionsTest`, `AwkwardRestoresIT`, `InheritedErasuresIT`, `ReleasesIT`, `InputEndsTest` | Stricter | They have more cases or assertions, and the old ones |
+| `GuardTest`, `StampedStream`, `Quiet`, `LogLink`, `MemoryLog`, `MemoryConnection`, `MemoryPartition`, `BackupIT`, `SessionTableTest`, `GroupTest`, `RegistryTest`, `ScreenTest`, `TopicFeedTest`, `test_cluster.py`, `test_feast.py` | As strict | They have new signatures or helpers. New switches are off by default |
+| `ArchitectureTest` | One more exception | The pusher's `LogClock` may read the wall clock. The store's class of that name is outside the rule. It is no fault test |
+
+### Earlier changes that had no verdict by name
+
+These changed between `bfc01bdc` and `1e314740`.
+
+| Tests | Verdict | Why |
+|---|---|---|
+| `Oracle.java` | It follows the manual | It gained event times, expiry, repeats and pushed backups, and gives one row for each state. The one exception is `mayRead`, below |
+| `Judge.java` | As strict in the old schedules | Only `LifecycleUser` lets a checkpoint hold lost writes. There each answer may have them up to another write, so a checkpoint that changed between reads would pass |
+| `Rebuilds.java`, `LoadScenarios` | Stricter | Both forms of the storm now demand quick saves |
+| `BusyLoaderIT`, `LateWitnessIT` | Stricter | Each gained a case, and the old one only shares a helper. H481's expected failure holds both loaders, and fails at the write |
+| `ExportedEventsTest` | As strict for a backup of this release | W520's case must pass, with the same waits and a real backup. The old one had no ids, like a backup of 0.4.0. That still counts twice, and has no test |
+| `OldReadersTest` | It follows the manual | Its cases for 0.3.0 went, as that release is refused. Two new ones cover 0.4.0 |
+| `AcceptedLossTest` | Stricter | It has two new cases. W551's expected failure went to `MarksTest`, as judged above |
+| `test_feast.py` | As strict | It counts asynchronous requests too, as those now take their own path |
+| The rest of `scripts/test-plan.txt` | As strict, but for `OverloadIT` | Classes were added or split. `OverloadIT` failed beside the other jobs, and starts first again, as it did in 0.4.0. That failure's cause is unproven |
+| `Check`, `Recorder`, `Gateway`, `History` | Stricter | They have more callers and promises. A run without evidence fails |
+| `KnownBug`, `ExpectedFailure`, `LateLogTest` | Stricter | The mark alone runs a test, and H482's case must pass |
+| `Truth`, `Network`, `SimApplication`, `UserFeed`, both `LogCluster`s, `TestServer`, `FakeCluster`, `TestGateway`, `MemoryDatasets`, `GatewayFixture`, `MakeFixture` | As strict | They have new hooks, which are off by default, new data, or the calls of new code |
+| `CanaryTest`, `AppenderTest`, `SteppedClockTest`, `CutTest`, `ControlFoldTest`, `ControllerTest`, `DiscardedWritesTest`, `LabelledWritesTest`, `GrownRowsTest`, `ReplySlabsTest`, `LargeRequestsTest`, `RedisSessionsTest`, `FileFeedTest`, `RerunTest`, `RestoredFeedTest` | As strict, judged by their removed lines | They follow new signatures and rules, and are as exact. One case moved to `SessionTableTest` |
+| `StrangersIT`, `DamagedTailIT`, `StoredReleasesIT`, `CheckpointsTest`, `SickReplicaTest`, `UserSchedulesTest`, `WayBackTest`, `GuardedQuorumTest`, `SupervisorTest`, `TimekeepingTest`, `LostNoteTest`, `LostRecordsTest`, `ManyClientsTest`, `IngestPositionIT`, `MergingFeedsIT`, `SecurityIT` | Stricter | No line of them was removed or changed |
+
+No other fault test that changed since `bfc01bdc` lacks a verdict.
+
+### The new expected failures
+
+By reading, those of S610, S612, S1360, W90, W664, W665, W675, O9, H1386 and H1401 fail for their bugs' reasons. So do these two, but no fix alone can pass them.
+
+| Bug | Flaw |
+|---|---|
+| S885 | `aStandingFileOfCorrectionsLiesOverEachNight` demands the opposite after the same steps |
+| H52 | `NotesTest.awaitStall` demands the wait after the same steps |
+
+`HeavyBugsIT`'s eight are skipped in CI, and all are marked racy, so no fix would show. By their author's account, those of O14, H1152 and H1400 failed as expected. The trials of H230 and H490 didn't show their bugs,
+and the cases of H332, H450 and H555 were never run. Its cases that run the check enforce only Saved, Written and Forward beside their own promises, so an understated lag or a mix of versions would pass.
+
+### Promises and caveats
+
+One sentence that `promises.md` has gained since `bfc01bdc` excuses a fault that the README doesn't name: ids across a backup of 0.4.0 (W520). Such a file has no ids, so no fix is possible, and `known-issues.md` lists it.
+The sentences on plain Avro, on a topic's growth and on lost writes in a checkpoint are limits. The others describe S615, S617, S930 and W664.
+
+| Caveat that the manual has gained | Verdict |
+|---|---|
+| A restore's start (S1360), fresh copies (S610), lost parts (W662), forgotten inputs (W665), steps on an existing Kafka (W90), other Redis libraries (W675) | Open bugs with tests. S1360's has only the feed, and not the retry or the checkpoint |
+| A patch without a time over a full push (S885) | An open bug with a test. **The README has no row for it** |
+| A killed Python process, a call with only some keys tagged, a rerun of a pipe with ids, a named time over a full push that gave none | Proven limits. The bytes are those of a correct use |
+| Refusals beside a first canary, in a group, after a loss or at a wrong clock, and the waits of Python, `ingest` and closed sequences | What fixes cost |
+| A log node ends on a full disk before Linux 5.11 | **The rest of H1181,** with no test or known issue |
+| With `--keys`, Kafka keys are taken to be the rows' keys | **The rest of W647,** with no test or known issue. The feed could compare them, as it does without that option |
+| A push that 0.4.0 rewrote twice can give compressed bytes (W1367) | **A wrong answer without an expected failure or a row in the README.** The dictionary is gone, but no refusal of such reads was tried |
+
+Redis's `OUTCOME_UNKNOWN` for a saved write without a count is in the manual. It breaks promise 53 with no fault under way, and is open as H1386, with a test.
+
+### Arguments that no fix is possible, or that an attempt failed
+
+| Bug | Does it hold? | What is left to try |
+|---|---|---|
+| S610, S885 | The cases can't be told apart, and the attempts were real. **But each was undone for refusing correct pushes,** a cost that step 4 accepts. S610's 16 classes were judged by reading | The same stop under a confirmation of its own, which would leave the other check in force |
+| S617 | Yes for Redis. For HTTP the attempt was exact, and was declined for breaking every plain caller | A setting |
+| S612 | **No.** The entry names a fix and says that it was not tried | Rows that name their writer |
+| W662 | Yes, for the input alone | A dataset that demands `--expect-rows` |
+| W664 | Yes. No cut is right in both cases, and the stop refused 3 of 10 correct pushes in one run, with no safe way on | Nothing |
+| W665 | For a pipe without ids and a file with other bytes. **For a fresh copy only if the state must be bounded** | Fingerprints in the log, as erasures have |
+| W675 | The attempt was real, and refused plain redis-py clients. That cost was accepted for Lettuce | A port or a setting for cluster mode, which would be exact |
+| W90 | **No.** Any threshold leaves a rest, but an id may be kept too long. The case without a leader had no attempt | A window that is 20 s longer on an existing Kafka, which covers one such step |
+| S1273 | Spark's part is fixed. The rest holds, as neither the file nor the other cluster knows of the erasure | Only a stop at every export from another cluster |
+| S1360 | **None is claimed.** The entry names a cure that was not built | Stopping the feeds at the start |
