@@ -123,6 +123,10 @@ class FullDiskIT {
                 return cluster.output(0).contains("so the node waits") || !cluster.isAlive(0);
             });
             System.out.println(FILLED);
+            for (int tenths = 0; tenths < 100; tenths++) {
+                fill(cluster.dir(0));
+                Thread.sleep(100);
+            }
             System.out.println(cluster.isAlive(0) ? RUNS : cluster.output(0));
 
             Files.delete(cluster.dir(0).resolve(FILLER));
