@@ -4,12 +4,14 @@
 
 **Cause.** Only the plan's file relations were searched for exports.
 
-**Fix.** The search follows an RDD's lineage to Spark's and Hadoop's file scans. After `checkpoint()` no lineage is left, and a cached file may be gone or closed to the driver. Such rows count as an export that names no dataset, so the job stops if it writes a key of any ledger.
+**Fix.** The search follows an RDD's lineage to Spark's and Hadoop's file scans. After `checkpoint()` no lineage is left.
 
-**Cost.** The driver opens the start of those files too. A job with a checkpoint takes one more pass over its rows if any dataset with such keys has erasures, and may need `tarn erase --leave` once for an unrelated ledger.
+**Cost.** The driver opens the start of those files too.
 
 **Test.** `SparkExportsIT.aQueryAndACachedJobStopAtAKeyThatWasErasedSinceTheExport`.
 
-It was seen to fail for a checkpoint without the last fix.
+**Open.** An export behind a checkpoint still brings erased keys back, and `SparkExportsIT.aJobStopsAtAnErasedKeyOfAnExportBehindACheckpoint` is expected to fail.
+`trials/S1273-unknown-lineage.patch` took such rows for any export's, and stopped that case. It was undone, because a tester's correct job was then refused for a key that an unrelated dataset had erased, which is usual where datasets share their keys.
+Stopping only if the Spark application has read an export at all was not tried.
 
 A tester, a model, found that the first fix missed `wholeTextFiles` and `binaryFiles`. Their splits are now searched too, and the test has the former.

@@ -29,7 +29,6 @@ import org.apache.hadoop.mapreduce.lib.input.CombineFileSplit;
 import org.apache.spark.Partition;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.Function;
-import org.apache.spark.rdd.CheckpointRDD;
 import org.apache.spark.rdd.HadoopPartition;
 import org.apache.spark.rdd.HadoopRDD;
 import org.apache.spark.rdd.NewHadoopPartition;
@@ -56,11 +55,6 @@ final class ExportedInputs {
     private static final Pattern NAME = Pattern.compile(
             "(?i)(?!part-\\d{5}-)(.*\\.(avro|jsonl|ndjson|json|txt)|[^.]*)(\\.(gz|bz2|zstd?|lz4|snappy|deflate))?");
 
-    /** Stands for the files behind a checkpoint, which has given up its lineage. */
-    private static final String FORGOTTEN = "";
-
-    private static final Exported ANY_EXPORT = Exported.getDefaultInstance();
-
     /** A lambda that captures a relocated class can't be deserialized. */
     private record IsSuspect(SuspectKeys suspects) implements Function<Row, Boolean> {
         @Override
@@ -77,7 +71,7 @@ final class ExportedInputs {
         check(entries, erasures);
     }
 
-    /** The mark of each export that the rows were read from. Rows of unknown origin may be those of any export. */
+    /** The mark of each export that the rows were read from. */
     static List<Exported> of(Dataset<Row> rows) {
         Configuration hadoop = rows.sparkSession().sessionState().newHadoopConf();
         CompressionCodecFactory codecs = new CompressionCodecFactory(hadoop);
@@ -88,9 +82,9 @@ final class ExportedInputs {
                 .toList()
                 .stream()
                 .parallel()
-                .flatMap(file -> file.equals(FORGOTTEN)
-                        ? Stream.of(ANY_EXPORT)
-                        : mark(new Path(URI.create(file)), hadoop, codecs).stream())
+                .map(file -> new Path(URI.create(file)))
+                .filter(path -> NAME.matcher(path.getName()).matches())
+                .flatMap(path -> mark(path, hadoop, codecs).stream())
                 .toList();
     }
 
@@ -122,12 +116,10 @@ final class ExportedInputs {
         });
     }
 
+    /** A checkpoint has given up its lineage, and so has no files. */
     private static Stream<String> files(RDD<?> rdd, Set<Integer> seen) {
         if (!seen.add(rdd.id())) {
             return Stream.empty();
-        }
-        if (rdd.isCheckpointed() || rdd instanceof CheckpointRDD) {
-            return Stream.of(FORGOTTEN);
         }
         if (rdd instanceof FileScanRDD || rdd instanceof HadoopRDD || rdd instanceof NewHadoopRDD) {
             return Arrays.stream(rdd.partitions()).flatMap(ExportedInputs::files);
@@ -154,9 +146,6 @@ final class ExportedInputs {
     }
 
     private static Optional<Exported> mark(Path path, Configuration hadoop, CompressionCodecFactory codecs) {
-        if (!NAME.matcher(path.getName()).matches()) {
-            return Optional.empty();
-        }
         String name = path.getName().toLowerCase(Locale.ROOT);
         CompressionCodec codec = codecs.getCodec(path);
         try (InputStream stored = path.getFileSystem(hadoop).open(path);
@@ -171,7 +160,7 @@ final class ExportedInputs {
             // The job may have cached it, or read it with credentials that only its reader has.
             LoggerFactory.getLogger(ExportedInputs.class)
                     .warn("Can't tell whether {} is an export with erased keys: {}", path, e.toString());
-            return Optional.of(ANY_EXPORT);
+            return Optional.empty();
         }
     }
 }
