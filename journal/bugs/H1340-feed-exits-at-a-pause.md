@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `trials/bugs/H1340-feed-exits-at-a-pause.py`. CI has none, since the pause must begin within a look ahead.
+**Test.** `trials/bugs/H1340-feed-exits-at-a-pause.py`. With the fix the feed went on through five pauses, and the run was ended during the sixth. CI has no test, since the pause must begin within a look ahead.

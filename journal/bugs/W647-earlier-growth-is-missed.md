@@ -18,7 +18,7 @@ Messages without a Kafka key are watched by their rows' keys, which `GrownTopics
 
 ## A running feed
 
-**Found by** a tester, a model. `trials/bugs/W647-keyless-live.py` showed it again before the fix: of two rows that were last sent as 2, one read 1.
+**Found by** a tester, a model. `trials/bugs/W647-keyless-live.py` showed it again before the fix: of two rows that were last sent as 2, one read 1. With the fix, the feed stops before either. Its control was not rerun.
 
 **Cause.** `Backlog` looked only at the messages that the topic had when the process began. Later ones were left to a sample of keys, which no other process saw.
 
