@@ -390,15 +390,13 @@ After that reading, the racing connections' first schema came back as W1217's ex
 
 ## Changes since `1e314740`
 
-A model that made none of the changes read them, up to commit `96ec91b3`. It ran nothing. No seed was changed.
+A model that made none of the changes read them, up to commit `448a5904`. It ran nothing. No seed was changed.
 
 ### Weaker
 
 | Test | What is no longer demanded | What would restore it |
 |---|---|---|
-| `ChaosIT`, through `scripts/test-plan.txt` | **Its rig changed after `OverloadIT` failed.** On 20 cores it runs two clusters with 10 cores each, where 24 carried three with 8. Scenarios, seed and limits are the same, and 8 is still the number for which the limits were set | 16 cores |
 | `MisreadMessagesTest`, S55's former expected failure | **Its workload changed.** A confirmation had to cover only the first of two bad runs that were both in the topic. It still covers both, as the manual and the refusal now say. The new case, like `StayingConfirmationsIT`, shows that it covers no later run | A confirmation for each run |
-| `FullDiskIT`, H1181's former expected failure | That the node writes 20 more stamps while the disk stays full. It must now wait, as the runbook says, and then serve its record, which is new. But the disk is freed as soon as the node says that it waits, so nothing shows that it stays alive for long | Keeping the disk full for some seconds more |
 | `features.py`, of a checkpoint that outlasts a loss | **A limit changed after a failure.** The old one was wrong, since a checkpoint's rows are read after its as-of time. But the new one excuses lost writes until the checkpoint was first seen served, or all of them if it was never seen | Judging by `Push.rows_ends` |
 | `TimedAppendsTest` | Two cases went with their code, and one had asserted W90's bug. No test took their place, so nothing shows that a step during an upgrade from 0.3.0 ages no id | A repeat across such a step in `StoredReleasesIT` |
 
@@ -406,6 +404,8 @@ A model that made none of the changes read them, up to commit `96ec91b3`. It ran
 
 | Tests | Verdict | Why |
 |---|---|---|
+| `ChaosIT`, through `scripts/test-plan.txt` | Was weaker; restored | After `OverloadIT` failed, it got 20 cores in place of 24. It then ran two clusters with 10 cores each, where it had run three with 8. It now has 16, so 8 each again |
+| `FullDiskIT`, H1181's former expected failure | It follows a documented change | The node had to write 20 more stamps on a disk without a free block. It must now wait, and then serve its record. At first the disk was freed at once, which was weaker, and now it stays full for 10 s |
 | `DatasetCheck.wayBack`, `Plants` | It follows a documented change, after a failure | The old rule rejected a push that `--to` had left going forward, which no rollback had rejected. The new one still demands exactly one base, reports a missing version as a gap, and has a plant. It also rejects the pushes that `--to` goes back past. **The manual said neither until the check had failed.** The product's rule was not changed for it |
 | The rest of `DatasetCheck` | As strict | A saved write without a count gets its own label, and still breaks promise 53 |
 | `run`, and the rest of `features.py` | Stricter | They gain an upgrade and kills around an accepted loss. The added retries and waits apply only there |
@@ -454,7 +454,7 @@ No other fault test that changed since `bfc01bdc` lacks a verdict.
 
 ### The new expected failures
 
-By reading, those of S610, S612, S1360, W90, W664, W665, W675, O9, H1386 and H1401 fail for their bugs' reasons. So do these two, but no fix alone can pass them.
+By reading, those of S610, S612, S1273, S1360, W90, W664, W665, W675, O9, H1386 and H1401 fail for their bugs' reasons. So do these two, but no fix alone can pass them.
 
 | Bug | Flaw |
 |---|---|
@@ -472,7 +472,7 @@ The sentences on plain Avro, on a topic's growth and on lost writes in a checkpo
 | Caveat that the manual has gained | Verdict |
 |---|---|
 | A restore's start (S1360), fresh copies (S610), lost parts (W662), forgotten inputs (W665), steps on an existing Kafka (W90), other Redis libraries (W675) | Open bugs with tests. S1360's has only the feed, and not the retry or the checkpoint |
-| A patch without a time over a full push (S885) | An open bug with a test. **The README has no row for it** |
+| A patch without a time over a full push (S885), and an export behind Spark's `checkpoint()` (S1273) | Open bugs with tests. At this commit the README has no row for the second, or for H1386 |
 | A killed Python process, a call with only some keys tagged, a rerun of a pipe with ids, a named time over a full push that gave none | Proven limits. The bytes are those of a correct use |
 | Refusals beside a first canary, in a group, after a loss or at a wrong clock, and the waits of Python, `ingest` and closed sequences | What fixes cost |
 | A log node ends on a full disk before Linux 5.11 | **The rest of H1181,** with no test or known issue |
@@ -493,5 +493,5 @@ Redis's `OUTCOME_UNKNOWN` for a saved write without a count is in the manual. It
 | W665 | For a pipe without ids and a file with other bytes. **For a fresh copy only if the state must be bounded** | Fingerprints in the log, as erasures have |
 | W675 | The attempt was real, and refused plain redis-py clients. That cost was accepted for Lettuce | A port or a setting for cluster mode, which would be exact |
 | W90 | **No.** Any threshold leaves a rest, but an id may be kept too long. The case without a leader had no attempt | A window that is 20 s longer on an existing Kafka, which covers one such step |
-| S1273 | Spark's part is fixed. The rest holds, as neither the file nor the other cluster knows of the erasure | Only a stop at every export from another cluster |
+| S1273 | For an export from before the first erasure, in another cluster. **Behind a checkpoint, a real attempt was undone for refusing a correct job** | Stopping only if the Spark application has read an export, as the entry says |
 | S1360 | **None is claimed.** The entry names a cure that was not built | Stopping the feeds at the start |
