@@ -9,7 +9,7 @@ A row that is open has a test only where one is named.
 | S73, and a late `--as-of` | Fixed where the input has a time | `ChecksIT`, `OvertakenInputIT`; S610 has the argument for the rest |
 | S68 | Fixed | `MisreadMessagesTest` |
 | W115 | Fixed by a stop | `LateTombstonesIT` |
-| W114, W153 | Fixed for a backlog; a running feed only samples (W647). The late broker was not looked at | `GrownTopicsIT`, `BacklogTest` |
+| W114, W153 | Fixed (W647). The late broker was not looked at | `GrownTopicsIT`, `BacklogTest` |
 | S391 | Fixed | `MarksTest` |
 | S66 | Changed, without a test | The export also takes the replicas' last time |
 | H521, W554, W410 | Fixed | `LostErasuresTest`, `InheritedErasuresIT` |
@@ -25,8 +25,8 @@ A row that is open has a test only where one is named.
 | W111, S69 | Fixed | `AwkwardTextTest` |
 | W113, and a repeated rollback | Fixed | `LateChangesTest`, `RepeatedCallsIT` |
 | O18: late writes | Open in part, as S615, S617 and S930 | Expected failures |
-| O18: Redis counts, and pools | Fixed, but for W1217 | `RedisCountsTest`, `RedisSessionsTest` |
-| W30, W54, H65 | Fixed, but for an aborted first canary over writes | `PushSchemasTest`, `CanaryColumnsTest` |
+| O18: Redis counts, and pools | Fixed, but for H1386 | `RedisCountsTest`, `RedisSessionsTest` |
+| W30, W54, H65 | Fixed | `PushSchemasTest`, `CanaryColumnsTest` |
 | W117, W34, H19, H31 | Fixed | W673, W34, H681 and H691 name their tests |
 | W56, S46, H423, W411, W154, and other rows on programs from before 0.4.0 | Ended, as those are refused | `TransportTest`, `StrangersIT` |
 | H88, S71 | Fixed | `AdminTest`, `WayBackTest` |
@@ -39,18 +39,18 @@ A row that is open has a test only where one is named.
 | O4, H78 | Fixed for a node that goes on too soon. No fix is possible while every witness is down | `LateWitnessIT` |
 | S43 | Fixed for a missing note. No fix is possible if the servers are rolled back too | `LostNoteTest` |
 | H12 | The command names the silent servers. The change can't be recovered | `WitnessIT` |
-| W90, W120 | Fixed for a missing `clock.gz`. Open without a test during an upgrade from 0.3.0 and on an existing Kafka | `LostClockIT` |
+| W90, W120 | Fixed, but for two cases on an existing Kafka. The fix for upgrades from 0.3.0 has no test | `LostClockIT`; `LogClockTest`, with expected failures |
 | W15, W22, W93 | Fixed | `AdminAnswersTest`, `AnotherLogTest`, `ListenerOfLargeRowTest` |
 | W61 | Fixed by a stop | `AwkwardRestoresIT` |
-| S55, W108 | Fixed for two of Spark's checks, and open for the others | `BatchNotesTest`; an expected failure |
-| W101, W107, O6 | Open. No fix was tried | Expected failures |
+| S55, W108 | Fixed. One confirmation covers all bad runs that the topic has by then | `BatchNotesTest`, `StayingConfirmationsIT` |
+| W101, W107, O6 | Fixed | `RestoredRowsTest`, `RemadeDatasetsIT`, `UnmeasuredOutageIT` |
 | W53, W21, W9, W10 | No fix is possible for the checkpoints. The schemas are unchanged | W9 has the argument |
 | S72, H102 | Fixed for checkpoints of format 5 | `OriginsTest` |
 | S67 | Open until Kafka 4.4.1 exists | `DamageIT` |
 | H111, H105 | Fixed | H693 names one test; `ShortagesTest` |
 | O9: pushes | A push that fills the log spares far smaller ones. Pushes still have no rate | `BoundsTest` |
 | O11, O16: shares | Schema checks are shared by dataset. A gateway still has no shares, and no test shows that | `SchemaChecksTest` |
-| O9: an older gateway's certificate; "A leaked node key" | Open without a test. A rotation withdraws both | |
+| O9: an older gateway's certificate; "A leaked node key" | Open. A rotation withdraws both | An expected failure in `OldGatewayTest`, for the first |
 | O9: a gateway's rights; O18: `ReadCache` | Unchanged, as designed | |
 | O16, H84, H15 | Fixed for wide rows. An unknown exception still halts, by design | `GrownRowsTest` |
 | H11, H330 | Fixed for a slow fold. The crawl on full cores is speed | `SlowFoldTest` |
@@ -58,21 +58,24 @@ A row that is open has a test only where one is named.
 | O18: a silent region | Fixed for reads that have 100 ms and two round trips abroad (H690) | `ManyClientsTest`, `OutagesIT` |
 | O18: all of a region's servers restart | Did not occur with three regions at a light load. It does where no other region can take the load | H1152 |
 | H426, H460 | Fixed in part | Expected failures |
-| H13, H77, H155, H461, H103, H481, H71 | Open. No fix was tried | Expected failures |
+| H13, H77, H155, H461, H481, H71 | Open. No fix was tried | Expected failures |
+| H103 | Fixed. Its restart after 15 s has no test | `DamagedTailIT` |
 | "A backup of a grown dataset" | Open as H1275 | An expected failure |
 | "Fresh was excused again" | Open as H1240 for the unknown schema | An expected failure |
 | H62; W56's unfinished acceptance | Did not occur | `AwkwardRestoresIT`, `LostRecordsCommandsTest` |
-| H490: slow CPU on a log node | Open without a test. It did not occur in one smaller run on free cores | `trials/StarvedLogNode.java` |
+| H490, H230 | Open. Neither occurred in smaller runs on free cores | `HeavyBugsIT`, which CI skips |
 | Reads that fail 2 to 5 s after an overload | Did not occur in two full runs with the old generator | `ManyClientsTest` |
 | H8; "A saved write can stay unreadable" | No fix is possible | The limit is the system's, and the last copy can't know what was saved |
-| H450, H550, H555, "A dense server failed 2,819 requests" | Open without a test | |
-| O14, H230, "A rollout on full cores", "If 30% of a region's servers fail", "A gateway closed a benchmark's connection" | Open without a test. They were not run again | |
-| H52 | Open without a test. Its cure was not tried | |
+| H450, H555 | Open | `HeavyBugsIT`, in cases that nobody has run |
+| H550 | Its likely cause is fixed | `SharedConnectionTest` |
+| "A dense server failed 2,819 requests" (H1400), O14 | Open. Both recurred | `HeavyBugsIT` |
+| "A rollout on full cores", "A gateway closed a benchmark's connection" | Open without a test. They were not run again | |
+| H52, "If 30% of a region's servers fail" (H1401) | Open. Their cures were not tried | Expected failures |
 | O8, H69, S50, "With one voter a region" | Unchanged and without a test, since each cure is a new feature | |
 | H49, H112, H240, H332, O11's p99, and the other rows on speed | They wait for work on speed | |
 | `overload`'s generator; CI's `overload` and `hot-prefix`; `CoreWaitTest` | The generator is back, and CI runs the full forms. Their demands on speed are open as H1150 | `FullOverloadIT` |
-| `rebuild-storm` | It has its demand on saves back. No test runs it | [Changed tests](changed-fault-tests.md) |
+| `rebuild-storm` | It has its demand on saves back. Only `HeavyBugsIT` runs it, and nobody has | [Changed tests](changed-fault-tests.md) |
 | Tests that fail beside other load | For `hot-prefix`, the servers got 30 to 49% of their core in a failing run, and 80 to 90% in passing ones. The others were not examined | H1150 |
 | Followers that stay with a stale leader | Scripted cases exist. The fault was not planted again | `FeedTest`, `OverloadedLogTest` |
-| "The independent check failed twice" | It awaits the last check | |
+| "The independent check failed twice" | It was repeated for 0.5.0 | [The last check](last-check-0.5.0.md) |
 | "The reader's own restored checks" | CI runs those four classes. They have had no second reader | |

@@ -4,7 +4,7 @@ A model that wrote none of the fixes read the README and the manual at commit `3
 It read the concepts, guides, clients' pages and most of the runbook and reference whole, and searched the other pages, except those on performance. It left out the known issues.
 A risk that a user must accept by a named confirmation counts as a refusal. [The arguments for single bugs](changed-fault-tests.md) have their own table.
 
-Since that reading, S1012, S1140, W657, W1011 and the ids of a pushed backup have been fixed. The other rows under "Neither" now have expected failures and are in the README, except for the rest of S1241 and an existing Kafka's clock. W647 was narrowed. Of Spark's exports (S1273), only those behind a `checkpoint()` remain, without a test.
+Most of these have since been fixed, or have got an expected failure and a row in the README. [A later reading](changed-fault-tests.md) covers the caveats that came after.
 
 ## Neither
 

@@ -47,3 +47,13 @@ The fixes of outages, at d9ee157c, ran the same stream three times in turn with 
 | The saves' worst p99, in ms | 42 (41-53) | 38 (35-41) |
 | The server's CPU for each key, in microseconds | 13.4 (12.3-14.0) | 12.1 (11.8-13.2) |
 | The client's | 8.3 (8.2-8.8) | 8.6 (8.2-8.9) |
+
+The last fixes, at 998c9211, ran it three times in turn again. No request failed. The host withheld much CPU time from the first run of each.
+The clients' CPU was about 5% higher in the other two pairs, and the cause was not looked for. Python, Redis's sessions and counts, `ingest` and an existing Kafka were not timed.
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| The reads' worst p99, in ms | 4.3 (4.1-9.0) | 4.6 (4.5-6.9) |
+| The saves' worst p99, in ms | 37 (31-67) | 35 (34-67) |
+| The server's CPU for each key, in microseconds | 12.0 (11.8-15.8) | 11.9 (11.7-13.5) |
+| The client's | 8.0 (7.7-9.0) | 8.4 (8.1-9.2) |

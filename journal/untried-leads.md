@@ -4,7 +4,6 @@ Testers, which were models, listed these after reading release 0.4.0 and the fix
 
 ## The log and recorded runs
 
-- Plain writes that meet several sequences at a key waited up to 27 s, or were refused as `OVERLOADED`, beside link stalls of at most 3 s. `KeyTurns` may form convoys (H550).
 - Records with changes of the log's members and with full disks broke promises 48 and 53, and one with a slow region (`callers`, seed 114071) timed out 15 reads. The machine was crowded each time. Reruns on five cores found H1151 and kept 48, but still broke 53 on full cores.
 - A client's monotonic clock that runs 8% fast ends its 15 s before the write's deadline of 14 s.
 - After `accept-loss` or a restore, reconnecting no longer gives a Redis user a new session.
@@ -16,7 +15,8 @@ Testers, which were models, listed these after reading release 0.4.0 and the fix
 
 - Feast's `apply` fails if a feature changes only its letter case. A feature that was removed and added back reads null after a write in between.
 - A canary that widens a type, read by a client of 0.4.0.
-- Seen once each: Redis writes got a false "session is not from dataset" after a dataset was made again under a paused gateway; a user who was removed and added again got a false `FORBIDDEN`; a tag with a colon, as in `{user:1}DATASET:KEY`, was refused.
+- Seen once: a user who was removed and added again got a false `FORBIDDEN`. `EmbeddedReader.close` took its full 10 s on a crowded machine.
+- Groups under a random load with embedded readers, Feast on a secure cluster, and a Java process that is paused while a dataset is made again.
 - Redis counts under faults of the log, and on busy partitions.
 - `./tarn test 'Redis*Test' HttpTest` ran no class for the wildcard, and said nothing.
 
@@ -48,7 +48,11 @@ Testers, which were models, listed these after reading release 0.4.0 and the fix
 
 ## Versions
 
-- With `trials/lifecycle-guards.patch`, which draws S606, W653 and W654, seed 1 fails on a refused undated push. Either the model or the product is wrong.
 - No tester has met the check of checkpoints with faults, accepted losses or groups.
 - `verify` may blame a sound replica at the moment when the format is raised.
 - A server that is down while a growth is called off.
+
+## Upgrades
+
+- In format 4, `verify` once blamed the only upgraded server for 3 s after a checkpoint. That fits W659, whose fix begins with format 5.
+- A restore that 0.4.0 left unfinished, gateways of 0.4.0 through an accepted loss, and a region that is lost in the middle of an upgrade.
