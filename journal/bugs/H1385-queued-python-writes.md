@@ -8,8 +8,8 @@
 
 **Fix.** The deadline is set once the request has its connection, also through httpx. The wait is shielded from anyio, which httpx already depends on.
 
-**What remains.** A blocking client that goes through httpx still sets its deadline before it waits for that pool. A write that waits there for over 32 s is refused, and nothing is written.
+The same tester then showed that the first fix had left out a blocking client that goes through httpx: over half of 200 threads' writes were refused. It now renews its deadline in the same way.
 
-**Tests.** `test_the_wait_for_a_connection_doesnt_use_up_a_deadline` and `test_anyio_doesnt_keep_cancelling_a_write_that_waits`, which failed before.
+**Tests.** `test_the_wait_for_a_connection_doesnt_use_up_a_deadline`, `test_nor_does_a_threads_wait_for_httpxs_pool` and `test_anyio_doesnt_keep_cancelling_a_write_that_waits`, which failed before.
 
 **Rerun.** In the tester's script all 10,000 puts were saved. In a run on cores that other tests shared, none got `DEADLINE_PASSED`, but 29 got `UNAVAILABLE`, whose cause wasn't looked into.

@@ -155,6 +155,23 @@ def test_the_wait_for_a_connection_doesnt_use_up_a_deadline(
     assert int(server.heads[2].partition("tarn-deadline: ")[2].split()[0]) >= now_ms + 32_000 + 750
 
 
+def test_nor_does_a_threads_wait_for_httpxs_pool(server: Server) -> None:
+    now_ms = int(time.time() * 1000)
+    unfinished = b"HTTP/1.1 200 OK\r\ncontent-length: 1\r\n\r\n"
+    server.script = [[telling_the_time()], [unfinished], [b"HTTP/1.1 400 Bad Request\r\ncontent-length: 0\r\n\r\n"]]
+    http = httpx.Client(timeout=40, limits=httpx.Limits(max_connections=1), trust_env=False)
+
+    with http, tarn.Client(server.url, http=http) as client:
+        with pytest.raises(tarn.TarnError):
+            client.records("d").get(1)
+        ahead = http.send(http.build_request("POST", server.url, content=b"{}"), stream=True)
+        threading.Timer(1, ahead.close).start()
+        with pytest.raises(tarn.TarnError):
+            client.records("d").delete(1)
+
+    assert int(server.heads[2].partition("tarn-deadline: ")[2].split()[0]) >= now_ms + 32_000 + 750
+
+
 def test_anyio_doesnt_keep_cancelling_a_write_that_waits(server: Server, monkeypatch: pytest.MonkeyPatch) -> None:
     server.script = [[telling_the_time()], [SILENCE]]
     waits: list[object] = []

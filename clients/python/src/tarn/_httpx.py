@@ -18,6 +18,7 @@ from ._owners import Owner, this_process
 H = TypeVar("H", httpx.Client, httpx.AsyncClient)
 
 _ID = "tarn-request"
+_SENDING = "send_request_headers.started"
 
 # Several of Tarn's clients may be given the same one.
 _users: WeakKeyDictionary[httpx.Client | httpx.AsyncClient, Owner] = WeakKeyDictionary()
@@ -46,10 +47,14 @@ class HttpxConnections:
     http: httpx.Client
 
     def send(self, address: Address, message: Message, flight: Flight) -> Response:
+        def note(event: str, details: dict[str, Any]) -> None:
+            if event.endswith(_SENDING):
+                _renew_deadline(details["request"].headers, address, message, self.http.timeout, flight)
+
         arguments = _arguments(address, message, self.http.timeout, flight)
         with _failures(flight):
             flight.depart()
-            return _own_answer(address, self.http.request(**arguments), flight)
+            return _own_answer(address, self.http.request(**arguments, extensions={"trace": note}), flight)
 
     def close(self) -> None:
         self.http.close()
@@ -63,7 +68,7 @@ class AsyncHttpxConnections:
 
     async def send(self, address: Address, message: Message, flight: Flight) -> Response:
         progress = _Progress(
-            flight, lambda: address.deadline_headers(self.http.timeout.read or math.inf, message, flight)
+            flight, lambda headers: _renew_deadline(headers, address, message, self.http.timeout, flight)
         )
         arguments = _arguments(address, message, self.http.timeout, flight)
         flight.depart()
@@ -103,25 +108,29 @@ class _Progress:
     """
 
     flight: Flight
-    deadline_headers: Callable[[], dict[str, str]]
+    renew_deadline: Callable[[list[tuple[bytes, bytes]]], None]
     abandoned: bool = False
     exchanging: bool = False
 
     async def note(self, event: str, details: dict[str, Any]) -> None:
-        if event.endswith("send_request_headers.started"):
+        if event.endswith(_SENDING):
             if self.abandoned:
                 self.flight.end()
                 raise asyncio.CancelledError
             self.exchanging = True
-            self._renew_deadline(details["request"].headers)
+            self.renew_deadline(details["request"].headers)
         elif event.endswith(("receive_response_headers.complete", ".failed")):
             self.exchanging = False
 
-    def _renew_deadline(self, headers: list[tuple[bytes, bytes]]) -> None:
-        """The wait for a connection must not use it up."""
-        others = [header for header in headers if header[0] not in (b"tarn-deadline", b"tarn-clock")]
-        if len(others) < len(headers):
-            headers[:] = others + [(name.encode(), value.encode()) for name, value in self.deadline_headers().items()]
+
+def _renew_deadline(
+    headers: list[tuple[bytes, bytes]], address: Address, message: Message, timeout: httpx.Timeout, flight: Flight
+) -> None:
+    """The wait for a connection must not use it up."""
+    others = [header for header in headers if header[0] not in (b"tarn-deadline", b"tarn-clock")]
+    if len(others) < len(headers):
+        renewed = address.deadline_headers(timeout.read or math.inf, message, flight)
+        headers[:] = others + [(name.encode(), value.encode()) for name, value in renewed.items()]
 
 
 def _arguments(address: Address, message: Message, timeout: httpx.Timeout, flight: Flight) -> dict[str, Any]:
