@@ -26,5 +26,14 @@
 `LateTombstonesIT.aTombstoneJustAfterAPutOfTheLastReleaseStopsARunningFeed` tests the seconds after a put of 0.4.0.
 
 **Open.** The very first put of another writer, of any release, can still land between that check and the tombstone's append. It is lost only if its row is also older than the tombstone's timestamp.
-Holding the put off at the log's leader would not help, since the tombstone is already on its way. Only the fold could tell, if every row said which writer made it. That changes the stored format, and was not tried.
+Holding the put off at the log's leader would not help, since the tombstone is already on its way. Only the fold can tell.
+
+**The attempt.** In `trials/S612-guard-in-the-fold.patch` the feed arms a mark in the partition, another writer's put or set trips it, and a tombstone counts only while it is armed.
+With it the expected failure passed once it sent such a tombstone, and so did the two cases of `LateTombstonesIT` that were run. So a fix is possible. The patch was not taken, for reasons that were read in the code:
+
+- Every put and set of every ordered dataset must load the marks first. A new leader of a stream without them reads its whole store for that, which was not measured. Asking first whether the dataset has feeds would let replicas differ.
+- `tarn explain` and the list of lost writes replay marks on their own, and would show the tombstone as counted.
+- Two groups that read one topic trip each other's guards, and would wait for ever.
+- Of the oracle's schedules only one test had finished when the time ran out. It passed.
+
 `SilentWritersTest.aTombstoneThatIsOnItsWaySparesAnotherWritersRow` is expected to fail.

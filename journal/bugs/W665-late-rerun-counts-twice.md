@@ -18,4 +18,4 @@
 It adds up to 40 KB to the control state. A backfill of over 2,000 commands needs `--feed` or a confirmation, unless it goes in the order of the files' times.
 
 **Open.** A fresh copy of a forgotten input, or a forgotten pipe, counts again. `UnnamedInputTest.aFreshCopyOfAnInputIsKnownHoweverManyFollow` is expected to fail. Only the bytes tell such an input from a new one,
-and a state of bounded size can't tell any number of inputs from all others. It could only refuse every new input from some point on. A pipe without ids and a file with other bytes have no fix, for the reasons under Limits.
+and a state of bounded size can't tell any number of inputs from all others. Fingerprints could be kept in a topic of the log, as erasures are, which backups would then have to carry. That was not tried. A pipe without ids and a file with other bytes have no fix, for the reasons under Limits.
