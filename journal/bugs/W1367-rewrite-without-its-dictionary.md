@@ -8,8 +8,8 @@
 
 **Fix.** The manifest now ends past the dictionary. Release 0.4.0 has the bug too. So from format 5 on, `OldRewrites` moves the ends of its rewrites, and replicas seal those partitions again.
 
-**Limits.** If 0.4.0 rewrote the push once more from a copy that lacked the dictionary, the log no longer has that partition's dictionary. Only a new push mends that.
+**Open.** If 0.4.0 rewrote the push once more from a copy that lacked the dictionary, the log no longer has that partition's dictionary. Only a new push mends that. The other partitions still have the dictionary, so a fix is possible, but none was tried.
 
-**Test.** `EmptyRewritesTest`, for a new rewrite and for a manifest as 0.4.0 sealed it.
+**Test.** `EmptyRewritesTest`, for a new rewrite and for a manifest as 0.4.0 sealed it. Its case of two rewrites is expected to fail.
 
 **Cost.** A field in the manifest, and a command between nodes. The replicas of a mended partition reopen it once, and refuse reads for that moment.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Write;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -21,6 +22,7 @@ import dev.tarn.push.TaskWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,16 +36,9 @@ class EmptyRewritesTest {
     void aRebuiltReplicaDecodesTheCheckpointOverOne(boolean ofLastRelease) {
         Quiet.play(quiet -> {
             pushOneRowAndGrow(quiet);
-            RawDataset bytes = quiet.client.tarn().raw(NAME);
-            List<byte[]> keys = IntStream.range(2, 22)
-                    .mapToObj(key -> new byte[] {(byte) key})
-                    .toList();
-            quiet.await(bytes.writeAsync(
-                            keys.stream().map(key -> Write.put(key, VALUE)).toList()))
-                    .requireSaved();
-            quiet.runFor(40_000);
+            List<byte[]> keys = writeIntoACheckpoint(quiet);
             if (ofLastRelease) {
-                endEmptyPartitionsAtZero(quiet);
+                endEmptyPartitionsAtZero(quiet, true);
             }
 
             quiet.rebuildAll();
@@ -63,6 +58,42 @@ class EmptyRewritesTest {
                         .isEqualTo(VALUE);
             }
         });
+    }
+
+    @Test
+    @KnownBug(value = "W1367", failsWith = "a value after two rewrites")
+    void soItDoesIfTheLastReleaseRewroteItAgainFromACopyWithoutTheDictionary() {
+        Quiet.play(quiet -> {
+            pushOneRowAndGrow(quiet);
+            List<byte[]> keys = writeIntoACheckpoint(quiet);
+            endEmptyPartitionsAtZero(quiet, false);
+            quiet.rebuildAll();
+            quiet.runFor(20_000);
+            quiet.await(quiet.admin().grow(NAME, 8, Duration.ofMinutes(1)));
+            quiet.runFor(40_000);
+            endEmptyPartitionsAtZero(quiet, true);
+
+            quiet.rebuildAll();
+            quiet.runFor(20_000);
+
+            RawDataset bytes = quiet.client.tarn().raw(NAME);
+            for (byte[] key : keys) {
+                assertThat(quiet.await(bytes.getAsync(key, ReadOptions.DEFAULT)).value())
+                        .as("a value after two rewrites")
+                        .isEqualTo(VALUE);
+            }
+        });
+    }
+
+    private static List<byte[]> writeIntoACheckpoint(Quiet quiet) {
+        RawDataset bytes = quiet.client.tarn().raw(NAME);
+        List<byte[]> keys =
+                IntStream.range(2, 22).mapToObj(key -> new byte[] {(byte) key}).toList();
+        quiet.await(bytes.writeAsync(
+                        keys.stream().map(key -> Write.put(key, VALUE)).toList()))
+                .requireSaved();
+        quiet.runFor(40_000);
+        return keys;
     }
 
     private static boolean hasDictionary(Quiet quiet, Dataset dataset, int partition) {
@@ -92,14 +123,14 @@ class EmptyRewritesTest {
         quiet.runFor(20_000);
     }
 
-    /** Leaves the manifest as release 0.4.0 sealed it. */
-    private static void endEmptyPartitionsAtZero(Quiet quiet) {
+    /** Leaves the manifest as release 0.4.0 sealed it. That release also mended none. */
+    private static void endEmptyPartitionsAtZero(Quiet quiet, boolean mayBeMended) {
         Dataset dataset = quiet.await(quiet.admin().describe(NAME));
         Push rewrite = States.storedPushes(dataset).stream()
                 .filter(push -> push.getRewrites() != 0)
                 .findFirst()
                 .orElseThrow();
-        Manifest.Builder rows = rewrite.getManifest().toBuilder().clearCountsDictionary();
+        Manifest.Builder rows = rewrite.getManifest().toBuilder().setCountsDictionary(!mayBeMended);
         rows.getPartitionsBuilderList().stream()
                 .filter(partition -> partition.getKeys() == 0)
                 .forEach(partition -> partition.setEndOffset(0));
