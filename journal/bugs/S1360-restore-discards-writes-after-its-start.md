@@ -10,8 +10,13 @@
 Without `--confirm`, the restore stops if it would discard anything that came meanwhile.
 
 **What stays open.** If a feed that goes back wrote in that time, or a write that the backup has was retried, the late cut stays, and the other writes of that time are discarded. An input of `tarn write` that adds or appends is such a feed, even without a name. The command prints the period.
-One cut can't hide the feed's writes and keep the others, and sending the others again would put them after newer writes. Stopping the feeds at the start would cure it. But that replaces their marks before the backup is known to have usable ones, which was H426. It was not built.
-The late cut also stays if a push or a checkpoint has passed the start.
+One cut can't hide the feed's writes and keep the others, and sending the others again would put them after newer writes.
+The late cut also stays if a push or a checkpoint has passed the start. By a tester's reading, a patch that is served while the backup is read can be dropped without a note.
+
+**The attempt.** [A patch](../trials/restore-holds-feeds.patch) begins a placeholder push at the restore's start. Feeds and checkpoints wait while that runs, and the marks stay, so feeds go on if the restore is refused or dies.
+The cut then lies just past each partition's last write of a feed, and the patch adds the missing note. `RestoreIT`, `AwkwardRestoresIT` and its own form of `SlowRestoreIT` passed with it, including the write beside a feed.
+It did not fail, but it is not landed. It changes when every kind of feed may send, and there was no time for the linters, the other tests of restores and feeds, or a tester.
+It would also leave a smaller fault, since an input of `tarn write` that is already sending doesn't stop, and a running `ingest` takes a moment to.
 
 A second tester, a model, found two faults in the first fix. It compared ids without their labels, so a labelled retry counted twice. And it discarded an unnamed input without a word. Both are mended.
 
