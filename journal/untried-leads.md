@@ -13,6 +13,7 @@ Testers, which were models, listed these after reading release 0.4.0 and the fix
 
 ## Clients
 
+- `HDEL` of a live field is refused whole if it also names a removed field that couldn't be null. That was seen twice, and is left so on purpose (S1380).
 - Feast's `apply` fails if a feature changes only its letter case. A feature that was removed and added back reads null after a write in between.
 - A canary that widens a type, read by a client of 0.4.0.
 - Seen once: a user who was removed and added again got a false `FORBIDDEN`. `EmbeddedReader.close` took its full 10 s on a crowded machine.
@@ -22,6 +23,7 @@ Testers, which were models, listed these after reading release 0.4.0 and the fix
 
 ## Restores and backups
 
+- A patch that is served while a restore reads its backup may be dropped without a note (S1360).
 - Seen once: `tarn restore` into a remade dataset asked for `--as-of`, which it lacks, and the feeds then waited. A first write may have come between `AsOf.discardingAllBut` and `beginPush`.
 - Seen once: pushing a backup whose rows all expire is refused as empty.
 - Seen once: make a dataset from a backup that was taken during a held push. A later backup then fails both `restore` and the advised `dataset restore`.
