@@ -85,6 +85,12 @@ class HeavyBugsIT {
         check(List.of("Served", "Deadlines"), "regions", "--seed=55104", "--minutes=7", "--rest=5");
     }
 
+    @Test
+    @KnownBug(value = "H1420", failsWith = BROKEN, racy = true)
+    void readsStayFreshWhileADrainedRegionIsRebuilt() throws Exception {
+        check(List.of("Fresh"), "regions", "--seed=55104", "--minutes=7", "--rest=5");
+    }
+
     /** On four cores, the recorder's full rate is an overload. */
     @Test
     @KnownBug(value = "O14", failsWith = BROKEN, racy = true)
