@@ -3,15 +3,25 @@
 A model that wrote none of Tarn's code made this check. It recorded clients while nodes failed under load, and judged the records with the checkers in [trials/check](trials/check/README.md).
 The promises' numbers are those of the round's `PROMISES.md`.
 
-**This is a first version.** The six runs with an accepted loss held. The runs that depend on timing have not been made yet. One promise broke in a trial, without loss or a wrong answer.
+**The check failed on promises that depend on timing: 7, 10, 48 and 53.** No run on the checked commit lost a saved write or gave a wrong answer, but for the writes that were given up on purpose.
+The commit is **448a5904**. Up to 2d473d21, the only later change of product code is in the Python client, which these runs don't use.
 
 ## What broke
 
 **H1386: a Redis write is saved, but answers `OUTCOME_UNKNOWN` with no fault on** (promise 53). Another writer's write of the key had come just before, so the gateway couldn't give the count.
-This is a cost of the fix of W657. It showed 7 times in T2. Nothing was lost or wrong. The README now names it, and the checker still reports it.
+This is a cost of the fix of W657. It showed 101 times in R1 to R4, and 7 times in T2. Nothing was lost or wrong. The README now names it, and the checker still reports it.
 
 **The manual gave another rollback than the product** (31, in T2). After pushes P, Q and R, `--to` P and `--to` R, a plain rollback served P. By the guide it was due to serve Q, which no rollback had left.
 P is the previous base, and the operator had gone past Q, so I judged the product right. The guide now says so.
+
+**Fresh broke while a drained region was rebuilt** (7 and 10, in R2). For 25 s, 231 values that were read in a healthy region lacked writes that had been saved over 10 s before.
+The lags that I saw reached 16 s, and were reported truly. One of that region's servers may have been drained too, since the fault drains one at random. The last round's run of this seed didn't show it, and I didn't find the cause. A shorter drain at half the rate, on another seed, stayed fresh (R5). That doesn't clear R2.
+
+**H550 is not fixed** (53, in R3). With no fault on, 8 write calls were refused as `OVERLOADED` after waiting 10 s for earlier writes to their keys. They were sent about 6 s into the traffic, and none was applied. It didn't recur in R1, on the seed that first showed it.
+
+**Seven reads ended over a second past their deadlines** (48: one in R2, and six in R3). They took 1.2 to 2.6 s, in the first 7 s of the traffic and with no fault on. H555's own case, as a region comes back, didn't recur.
+
+The cores of R1 to R3 were 87 to 100% busy whenever they were sampled, so starvation may explain the last three. That is not shown.
 
 ## The runs
 
@@ -34,7 +44,19 @@ Together they had 284,644 saved writes, 342,700 messages of feeds, and 2,553,668
 
 ### On cores of their own
 
-Not yet run.
+These ran on **448a5904** too, with the class archive, two at a time on 8 cores each. Other jobs filled the machine's other half, and shared its disk. R1 and R2 repeat the seeds that failed in the last round.
+
+| Run | Command | Faults that happened | Saved writes | Values | Broken |
+|---|---|---|--:|--:|---|
+| R1 | `run disks --seed 55103 --minutes 3.5` | Old and empty disks of servers and controllers; a change of the replica count | 1,149,434 | 4,710,676 | H1386, 24 times |
+| R2 | `run regions --seed 55104 --minutes 7 --rest 5` | A region frozen, cut off, cut one way, drained and rebuilt, and down beside two servers; a cut link | 1,796,367 | 6,634,011 | Fresh; a late read; H1386, 50 times |
+| R3 | `run nodes --seed 77122 --minutes 3.5 --rate .5 --rest 12 --callers impatient,pooled,closing` | Restarts in turn; a log node and a region's controllers killed; a server paused | 393,065 | 2,756,093 | H550; six late reads; H1386, 9 times |
+| R4 | `run rolling --seed 77123 --minutes .8 --rate .5 --callers pooled,closing --no-wipe --rest 15` | A region's gateway, log node and servers restarted in turn | 204,994 | 1,618,717 | H1386, 18 times |
+| R5 | `run regions --seed 77124 --minutes .3 --rate .5 --rest 5 --faults drain --no-wipe` | A region drained and rebuilt. It was added after R2 failed | 139,666 | 1,380,123 | H1386, once |
+| U | `features.py upgrade --seed 77121 --minutes .3 --rate .3 --crashes server:restart_all` | 24 nodes upgraded from 0.4.0 beside a running `ingest`. All were killed with some servers upgraded, and again afterward | 88,964 | 73,449 answers | None |
+
+R1 to R3 ended with the loss of all but the log. They were too short for the rest of their profiles' faults, so R1 has no damage, and no fault of a log node's disk. R4 and R5 had too few faults for a verdict on 51 and 52.
+Two of R4's reads were still open when the recorders stopped. The checker didn't find them late, and I didn't trace them.
 
 ### Trials of the scripts
 
@@ -54,19 +76,43 @@ Both changes followed a failure. Another helper has [reviewed them](changed-faul
 - **A checkpoint that outlasts a loss. This rule is looser than it was.** It may keep lost writes, which the old rule allowed up to its as-of time. But its rows are read later than that (`Push.rows_ends`).
   In T1, two datasets kept writes from 10 s past that time. With the bound lifted, all their values fitted, and in the one that could be traced, the kept writes ended at one moment for all keys.
   The bound is now the time at which the checkpoint was first seen served. I found the cause by reading the code, and didn't see T1's `rows_ends`.
-  Of the 24 written datasets in F1 to F6, the rule applied to one, in F6.
+  Of the 24 written datasets in F1 to F6, the rule applied to one, in F6. F6 holds without it too.
 
 On T2's record, `--plant` found a place for 31 of its 35 plants, and the checker noticed all 31. A first try missed the rollback's plant, which lay on the rollback that the old rule had flagged already.
+On F4's record, `judge.py --plant` noticed all nine.
 
 ## Verdicts from my runs
 
-*Held* means that these records show no violation, and no more. *In part* says which part they tried; the rest is not tested. F stands for F1 to F6.
+*Held* means that these records show no violation, and no more. *In part* says which part they tried; the rest is not tested. R stands for R1 to R4, and F for F1 to F6. The stale reads of R2 used caches, projections and other features, whose own promises held.
 
 | Promises | Verdict | Evidence |
 |---|---|---|
-| 1-4, 6, 8, 12, 18, 19, 24, 32, 33, 46 | Held over HTTP, but for the writes that were given up on purpose | F: 311,466 answers |
-| 9, 11, 51, 52 | Held in part: right answers, recovery in 300 s, and no exit | F |
-| 53 | **Broken** | H1386, in T2 |
+| 1 | Held | R: 3,543,860 saved writes found in the log. F: final scans |
+| 2, 12, 19 | Held | R: 15,719,497 values, and 742,738 reads of a pushed version. F |
+| 3, 24 | Held | R: 3,265,364 values in sessions, and 196,943 through a Redis pool. F |
+| 4, 32 | Held | R: 129,979 batch-gets near a swap, and 198 versions. F |
+| 5, 49 | Held | R: 753,421 reads during faults, and 784 of new clients. Reads with short timeouts aren't judged |
+| 6 | Held | R: 1,385,862 answers. F |
+| 7, 10 | **Broken** | R2: 231 stale values in a drain. R had 440,933 steady reads |
+| 8 | Held | R: 14,539 scans and verified replicas. F |
+| 9, 35 | Held, but H1386 showed 26 times in a region's faults | R2: 289,050 reads, and 9 pushes. F5, F6 |
+| 11 | Held | R3: 23,896 reads. F5 |
+| 15, 16, 17, 25 | Held; `tarn write`'s part of 25 not tested | R: 12,224 refused writes, 86,041 of unknown outcome, and 37,768 in sequences |
+| 18 | Held, with right clocks | R: 2,926,865 values that a repeat would have changed. F |
+| 20, 21 | Held | R: 1,099,444 and 6,679 values that the rules decided |
+| 22, 23, 27 | Held, with right clocks | R: 1,360,830 expired values, and 120 cuts |
+| 28, 29, 30, 34 | Held | R: 39 pushes given up; 847 reads of a held push, 37,646 beside a canary, and 284,578 after a swap |
+| 31 | Held, by the guide as it was corrected after T2 | R: 41 commands, and 399,321 reads |
+| 33, 36 | Held; trimming too little not tested | R: 627,755 reads of a checkpoint, and 198 trimmed partitions. F |
+| 37-41 | Held; restarts of embedded readers were not counted | R: 409,444 keys named twice, 1,698,494 confirmed and 131,127 cached; 76,176 embedded reads; 42 listeners' copies |
+| 44-47, 60 | Held; no refused schema was tried | R: 105,652 large replies, 126,036 projections, 275,065 reads of HTTP and Redis, 72 exports, and 1,179,545 reads after a new schema |
+| 48 | **Broken** | R2, R3: 7 of R's 1,834,294 calls |
+| 50, 89 | Held in part: one region's controllers were down, and never all | R3: 18,624 reads |
+| 51, 52 | Held | R: 19 faults. The slowest recovery took 111 s. F |
+| 53 | **Broken** | R: H550 in 8 calls, and H1386 in 101, of 2,143,274 writes |
+| 65, 66, 86, 95 | Held in part: no read failed in a drain, a pause, a cut link or a rolling restart, but at the gateway that restarted | R2 to R4. No wrong clock, slow disk or slow region |
+| 165, 166 | Held | R: 81,253 writes of unknown outcome, 4,731 whose caller hung up, and 4,985 of closed sequences |
+| 176, 177 | Held, from 0.4.0, with HTTP, commands and feeds. Java clients of 0.4.0 not tested | U: 73,449 answers. Two old restores were refused by name |
 | 98, 99 | Held; `explain` not tested | F: 34 patches, and 448,799 values of patched keys |
 | 101, 161 | Held in part: with one label, and a pin of some checkpoint ages | F: 5 pushes at a pinned cut beneath newer patches |
 | 102, 108 | Held in part: activations, and rollbacks by name | F: 18 activations of a group and 7 rollbacks |
@@ -86,7 +132,7 @@ The project has tests near most of these. I matched them by their names, and nei
 
 | Promises | Subject | The project's tests |
 |---|---|---|
-| 5, 7, 10, 15-17, 20-23, 25, 27-31, 34-45, 47-50, 54, 55, 60, 65, 66, 86, 89, 95, 165, 166, 176, 177 | Not yet run on the checked commit | `ChaosIT`, `RollingUpgradeIT` |
+| 42, 43, 54, 55 | Shortened tokens, placement by prefix, TLS and damaged files | `LargeTokenTest`, `PlacedDatasetIT`, `SecurityIT`, `DamageIT` |
 | 13, 211, 212 | Speed and size | None judges the brief's scale |
 | 14, 56, 57, 67, 76, 84, 186, 187 | The design, power loss, identity, and the log's guards | `ArchitectureTest`, `SyncIT`, `IdentityTest`, `NewerFormatTest`, `SavingIT`, `WitnessIT`, `FullDiskIT` |
 | 58, 96, 97, 124, 198-201 | Rights and security | `RightsTableIT`, `SecurityIT`, `SecurityChangesIT` |
