@@ -14,7 +14,7 @@ This is a cost of the fix of W657. It showed 101 times in R1 to R4, and 7 times 
 **The manual gave another rollback than the product** (31, in T2). After pushes P, Q and R, `--to` P and `--to` R, a plain rollback served P. By the guide it was due to serve Q, which no rollback had left.
 P is the previous base, and the operator had gone past Q, so I judged the product right. The guide now says so.
 
-**Fresh broke while a drained region was rebuilt** (7 and 10, in R2). For 25 s, 231 values that were read in a healthy region lacked writes that had been saved over 10 s before.
+**H1420: Fresh broke while a drained region was rebuilt** (7 and 10, in R2). For 25 s, 231 values that were read in a healthy region lacked writes that had been saved over 10 s before.
 The lags that I saw reached 16 s, and were reported truly. One of that region's servers may have been drained too, since the fault drains one at random. The last round's run of this seed didn't show it, and I didn't find the cause. A shorter drain at half the rate, on another seed, stayed fresh (R5). That doesn't clear R2.
 
 **H550 is not fixed** (53, in R3). With no fault on, 8 write calls were refused as `OVERLOADED` after waiting 10 s for earlier writes to their keys. They were sent about 6 s into the traffic, and none was applied. It didn't recur in R1, on the seed that first showed it.
@@ -110,7 +110,7 @@ On F4's record, `judge.py --plant` noticed all nine.
 | 50, 89 | Held in part: one region's controllers were down, and never all | R3: 18,624 reads |
 | 51, 52 | Held | R: 19 faults. The slowest recovery took 111 s. F |
 | 53 | **Broken** | R: H550 in 8 calls, and H1386 in 101, of 2,143,274 writes |
-| 65, 66, 86, 95 | Held in part: no read failed in a drain, a pause, a cut link or a rolling restart, but at the gateway that restarted | R2 to R4. No wrong clock, slow disk or slow region |
+| 65, 66, 86, 95 | Held in part: reads with the default timeout were served in a drain, a pause, a cut link and a rolling restart, but at the gateway that restarted | R2 to R4. 148 reads with short timeouts or of held pushes failed in R4. No wrong clock, slow disk or slow region |
 | 165, 166 | Held | R: 81,253 writes of unknown outcome, 4,731 whose caller hung up, and 4,985 of closed sequences |
 | 176, 177 | Held, from 0.4.0, with HTTP, commands and feeds. Java clients of 0.4.0 not tested | U: 73,449 answers. Two old restores were refused by name |
 | 98, 99 | Held; `explain` not tested | F: 34 patches, and 448,799 values of patched keys |
@@ -158,4 +158,4 @@ My runs don't aim at the [README's known issues](../README.md#known-issues), and
 
 - **Lost data:** 1 (O5, S610), 100 (S885), 127 (S612), 146 (S1360), and 165 and 166 (S615, S617, S930).
 - **Wrong answers:** 4 and 194 (W675), 18 (W90), 27 (W664), 59 (W662), 114 (S1273) and 130 (W665).
-- **Failed or late requests:** 5, 48 and 95 (H450, H460, H555, H1152, H1400), 51 (H13, H77), 53 (H52, H230, H481, H490, H1386, H1401, O14), 89 (H889, H1240), 148 (H426, H1275, S1110) and 171 (H461).
+- **Failed or late requests:** 5, 48 and 95 (H450, H460, H555, H1152, H1400), 7 and 10 (H1420), 51 (H13, H77), 53 (H52, H230, H481, H490, H1386, H1401, O14), 89 (H889, H1240), 148 (H426, H1275, S1110) and 171 (H461).
