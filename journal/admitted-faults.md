@@ -67,7 +67,7 @@ A row that is open has a test only where one is named.
 | Reads that fail 2 to 5 s after an overload | Did not occur in two full runs with the old generator | `ManyClientsTest` |
 | H8; "A saved write can stay unreadable" | No fix is possible | The limit is the system's, and the last copy can't know what was saved |
 | H450, H555 | Open | `HeavyBugsIT`, in cases that nobody has run |
-| H550 | Its likely cause is fixed | `SharedConnectionTest` |
+| H550 | Open. One cause is fixed, but it recurred | `SharedConnectionTest`, `HeavyBugsIT` |
 | "A dense server failed 2,819 requests" (H1400), O14 | Open. Both recurred | `HeavyBugsIT` |
 | "A rollout on full cores", "A gateway closed a benchmark's connection" | Open without a test. They were not run again | |
 | H52, "If 30% of a region's servers fail" (H1401) | Open. Their cures were not tried | Expected failures |

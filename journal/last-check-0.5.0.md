@@ -158,4 +158,4 @@ My runs don't aim at the [README's known issues](../README.md#known-issues), and
 
 - **Lost data:** 1 (O5, S610), 100 (S885), 127 (S612), 146 (S1360), and 165 and 166 (S615, S617, S930).
 - **Wrong answers:** 4 and 194 (W675), 18 (W90), 27 (W664), 59 (W662), 114 (S1273) and 130 (W665).
-- **Failed or late requests:** 5, 48 and 95 (H450, H460, H555, H1152, H1400), 7 and 10 (H1420), 51 (H13, H77), 53 (H52, H230, H481, H490, H1386, H1401, O14), 89 (H889, H1240), 148 (H426, H1275, S1110) and 171 (H461).
+- **Failed or late requests:** 5, 48 and 95 (H450, H460, H555, H1152, H1400), 7 and 10 (H1420), 51 (H13, H77), 53 (H52, H230, H481, H490, H550, H1386, H1401, O14), 89 (H889, H1240), 148 (H426, H1275, S1110) and 171 (H461).

@@ -13,4 +13,6 @@ Taking them only behind a batch that still waits left a wait of 10.2 s.
 **Cost.** Plain writes of busy keys stay up to 10 s longer on a connection that halts at its first failure, and so are open to what remains of H71 for that long.
 
 **Tests.** `SharedConnectionTest.norDoShortSequences`, whose workload showed the refusals before the fix, and `busyKeysLeaveAClosedSequencesConnectionInTheEnd`.
-The recorded runs were not repeated. They had full cores, which makes openings slower, but it isn't shown that this was their only cause.
+
+**Still open.** [The last check](../last-check-0.5.0.md) didn't see it on the first seed, but did on 77122: 8 calls were refused about 6 s into the traffic, on full cores. So convoys were not the only cause.
+`HeavyBugsIT.soDoTheyAsTrafficBegins` makes that run, and is expected to fail. It has not been run in that form. H1386 breaks the same promise, so it can fail both of H550's cases.

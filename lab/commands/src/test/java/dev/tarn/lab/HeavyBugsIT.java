@@ -73,10 +73,22 @@ class HeavyBugsIT {
                 .allMatch(found -> found.get("status").asText().equals("MET"));
     }
 
-    /** H550's likely cause is fixed. */
     @Test
     void writesGoOnOnFullCores() throws Exception {
         check(List.of("Writes go on"), "disks", "--seed=55103", "--minutes=3.5");
+    }
+
+    @Test
+    @KnownBug(value = "H550", failsWith = BROKEN, racy = true)
+    void soDoTheyAsTrafficBegins() throws Exception {
+        check(
+                List.of("Writes go on", "Deadlines"),
+                "nodes",
+                "--seed=77122",
+                "--minutes=3.5",
+                "--rate=.5",
+                "--rest=12",
+                "--callers=impatient,pooled,closing");
     }
 
     @Test
