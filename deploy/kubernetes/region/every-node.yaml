@@ -12,7 +12,7 @@ spec:
       securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
       containers:
         - name: tarn
-          image: tarn:0.5.0
+          image: tarn:0.6.0
           args: [$(ROLE), $(NODE)]
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
